@@ -17,7 +17,7 @@ None has been tried. H3's fix stays, since without it such a node could stop for
 
 ## Test
 
-None yet.
+Expected to fail: `a_nearly_full_node_goes_on_committing_beside_a_drive_that_fails_every_write`. It also fails if a failing drive's room is counted again, so that is not the whole cause.
 
 ## Review
 

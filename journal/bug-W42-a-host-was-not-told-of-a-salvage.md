@@ -21,7 +21,7 @@ The tester also salvaged after an incomplete rebuild, from a copy that had misse
 
 ## Cost
 
-A new command. A salvage waits for up to half a second for a silent host. An agent that restarts before its VM is detached forgets the news, so detach at once.
+A new command. A salvage waits for up to half a second for a silent host.
 
 ## Review
 

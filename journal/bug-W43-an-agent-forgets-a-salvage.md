@@ -1,26 +1,25 @@
-# W43: an agent that restarts forgets a salvage
-
-Not fixed, for want of time.
+# W43: an agent that restarted forgot a salvage
 
 ## How it showed
 
-A tester of [W42](bug-W42-a-host-was-not-told-of-a-salvage.md) found it. The host reached the two old replicas, and not the salvaged one. Its agent was told of the salvage, and restarted. A write was then acknowledged by the old history.
+A tester of [W42's fix](bug-W42-a-host-was-not-told-of-a-salvage.md) restarted the old host's agent before its VM was detached. It read the old history again, and a write was acknowledged and lost.
 
 ## Cause
 
-The agent keeps the news only in memory.
+The agent kept the news only in memory.
 
 ## Fix
 
-None has been tried. Each exported volume could carry its count of salvages, as a snapshot's export does. The agent would save that, and the controller would fill it in.
+Each volume of an export says how often it has been salvaged. The agent saves that with the export, and a controller puts it in every export that it sends. That also takes the place of the list that [W37](bug-W37-old-replicas-refuse-a-snapshot.md) gave to snapshots' exports.
+The save may take half a second. A host that crashes within that, or never got the news, is as one that is cut off ([W13](bug-W13-a-salvage-beside-a-living-majority.md)) until a controller next sends it that export.
 
-## Tests
+## Test
 
-`news_of_a_salvage_is_in_what_an_agent_saves_for_its_restart` is expected to fail.
+`news_of_a_salvage_is_in_what_an_agent_saves_for_its_restart`
 
 ## Cost
 
-None.
+A field in an export's volume, on the wire and in the agent's file.
 
 ## Review
 

@@ -70,8 +70,14 @@ fn check(op: &Op) {
 
 fn agent() -> Agent {
     let (name, shards, limits) = ("disk".into(), vec![shard_id(0)], Limits::default());
-    let volumes =
-        vec![ExportedVolume { id: VOLUME, name, size_blocks: SIZE_BLOCKS, shards, limits }];
+    let volumes = vec![ExportedVolume {
+        id: VOLUME,
+        name,
+        size_blocks: SIZE_BLOCKS,
+        shards,
+        limits,
+        salvages: 0,
+    }];
     let mut agent = Agent::new(0, Time(0));
     let export =
         Export { attachment: "vm".into(), grant: GRANT, claimed: true, volumes, snapshot: None };

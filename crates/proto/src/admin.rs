@@ -513,8 +513,6 @@ pub struct Export {
 pub struct ExportedSnapshot {
     /// The name of the earlier snapshot with which the pin compares it.
     pub since: Option<String>,
-    /// Of those of its volumes that have been salvaged. An earlier history may know nothing of the pin.
-    pub salvages: Vec<Salvaged>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -525,6 +523,8 @@ pub struct ExportedVolume {
     /// Where its replicas are, the likeliest target first.
     pub shards: Vec<ShardId>,
     pub limits: Limits,
+    /// How often it is known to have been salvaged. No target of an earlier history may serve it.
+    pub salvages: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

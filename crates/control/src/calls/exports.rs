@@ -67,6 +67,7 @@ impl Controller {
             size_blocks: volume.size_blocks,
             shards: self.targets.shards(volume),
             limits: volume.limits,
+            salvages: self.fleet.roster().salvages.get(&volume.id).copied().unwrap_or(0),
         };
         let volumes = volumes.iter().map(exported).collect();
         Export { attachment: attachment.to_owned(), grant, claimed, volumes, snapshot: None }

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use baton_api::{self as api, Meant};
-use baton_proto::Salvaged;
 use baton_proto::admin::{self, Command, Done, ExportedSnapshot, ExportedVolume, Limits};
 use baton_proto::{Generation, Grant, HostId, Label, Outcome, Party, Pin, Reader, Record, State};
 use futures_util::future::{join, try_join_all};
@@ -191,14 +190,13 @@ impl Exports<'_> {
         volumes: &[Volume],
     ) -> Result<String> {
         let roster = self.0.fleet.roster();
-        let salvaged = |volume| Some(Salvaged { volume, count: *roster.salvages.get(&volume)? });
-        let salvages = snapshot.volume_ids().filter_map(salvaged).collect();
         let volumes = snapshot.disks.iter().zip(volumes).map(|(disk, volume)| ExportedVolume {
             id: disk.id,
             name: disk.volume.clone(),
             size_blocks: disk.size_blocks,
             shards: self.0.targets.shards(volume),
             limits: Limits::default(),
+            salvages: roster.salvages.get(&disk.id).copied().unwrap_or(0),
         });
         let (grant, since) = (export.grant(), export.since.clone().map(|(name, _)| name));
         let export = admin::Export {
@@ -206,7 +204,7 @@ impl Exports<'_> {
             grant,
             claimed: false,
             volumes: volumes.collect(),
-            snapshot: Some(ExportedSnapshot { since, salvages }),
+            snapshot: Some(ExportedSnapshot { since }),
         };
         match self.0.command(grant.host, Command::Export(Box::new(export))).await? {
             Done::Exported { socket } => Ok(socket),

@@ -58,8 +58,7 @@ impl Attachment {
         if current.is_some_and(|current| current.disks[0].volume() != lead.id) && !export.claimed {
             return refuse("a generation's lead volume stays until every claim is committed");
         }
-        let since = |it: &Option<ExportedSnapshot>| it.as_ref().map(|it| it.since.clone());
-        if current.is_some_and(|current| since(&current.snapshot) != since(&export.snapshot)) {
+        if current.is_some_and(|current| current.snapshot != export.snapshot) {
             return refuse("a generation is either an attachment's or one snapshot's");
         }
         Ok(())
@@ -81,7 +80,7 @@ impl Attachment {
 
     pub fn update(&mut self, cx: &mut Context, export: Export) {
         self.claimed |= export.claimed;
-        (self.snapshot, self.settled) = (export.snapshot, false);
+        self.settled = false;
         let mut former = std::mem::take(&mut self.disks);
         for volume in export.volumes {
             let mut disk = match former.iter().position(|disk| disk.volume() == volume.id) {
@@ -90,11 +89,6 @@ impl Attachment {
                 None => Disk::new(cx, self.grant, &volume),
             };
             disk.update(cx, &volume);
-            // It opens no session, from which it would learn the epoch.
-            let salvages = self.snapshot.iter().flat_map(|it| &it.salvages);
-            for salvaged in salvages.filter(|it| it.volume == volume.id) {
-                disk.queue.shun_epochs_before(salvaged.least_epoch());
-            }
             // A refusal may have come from a disk that had left. Each volume's own fence still holds.
             if self.claimed {
                 disk.claim = Claim::Committed;

@@ -224,7 +224,7 @@ fn block_status_covers_the_range_with_holes_and_data() {
 #[test]
 fn block_status_of_a_snapshot_has_a_chunk_for_each_context_and_only_the_last_ends_it() {
     let mut pair = Pair::greeted();
-    pair.snapshot = Some(ExportedSnapshot { since: Some("old".into()), salvages: Vec::new() });
+    pair.snapshot = Some(ExportedSnapshot { since: Some("old".into()) });
     pair.ask(8, b"");
     assert_eq!(pair.ask(9, b"\0\0\0\x04disk\0\0\0\x01\0\0\0\x05qemu:"), [4, 1]);
     let both = b"\0\0\0\x04disk\0\0\0\x02\0\0\0\x0fbase:allocation\0\0\0\x15qemu:dirty-bitmap:old";

@@ -160,7 +160,7 @@ impl Fleet {
         self.targets.insert(volume, Vec::new());
         self.logbook.history.add_volume(volume, VOLUME_SECTORS);
         let (name, shards, limits) = (volume.to_string(), shards.to_vec(), Limits::default());
-        ExportedVolume { id: volume, name, size_blocks: VOLUME_BLOCKS, shards, limits }
+        ExportedVolume { id: volume, name, size_blocks: VOLUME_BLOCKS, shards, limits, salvages: 0 }
     }
 
     fn command(&mut self, to: Pid, command: Command) {

@@ -165,6 +165,18 @@ fn no_queue_is_starved_when_a_node_dies_and_returns_among_slow_disks() -> Verdic
 }
 
 #[test]
+fn no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_quarter_of_the_load() -> Verdict {
+    baton_known_bug::known_bug!("T8" may fail with "a write waited for");
+    let mut fleet = Fleet::new(1, &DRAIN, in_three_racks)?;
+    limit_disks(&mut fleet.world, 6 * MB);
+    fleet.write_for(ms(4000))?;
+    fleet.world.inflict(Fault::Kill(0), FOREVER);
+    fleet.write_for(ms(18_000))?;
+    fleet.assert_waits(P4_WAIT_MAX);
+    Ok(())
+}
+
+#[test]
 fn queues_of_large_writes_move_in_time_on_a_small_link_that_majorities_need() -> Verdict {
     in_each_placement(ms(7500), |seed| {
         let mut fleet = Fleet::new(seed, &EVEN, anywhere)?;

@@ -279,9 +279,16 @@ fn news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it
 
 #[test]
 fn news_of_a_salvage_is_in_what_an_agent_saves_for_its_restart() {
-    baton_known_bug::known_bug!("W43" fails with "it is not saved");
     let mut story = Story::owner(1);
     let before = story.agent.exported(GRANT.generation);
     story.agent.handle_salvaged(story.now, baton_proto::Salvaged { volume: VolumeId(1), count: 1 });
     assert!(story.agent.exported(GRANT.generation) != before, "it is not saved");
+
+    story.export = story.agent.exported(GRANT.generation).unwrap();
+    story.lose_all();
+    story.restart();
+    let sent = story.lose_all();
+    let mut requests = sent.iter().filter(|(_, it)| it.op != Op::Locate).peekable();
+    let first = baton_proto::Salvaged { volume: VolumeId(1), count: 1 }.least_epoch();
+    assert!(requests.peek().is_some() && requests.all(|(_, it)| it.seen.epoch >= first));
 }

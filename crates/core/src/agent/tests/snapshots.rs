@@ -109,8 +109,7 @@ fn an_order_ends_when_its_attachment_is_closed() {
 fn an_exported_snapshot_opens_no_session_and_sends_no_write() {
     let mut story = Story::offered(1);
     story.lose_all();
-    story.export.snapshot =
-        Some(ExportedSnapshot { since: Some("earlier".into()), salvages: Vec::new() });
+    story.export.snapshot = Some(ExportedSnapshot { since: Some("earlier".into()) });
     story.restart();
     assert_eq!(story.agent.standing(GRANT.generation), Some(Standing::Open));
     let write = story.write(1, 0, 4 * KIB, 1);
