@@ -74,7 +74,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Blind spots](blind-spots.md): four breakages that passed every test, and what catches them now.
 - [The benchmark](benchmark.md), and its checker.
 - [The baseline](baseline.md), against which speed is measured.
-- [The independent check](independent-check.md).
+- [The independent check](independent-check.md), and [each promise as the outside check last found it](promises-checked.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
@@ -133,13 +133,13 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H25](bug-H25-a-follower-kept-its-log.md), [H25, in part](bug-H25-status-underflow.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md),
   [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H30](bug-H30-a-founder-that-was-away.md),
   [H31](bug-H31-rescue-from-a-frozen-host.md), [H32](bug-H32-drives-that-hold-reads.md), [H33](bug-H33-lenders-that-spoil-reads.md),
-  [H34](bug-H34-a-laggard-was-left-out.md), [H35](bug-H35-full-replicas-with-gaps.md), [H38](bug-H38-damaged-labels-pass-for-a-version.md),
-  [H39](bug-H39-sinking-waits-for-room.md).
+  [H34](bug-H34-a-laggard-was-left-out.md), [H35](bug-H35-full-replicas-with-gaps.md), [H36](bug-H36-version-18-changed-in-place.md),
+  [H38](bug-H38-damaged-labels-pass-for-a-version.md), [H39](bug-H39-sinking-waits-for-room.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T9](bug-T9-a-switch-waits-for-every-disk.md), [T10 and T11](bug-T10-slow-starts.md),
   [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md), [T14](bug-T14-paused-at-both-ends.md),
-  [T15](bug-T15-a-failing-drive-on-every-full-node.md).
+  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md).
 
 ## Replaced
 
