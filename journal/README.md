@@ -115,7 +115,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [W33](bug-W33-a-salvage-lost-labels.md), [W34](bug-W34-a-recovered-drive-is-written-off.md), [W35](bug-W35-images-that-have-changed.md),
   [W36](bug-W36-answers-without-exports.md), [W37](bug-W37-old-replicas-refuse-a-snapshot.md), [W38](bug-W38-a-written-off-fill-loses-zeros.md),
   [W39](bug-W39-a-save-in-one-slot.md), [W40](bug-W40-a-stale-disk-hides-a-move.md), [W41](bug-W41-a-stale-claim-to-be-whole.md),
-  [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md).
+  [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md), [W44](bug-W44-a-list-misses-a-switch.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
@@ -139,7 +139,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T9](bug-T9-a-switch-waits-for-every-disk.md), [T10 and T11](bug-T10-slow-starts.md),
   [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md), [T14](bug-T14-paused-at-both-ends.md),
-  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md).
+  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md), [T18](bug-T18-everyone-far.md).
 
 ## Replaced
 

@@ -6,7 +6,7 @@
 
 The outside check found both, on three cores that other runs saturated.
 
-- **T16:** three nodes were 88% full, and each flush took a second. The longest wait was 13 and 14 s in two runs, and 20 s on 48e5a11.
+- **T16:** three nodes were 88% full, and each flush took a second. The longest wait was 13 and 14 s in two runs, and 20 s on 48e5a11. One run with cores to spare waited 3.8 s.
 - **T17:** twelve disks held four writes of 32 MiB each while two nodes were down. After their return the last took 12 and 17 s. One run with cores to spare took 6.4 s, so the cause may be only a lack of CPU.
 
 ## Fix

@@ -14,6 +14,7 @@ use crate::catalog::Transaction;
 use crate::catalog::rows::{Attachment, DISKS_MAX, Disk, DiskStage, Exported, Happening};
 use crate::catalog::rows::{Volume, Work, event};
 use crate::controller::Controller;
+use crate::controller::repeat;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::intent::Intent;
 
@@ -128,7 +129,8 @@ impl Controller {
     /// One whose migration can't be looked into just now is shown as the catalog has it.
     pub async fn attachments(&self, paging: &Paging) -> Result<Page<api::Attachment>> {
         self.page(paging, |attachment: Attachment| async move {
-            self.attachment(&attachment.name).await.unwrap_or_else(|_| shown(attachment))
+            let looked = repeat(|| self.attachment(&attachment.name)).await;
+            looked.unwrap_or_else(|_| shown(attachment))
         })
         .await
     }

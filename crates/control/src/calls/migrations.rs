@@ -28,6 +28,7 @@ use crate::catalog::rows::{
     Attachment, DiskStage, Ended, Exported, Migration, Volume, Work, now_ms,
 };
 use crate::controller::Controller;
+use crate::controller::repeat;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::intent::Intent;
 
@@ -94,7 +95,7 @@ impl Controller {
     /// One whose lead volume can't be asked just now is shown as the catalog has it.
     pub async fn migrations(&self, paging: &Paging) -> Result<Page<api::Migration>> {
         self.page(paging, |migration: Migration| async move {
-            self.migration(&migration.id).await.unwrap_or_else(|_| shown(migration))
+            repeat(|| self.migration(&migration.id)).await.unwrap_or_else(|_| shown(migration))
         })
         .await
     }

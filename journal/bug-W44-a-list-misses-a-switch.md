@@ -1,0 +1,26 @@
+# W44: a list showed a VM at its source after it had switched
+
+## How it showed
+
+`a_rebuild_that_loses_its_controller_half_way…` failed once in the full suite. Just after a rebuild, the list of attachments had a VM on the host that it had left.
+
+## Cause
+
+A list asks each open migration's lead volume, and records a switch that it finds. If another call recorded that first, the commit was refused, and the list fell back on the row that it had read before.
+That this is what happened in that run is by reading.
+
+## Fix
+
+The lists of attachments and migrations look again after such a conflict, as the calls for a single one do.
+
+## Test
+
+`lists_that_are_asked_for_at_once_all_show_a_switch_that_nobody_has_reported`
+
+## Cost
+
+None.
+
+## Review
+
+Not yet reviewed.
