@@ -21,13 +21,21 @@ The author found two siblings by reading:
 - The deletions in a restored catalog were final, though their volumes might have come back since the backup. They are now weighed like the shards', by that catalog's era.
 - An incomplete rebuild that saw a tombstone, and none of its volume's nodes, recorded the deletion. It now leaves it to the rebuild that those nodes' return calls for.
 
-**Still open,** found by reading: an *incomplete* rebuild that is accepted while every current replica of such a volume is away still records the deletion, if a restored catalog has it too, or if it finds only a copy from before the volume was used again.
-And a restored catalog's deletion of a *snapshot* is still final.
-The marked test `a_leftover_makes_no_tombstone_final…` shows the case of the old copy, in the plan alone. No fix has been tried. One would keep each deletion's era in its row, and have a shard refuse to erase a replica that has been used since.
+**What that left,** found by its author and its reviewer, by reading. An incomplete rebuild still made a deletion final, if it started from a backup or found an old copy. A backup's deletion of a snapshot was final. A snapshot's use was forgotten with its export.
+And two rebuilds that share no node may choose about the same era.
+
+The shared cause was that a rebuild gave its own era to every deletion that it took in, and the controller then erased on the row's word alone. Now:
+
+- **A deletion keeps its era** in its row, through any number of rebuilds.
+- **One that is older than the catalog is weighed again before it erases:** against the shard's copies, or against the log that it would go into. A later use makes the catalog old. Nothing is erased on a node that has yet to list its volumes.
+- **Every use leaves its era in the log.** An export, a clone, a revert, a change and a repeated creation commit a label, if their subject is from before the rebuild.
+- **A deletion of what is out of reach is dated by the last era that its volume is known to have seen.** Rebuilds that share no node can't be ordered without clocks, so the use wins.
 
 ## Tests
 
 `a_stale_tombstone_erases_nothing…`, `a_stale_tombstone_is_cleared…`, `a_stale_tombstone_erases_no_snapshot…` and `a_volume_that_came_back_and_was_used_stays_deleted…`, on real processes.
+What was left has `a_backups_deletion_erases_no_volume…`, `a_deletion_erases_no_volume_in_use_whose_nodes_answered…`, `a_deletion_after_one_rebuild_erases_nothing…` and `no_stale_deletion_erases_a_snapshot…`.
+The marked test `a_leftover_makes_no_tombstone_final…` was [changed](replaced-tests.md#deletions).
 The siblings have tests of the plan alone: `an_old_catalogs_deletion_counts_unless…` and `a_tombstone_is_not_made_final…`.
 
 ## Cost
@@ -35,6 +43,12 @@ The siblings have tests of the plan alone: `an_old_catalogs_deletion_counts_unle
 Two commands, an answer and the value of a tombstone have changed, in version 18. A deletion reads one more row.
 Once a catalog has been rebuilt, a round of audits that finds tombstones of earlier eras reads all volumes' names, and all snapshots if one is a snapshot's.
 
+A new label, and new fields in the state and in two rows. Those calls cost one more commit for what is from before a rebuild, so a repeated creation of that needs a majority.
+A deletion made while its volume's nodes were away from an incomplete rebuild is undone, with a note, if they show a use after an earlier rebuild that no catalog or copy in reach had shown.
+A snapshot of several disks that was used only through one of them can still lose its other parts, if an incomplete rebuild finds its deletion and misses that disk.
+
 ## Review
 
-By reading only. The era is kept and compared as described, and a repeated deletion can only raise it. Two narrow cases are not in the known issue, and neither was tried. A snapshot that came back, and is not exported at the moment, is still erased if the node with its tombstone first returns for a second rebuild. And two rebuilds that share no node may choose about the same era, so that a use after one does not outweigh a deletion after the other.
+What was left: not yet reviewed.
+
+The first fix: by reading only. The era is kept and compared as described, and a repeated deletion can only raise it. Two narrow cases are not in the known issue, and neither was tried. A snapshot that came back, and is not exported at the moment, is still erased if the node with its tombstone first returns for a second rebuild. And two rebuilds that share no node may choose about the same era, so that a use after one does not outweigh a deletion after the other.

@@ -778,6 +778,11 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | As strict. The faults are the same, and the old code fails it as before: 204, and then the volume is back. It no longer demands a 204 that no node could keep. Its branch for 503 deletes with all nodes up, so the tombstone on a lone node is left to other tests. |
+| The tests that bring back what only one node of three knew to be deleted: those of L40 and L45, and `a_new_snapshot_is_not_answered_with_a_deleted_one…` | They demanded 204 for those deletions, which was [W17](bug-W17-rebuild-answers.md). | They demand the 503 that says so. Their faults and other demands are the same. | Not yet reviewed. |
+| `deletions_that_their_own_nodes_missed…` | Likewise, with one spare node. | It has three spare nodes, and one of them is down for the rebuild. | Not yet reviewed. |
+| `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | Likewise, once one node was back. | It demands 503 then, and 204 with two. | Not yet reviewed. |
+| `a_leftover_makes_no_tombstone_final…` | It demanded that no row be written, but a leftover with no row makes the catalog old for good. | The same survey's rows go into the next rebuild, which must keep the volume. [Real processes](bug-L45-undated-tombstones.md) show that nothing is erased in between. | Not yet reviewed. |
+
 ## Write-offs after a reboot
 
 | Test or judge | What was wrong | Now | Review |

@@ -80,13 +80,14 @@ impl Controller {
     }
 
     pub fn deletions(&self) -> Deletions<'_> {
-        Deletions { catalog: &self.catalog, links: &self.links, fleet: &self.fleet }
+        let Self { catalog, links, targets, fleet, continuity, .. } = self;
+        Deletions { catalog, links, targets, fleet, continuity }
     }
 
     pub fn snapshots(&self) -> Snapshots<'_> {
         let Self { catalog, generations, links, targets, fleet, .. } = self;
-        let metrics = &self.metrics.snapshots;
-        Snapshots::new(Parts { catalog, generations, links, targets, fleet, metrics })
+        let (deletions, metrics) = (self.deletions(), &self.metrics.snapshots);
+        Snapshots::new(Parts { catalog, generations, links, targets, fleet, deletions, metrics })
     }
 }
 

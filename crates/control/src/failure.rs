@@ -237,7 +237,8 @@ pub enum Failure {
     #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
     Untold(String),
     #[error(
-        "it is deleted, but no node has heard so, and a lost catalog would undo that; try again"
+        "it is deleted, but too few nodes have heard so, and a lost catalog could undo that; try again \
+         once nodes of two racks are up, or revoke those that are lost"
     )]
     Unrecorded,
     #[error("{0} says that {1}; try again")]

@@ -23,6 +23,12 @@ pub enum Label {
     /// The name of the host that has the pin of this generation.
     Reader(Generation, String),
     Connections(ConnectionsLabel),
+    /// A catalog of this era has answered a call for the volume, or for that snapshot of it. No
+    /// deletion from before its rebuild counts any more.
+    Used {
+        snapshot: Option<SnapshotId>,
+        era: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -94,6 +100,9 @@ pub struct Labels {
     ended: Vec<EndedMigration>,
     snapshots: Vec<SnapshotLabel>,
     readers: Vec<(Generation, String)>,
+    /// The latest era of any [`Label::Used`], and that of each snapshot which has had one.
+    used: u64,
+    used_snapshots: Vec<(SnapshotId, u64)>,
 }
 
 /// A migration whose grant is over. If it were forgotten, a repeat of its calls would begin it anew.
@@ -121,6 +130,12 @@ impl Labels {
         self.readers.iter().find(|(generation, _)| *generation == pin).map(|(_, host)| &**host)
     }
 
+    /// The latest era of a [`Label::Used`] for that snapshot, or else for anything. 0 if there is none.
+    pub fn used_in(&self, snapshot: Option<SnapshotId>) -> u64 {
+        let Some(id) = snapshot else { return self.used };
+        self.used_snapshots.iter().find(|it| it.0 == id).map_or(0, |it| it.1)
+    }
+
     pub(crate) fn add(&mut self, label: &Label) -> Outcome {
         match label {
             Label::Volume(label) if label.version > self.volume.version => {
@@ -135,6 +150,11 @@ impl Labels {
             }
             Label::Reader(pin, host) if self.reader(*pin).is_none() => {
                 self.readers.push((*pin, host.clone()));
+            }
+            &Label::Used { snapshot, era } if era > self.used_in(snapshot) => {
+                self.used = era.max(self.used);
+                self.used_snapshots.retain(|it| Some(it.0) != snapshot);
+                self.used_snapshots.extend(snapshot.map(|id| (id, era)));
             }
             _ => return Outcome::Repeated,
         }
@@ -160,6 +180,7 @@ impl Labels {
             self.ended.drain(..self.ended.len().saturating_sub(ENDED_MAX));
         }
         self.snapshots.retain(|label| snapshots.get_kept(label.id).is_some());
+        self.used_snapshots.retain(|&(id, _)| snapshots.get(id).is_some());
         if !self.readers.is_empty() {
             let pins: BTreeSet<_> = snapshots.pins().iter().map(|pin| pin.generation).collect();
             self.readers.retain(|(pin, _)| pins.contains(pin));
@@ -176,7 +197,7 @@ impl Label {
             Self::Connections(label) => {
                 are_names(label.connections.iter().flat_map(|it| [&it.name, &it.host]))
             }
-            Self::Deleted => true,
+            Self::Deleted | Self::Used { .. } => true,
             Self::Snapshot(SnapshotLabel { name, .. }) | Self::Reader(_, name) => {
                 is_valid_name(name)
             }

@@ -151,13 +151,15 @@ fn a_rebuild_does_not_call_a_migration_aborted_whose_only_disk_was_salvaged() {
 
 #[test]
 fn deletions_that_their_own_nodes_missed_outlast_the_catalog() {
-    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
     let api = &cluster.api;
     create(api, "plain");
     let mut nodes = nodes_of(api, "plain");
-    let spare = ["n1", "n2", "n3", "n4"].into_iter().find(|it| !nodes.contains(&(*it).into()));
-    let spare = spare.unwrap();
-    api.post(&format!("nodes/{spare}/drain"), Value::Null).ok::<Node>();
+    let spares =
+        Vec::from_iter((1..=6).map(|it| format!("n{it}")).filter(|it| !nodes.contains(it)));
+    for spare in &spares {
+        api.post(&format!("nodes/{spare}/drain"), Value::Null).ok::<Node>();
+    }
     create(api, "held");
     api.snapshot("kept", &["held"]);
     api.snapshot("gone", &["held"]);
@@ -168,6 +170,7 @@ fn deletions_that_their_own_nodes_missed_outlast_the_catalog() {
         assert_eq!(api.delete(path).status, 204);
     }
 
+    kill(&cluster, &spares[..1]);
     lose_catalog(&cluster);
     revive(&cluster, &nodes);
     rebuild(&cluster);
@@ -188,14 +191,16 @@ fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
         assert_eq!(api.send("DELETE", path, "").status, 503, "{path}");
     }
     for command in ["volume delete plain", "snapshot delete gone"] {
-        cluster.baton(&format!("{command} --retry-for 0")).failed(7, "no node has heard");
+        cluster.baton(&format!("{command} --retry-for 0")).failed(7, "too few nodes have heard");
     }
     cluster.revive("n1");
     wait_until("it was back", || is_up(api, "n1"));
+    assert_eq!(paths.map(|path| api.send("DELETE", path, "").status), [503; 3]);
+    cluster.revive("n2");
     assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);
 
     lose_catalog(&cluster);
-    revive(&cluster, &NODES[1..]);
+    cluster.revive("n3");
     rebuild(&cluster);
     assert_eq!(paths.map(|path| api.get(path).status), [404; 3]);
 }

@@ -1,10 +1,10 @@
 //! Volumes: creating, describing, changing and deleting them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
-use baton_proto::admin::{Command, CommandError, DELETED, Deletion, Done, Limits};
+use baton_proto::admin::{Command, CommandError, Deletion, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
 use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Party, Record, ShardId};
 use baton_proto::{Label, RackId, Salvaged, State, VolumeId};
@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 
 use super::known;
 use super::salvage::extent_bytes;
-use crate::catalog::rows::{Attachment, Deed, DiskStage, Era, Happening, Move, Volume, VolumeName};
+use crate::catalog::rows::{Attachment, Deed, DiskStage, Happening, Move, Volume, VolumeName};
 use crate::catalog::rows::{
     Snapshot, Unfinished, Work, event, is_nameless, nameless, now_ms, unique_number,
 };
@@ -43,7 +43,12 @@ impl Controller {
                 && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
         };
         let volume = match transaction.get::<Volume>(&new.name).await? {
-            Some(volume) if is_same(&volume) && self.has_same_origin(&volume).await? => volume,
+            Some(volume) if is_same(&volume) && self.has_same_origin(&volume).await? => {
+                if volume.founders.is_none() {
+                    self.deletions().note_use(std::slice::from_ref(&volume), None).await?;
+                }
+                volume
+            }
             Some(_) => return Err(Failure::Exists("volume", new.name.clone())),
             None => self.record_volume(&mut transaction, new, size_blocks).await?,
         };
@@ -114,7 +119,8 @@ impl Controller {
         };
         volume.source.iter().for_each(|source| Clones::begin(transaction, id, source));
         transaction.put(&volume);
-        transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false });
+        let era = self.catalog.era().await?;
+        transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false, era });
         volume.placed().iter().for_each(|placed| transaction.put(placed));
         transaction.put(&Work::Creation.on(name));
         transaction.commit().await?;
@@ -325,6 +331,7 @@ impl Controller {
             // Its host could not be told.
             self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
         }
+        self.deletions().note_use(std::slice::from_ref(&volume), None).await?;
         if let Some(blocks) = size_blocks {
             if volume.growing_to.is_some_and(|earlier| earlier > blocks) {
                 self.grow(&mut transaction, &mut volume).await?;
@@ -408,11 +415,18 @@ impl Controller {
             }
         }
         intent.check_volume(&volume, None)?;
-        let deletion = if volume.has_had_snapshots { Deletion::Name } else { Deletion::Volume };
-        let work = Deletions::work("volume", name, deletion(volume.id));
+        let (deletion, era) = match volume.has_had_snapshots {
+            true => {
+                let era = self.deletions().date(std::slice::from_ref(&volume)).await?;
+                (Deletion::Name(volume.id), era)
+            }
+            // So a rebuild has reached it, if there has been one.
+            false => (Deletion::Volume(volume.id), self.catalog.era().await?),
+        };
+        let work = Deletions::work("volume", name, deletion, era);
         transaction.put(&work);
         let is_heard = if volume.has_had_snapshots {
-            let name = take_name(transaction, volume).await?;
+            let name = take_name(transaction, volume, era).await?;
             // The volume is deleted as far as anyone can see. The reconciler does the rest.
             self.erase_unless_held(&name).await == Ok(true)
         } else {
@@ -432,6 +446,9 @@ impl Controller {
                 self.erase(transaction, &volume).await
             }
             Some(volume) => {
+                let row = transaction.get::<VolumeName>(&volume.id.to_string()).await?;
+                let era = row.ok_or(CONTENDED)?.era;
+                self.deletions().check(&volume, Deletion::Name(volume.id), era).await?;
                 self.targets.label(&volume, Label::Deleted).await?;
                 transaction.commit().await?;
                 Ok(true)
@@ -463,52 +480,42 @@ impl Controller {
         transaction.delete(&Salvaged { volume: volume.id, count: volume.salvages });
         transaction.delete(&Work::Creation.on(&volume.name));
         transaction.delete(&Work::Salvage.on(&volume.id.to_string()));
-        transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
+        let era = self.catalog.era().await?;
+        transaction.put(&VolumeName {
+            id: volume.id,
+            name: volume.name.clone(),
+            deleted: true,
+            era,
+        });
         transaction.commit().await?;
         self.targets.forget(volume.id);
-        Ok(self.remove_replicas(volume.id, 0, DELETED, &volume.placement.shards).await
-            > REPLICAS / 2)
+        let obeyed = self.deletions().erase(volume.id, &volume.placement.shards).await;
+        // In a move, or after a salvage, its majority may be on other shards.
+        Ok(obeyed > REPLICAS / 2 && volume.leaving.is_empty())
     }
 
     /// `as_of` is the version of the placement under which they were found to be needless, and
-    /// `salvages` is the history that was found to have that placement. Returns how many obeyed.
+    /// `salvages` is the history that was found to have that placement.
     pub async fn remove_replicas(
         &self,
         volume: VolumeId,
         salvages: u16,
         as_of: u64,
         shards: &[ShardId],
-    ) -> usize {
-        let as_of = if as_of == DELETED {
-            let Ok(era) = self.catalog.get::<Era>("").await else { return 0 };
-            DELETED | era.unwrap_or_default().number
-        } else {
-            as_of
-        };
+    ) {
         let command = || Command::Remove { volume, salvages, as_of };
         let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
-        let answers = join_all(shards.iter().map(remove)).await;
-        let obeyed = answers.iter().filter(|answer| matches!(answer, Some(Ok(_)))).count();
-        // If one replica missed its volume's deletion, the others may have too. An idle one would
-        // notice nothing, and keep its space until its shard's next audit.
-        let mut others = BTreeSet::new();
-        for answer in answers {
-            if let Some(Ok(Done::Deleted(members))) = answer {
-                others.extend(members.into_iter().filter(|shard| !shards.contains(shard)));
-            }
-        }
-        join_all(others.iter().map(remove)).await;
-        obeyed
+        join_all(shards.iter().map(remove)).await;
     }
 }
 
 /// Makes a volume nameless in every row that names it, and returns what stands for its name.
-async fn take_name(mut transaction: Transaction, mut volume: Volume) -> Result<String> {
+async fn take_name(mut transaction: Transaction, mut volume: Volume, era: u64) -> Result<String> {
     let (id, name) = (volume.id, nameless(&volume));
     transaction.delete(&volume);
     (volume.name, volume.attachment) = (name.clone(), None);
     transaction.put(&volume);
-    transaction.put(&VolumeName { id, name: name.clone(), deleted: false });
+    transaction.put(&VolumeName { id, name: name.clone(), deleted: false, era });
     volume.placed().iter().for_each(|placed| transaction.put(placed));
     if let Some(moving) = transaction.get::<Move>(&id.to_string()).await? {
         transaction.put(&Move { name: name.clone(), ..moving });

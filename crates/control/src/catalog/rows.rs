@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
-pub use baton_proto::admin::DELETED;
 use baton_proto::admin::{self, Limits, Listing, Moment, Site};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
@@ -190,6 +189,9 @@ pub struct VolumeName {
     pub id: VolumeId,
     pub name: String,
     pub deleted: bool,
+    /// That of its deletion, or of the loss of its name. Until then, the latest era in which a catalog
+    /// is known to have reached its nodes.
+    pub era: u64,
 }
 
 /// The index from a shard to the volumes that are placed on it.
@@ -256,6 +258,8 @@ pub struct Left {
 #[derive(Serialize, Deserialize)]
 pub struct Erased {
     pub snapshot: SnapshotId,
+    /// That of its deletion.
+    pub era: u64,
 }
 
 /// An event of a volume's history. Each overwrites the oldest of a few slots, so the history stays

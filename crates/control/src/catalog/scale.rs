@@ -61,7 +61,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
         };
         transaction.get::<Volume>(&volume.name).await?;
         transaction.put(&volume);
-        transaction.put(&VolumeName { id, name: volume.name.clone(), deleted: false });
+        transaction.put(&VolumeName { id, name: volume.name.clone(), deleted: false, era: 0 });
         volume.placed().iter().for_each(|placed| transaction.put(placed));
         for change in [Change::Target, Change::Owner] {
             transaction.put(&Happening::new(

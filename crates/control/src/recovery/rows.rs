@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::{self as api, MigrationState, NodeMode};
 use baton_plan::rebuild::{self as plan, Contents, Socket};
-use baton_proto::admin::{self, Listing};
+use baton_proto::admin::{self, Deletion, Listing};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Label, Record, VolumeId};
 
@@ -17,6 +17,7 @@ use super::rewrite::Rewrite;
 use super::survey::Surveyed;
 use crate::catalog::Row;
 use crate::catalog::rows::*;
+use crate::deletions::Deletions;
 use crate::failure::Result;
 use crate::members::Targets;
 
@@ -53,10 +54,15 @@ pub async fn write(
     }
     tables.add_snapshots(contents);
     tables.add_volumes(contents);
+    // A repeat of such a call must not pass for confirmed.
+    for work in rewrite.catalog().all::<Unfinished>(&Work::Deletion.on("").key()).await? {
+        let counts = |(it, _): (Deletion, u64)| contents.deletions.contains_key(&it.tombstone());
+        tables.unfinished.extend(Deletions::of(&work).is_ok_and(counts).then_some(work));
+    }
 
     relabel(targets, &tables.volumes, contents).await;
     write_members(rewrite, surveyed).await?;
-    write_names(rewrite, &tables.volumes, &contents.deleted).await?;
+    write_names(rewrite, &tables.volumes, surveyed).await?;
     write_migrations(rewrite, tables.migrations, contents).await?;
     rewrite.replace(&Vec::from_iter(tables.volumes.iter().flat_map(Volume::placed))).await?;
     rewrite.replace(&tables.volumes).await?;
@@ -64,8 +70,11 @@ pub async fn write(
     rewrite.replace(&contents.salvaged).await?;
     rewrite.put(&tables.superseded).await?;
     rewrite.put(&tables.left).await?;
-    let erased = surveyed.erased.iter().map(|&snapshot| Erased { snapshot });
-    rewrite.put(&erased.collect::<Vec<_>>()).await?;
+    let erased = contents.deletions.iter().filter_map(|(&it, &era)| match Deletion::of(it) {
+        Deletion::Snapshot(snapshot) => Some(Erased { snapshot, era }),
+        _ => None,
+    });
+    rewrite.replace(&erased.collect::<Vec<_>>()).await?;
     rewrite.replace(&tables.attachments).await?;
     rewrite.replace(&tables.exported).await?;
     rewrite.replace(&tables.snapshots).await?;
@@ -326,11 +335,22 @@ async fn relabel(targets: &Targets, volumes: &[Volume], contents: &Contents) {
 async fn write_names(
     rewrite: &mut Rewrite,
     live: &[Volume],
-    deleted: &BTreeSet<VolumeId>,
+    Surveyed { contents, reached, .. }: &Surveyed,
 ) -> Result<()> {
-    let live =
-        live.iter().map(|it| VolumeName { id: it.id, name: it.name.clone(), deleted: false });
-    let deleted = deleted.iter().map(|&id| VolumeName { id, name: id.to_string(), deleted: true });
+    let date = |it: Deletion| contents.deletions.get(&it.tombstone()).copied();
+    let live = live.iter().map(|&Volume { id, ref name, .. }| {
+        let found = &contents.volumes[&id];
+        let seen = plan::last_use(&found.state, Deletion::Name(id));
+        let era = date(Deletion::Name(id)).unwrap_or(match found.is_confirmed {
+            true => contents.era,
+            false => reached.get(&id).map_or(seen, |&era| era.max(seen)),
+        });
+        VolumeName { id, name: name.clone(), deleted: false, era }
+    });
+    let deleted = contents.deleted.iter().map(|&id| {
+        let era = date(Deletion::Volume(id)).expect("only a tombstone deletes a volume");
+        VolumeName { id, name: id.to_string(), deleted: true, era }
+    });
     rewrite.replace(&live.chain(deleted).collect::<Vec<_>>()).await
 }
 

@@ -7,7 +7,7 @@ use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
 use baton_proto::admin::{Command, Deletion, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
-use baton_proto::{Generation, Record, Salvaged, SnapshotId};
+use baton_proto::{Generation, Record, Salvaged};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -29,8 +29,8 @@ pub struct Surveyed {
     pub contents: Contents,
     /// The nodes that were listed, and have not said even what they remember.
     pub unheard: BTreeSet<NodeId>,
-    /// The snapshots that the old catalog or a node knows to be deleted.
-    pub erased: BTreeSet<SnapshotId>,
+    /// The eras in the old catalog's rows of the volumes that have names.
+    pub reached: BTreeMap<VolumeId, u64>,
     /// Some shard has a tombstone of a volume that is in use.
     pub has_stale_tombstones: bool,
     silent_hosts: BTreeSet<String>,
@@ -67,28 +67,30 @@ impl Surveyed {
         });
         let heard: BTreeSet<_> = in_turn(hosts.collect()).await.into_iter().flatten().collect();
 
-        let names = catalog.all::<VolumeName>("").await?;
-        for row in names.iter().filter(|row| row.deleted) {
-            survey.lock().add_recorded(Deletion::Volume(row.id), old_era);
+        let mut reached = BTreeMap::new();
+        for VolumeName { id, name, deleted, era } in catalog.all("").await? {
+            match (deleted, is_nameless(&name)) {
+                (true, _) => survey.lock().add_recorded(Deletion::Volume(id), era),
+                (false, true) => survey.lock().add_recorded(Deletion::Name(id), era),
+                (false, false) => _ = reached.insert(id, era),
+            }
         }
-        let mut erased: BTreeSet<_> =
-            catalog.all::<Erased>("").await?.iter().map(|it| it.snapshot).collect();
+        let erased = catalog.all::<Erased>("").await?.into_iter();
+        let mut erased: BTreeMap<_, _> = erased.map(|it| (it.snapshot, it.era)).collect();
         for release in catalog.all::<Release>("").await? {
             if let Record::DeleteSnapshot(id) = release.record {
-                erased.insert(id);
+                erased.entry(id).or_insert(old_era);
             }
+        }
+        for (id, era) in erased {
+            survey.lock().add_recorded(Deletion::Snapshot(id), era);
         }
         let salvaged = catalog.all::<Salvaged>("").await?;
         survey.lock().add_salvaged(salvaged);
         for volume in catalog.all::<Volume>("").await? {
             survey.lock().add_remembered(volume.id, remembered(&volume, old_era));
-            if is_nameless(&volume.name) {
-                survey.lock().add_recorded(Deletion::Name(volume.id), old_era);
-            }
         }
         let has_stale_tombstones = survey.lock().weigh_tombstones();
-        erased.extend(survey.lock().deleted_snapshots());
-        survey.lock().add_deleted_snapshots(erased.iter().copied());
         let volumes = survey.lock().to_confirm().into_iter();
         in_turn(volumes.map(|(id, shards)| ask_target(targets, id, shards, &survey)).collect())
             .await;
@@ -96,7 +98,7 @@ impl Surveyed {
         let contents = survey.into_inner().conclude(&roster, old_era.max(roster.era()));
         let mut silent_hosts = contents.hosts();
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
-        Ok(Self { roster, contents, unheard, erased, has_stale_tombstones, silent_hosts })
+        Ok(Self { roster, contents, unheard, reached, has_stale_tombstones, silent_hosts })
     }
 
     pub fn report(&self) -> api::Rebuild {

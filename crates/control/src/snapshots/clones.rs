@@ -43,6 +43,7 @@ impl Clones<'_> {
             transaction.commit().await?;
             return Err(Failure::SnapshotLost(from.snapshot.clone(), from.volume.clone()));
         };
+        self.0.deletions.note_use(std::slice::from_ref(&source), Some(snapshot.id)).await?;
         let pin = self.0.new_number(&states).await?;
         let source = Source {
             volume: source.id,
@@ -147,6 +148,7 @@ impl Clones<'_> {
         let deed = Some(Deed::Revert(snapshot.id));
         intent.check_volume(&volume, deed)?;
         let state = self.0.targets.describe(&volume).await?.description.state;
+        self.0.deletions.note_use(std::slice::from_ref(&volume), Some(snapshot.id)).await?;
         let is_under_way = state.snapshots.origin().is_some_and(|it| it.snapshot == snapshot.id);
         if is_under_way && state.snapshots.was_reverted_by(state.ownership.highest) {
             // This call is a repeat, and no host has had the volume since.

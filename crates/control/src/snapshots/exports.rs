@@ -171,6 +171,9 @@ impl Exports<'_> {
                 CONTENDED
             });
         }
+        for id in export.since_id().into_iter().chain([snapshot.id]) {
+            self.0.deletions.note_use(volumes, Some(id)).await?;
+        }
         let label =
             |it| self.0.targets.label(it, Label::Reader(export.generation, export.host.clone()));
         try_join_all(volumes.iter().map(label).collect::<Vec<_>>()).await?;

@@ -58,7 +58,7 @@ impl Holds<'_> {
         let commit = async |&id| {
             let Some(volume) = self.0.volume(id).await? else { return Ok(()) };
             let record = match release.record {
-                Record::DeleteSnapshot(it) => Snapshots(self.0).deletion(id, it).await?,
+                Record::DeleteSnapshot(it) => Snapshots(self.0).deletion(&volume, it).await?,
                 ref record => record.clone(),
             };
             self.0.targets.commit(&volume, record).await.map(drop)

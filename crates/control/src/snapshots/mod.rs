@@ -54,6 +54,7 @@ pub struct Parts<'a> {
     pub links: &'a Links,
     pub targets: &'a Targets,
     pub fleet: &'a Fleet,
+    pub deletions: Deletions<'a>,
     pub metrics: &'a SnapshotMetrics,
 }
 
@@ -100,8 +101,11 @@ impl<'a> Snapshots<'a> {
             let is_same = taken.disks.iter().map(|disk| &disk.volume).eq(&new.volumes)
                 && taken.volume_ids().zip(named).all(|(id, it)| it.is_none_or(|it| it.id == id))
                 && !self.may_be_back_from_deletion(taken).await?;
-            let exists = || Failure::Exists("snapshot", new.name.clone());
-            return is_same.then(|| shown(taken.clone(), &HashMap::new())).ok_or_else(exists);
+            if !is_same {
+                return Err(Failure::Exists("snapshot", new.name.clone()));
+            }
+            self.0.deletions.note_use(&self.0.volumes_of(taken).await?, Some(taken.id)).await?;
+            return Ok(shown(taken.clone(), &HashMap::new()));
         }
         let mut volumes = subjects(&mut transaction, &new.volumes).await?;
         let states = self.0.states(&volumes).await?;
@@ -136,9 +140,7 @@ impl<'a> Snapshots<'a> {
     }
 
     pub async fn delete(&self, name: &str, intent: &Intent) -> Result<()> {
-        let Parts { catalog, links, fleet, .. } = self.0;
-        let (mut transaction, deletions) =
-            (catalog.transaction(), Deletions { catalog, links, fleet });
+        let (mut transaction, deletions) = (self.0.catalog.transaction(), self.0.deletions);
         let snapshot = transaction.get::<Snapshot>(name).await?;
         let Some(snapshot) = snapshot.filter(|it| !intent.began_on_other_than(it.id.0)) else {
             return deletions.confirm_earlier("snapshot", name).await;
@@ -147,9 +149,17 @@ impl<'a> Snapshots<'a> {
         if let Some(export) = snapshot.exports.first() {
             return Err(Failure::Exported { snapshot: snapshot.name, host: export.host.clone() });
         }
-        let work = Deletions::work("snapshot", name, Deletion::Snapshot(snapshot.id));
+        let era = match self.0.catalog.era().await? {
+            era if era < snapshot.id.0 => era,
+            _ => {
+                let volumes: Vec<_> = snapshot.volume_ids().map(|id| self.0.volume(id)).collect();
+                let volumes = try_join_all(volumes).await?.into_iter().flatten();
+                deletions.date(&Vec::from_iter(volumes)).await?
+            }
+        };
+        let work = Deletions::work("snapshot", name, Deletion::Snapshot(snapshot.id), era);
         transaction.put(&work);
-        let is_heard = self.erase(transaction, &snapshot).await?;
+        let is_heard = self.erase(transaction, &snapshot, era).await?;
         deletions.confirm(&work, is_heard).await
     }
 
@@ -261,7 +271,7 @@ impl<'a> Snapshots<'a> {
         let states = self.0.states(volumes).await?;
         let parts = states.iter().map(|state| &state.snapshots);
         let Some(parts) = baton_proto::Snapshot::if_whole(snapshot.id, parts) else {
-            self.erase(transaction, &snapshot).await?;
+            self.erase(transaction, &snapshot, self.0.catalog.era().await?).await?;
             self.0.metrics.undone.inc();
             return Ok(None);
         };
@@ -280,11 +290,16 @@ impl<'a> Snapshots<'a> {
     }
 
     /// Returns whether its volumes' logs have the deletion.
-    async fn erase(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Result<bool> {
+    async fn erase(
+        &self,
+        mut transaction: Transaction,
+        snapshot: &Snapshot,
+        era: u64,
+    ) -> Result<bool> {
         transaction.delete(snapshot);
         transaction.delete(&Work::Snapshot.on(&snapshot.name));
         if snapshot.id.0 <= self.0.catalog.era().await? {
-            transaction.put(&Erased { snapshot: snapshot.id });
+            transaction.put(&Erased { snapshot: snapshot.id, era });
         }
         let record = Record::DeleteSnapshot(snapshot.id);
         Holds::end(&mut transaction, snapshot.id.0, record, snapshot.volume_ids().collect())

@@ -5,6 +5,7 @@
 //! committed one. An export that it lacks is opened again by repeating its call.
 //! A snapshot that only the log has was missed by a rebuild, and is entered in the catalog.
 
+use baton_proto::admin::Deletion;
 use baton_proto::limits::PINS_MAX;
 use baton_proto::{Grant, Label, Pin, Reader, Record, SnapshotId, SnapshotLabel, State};
 use baton_proto::{Stamp, VolumeId};
@@ -36,7 +37,7 @@ impl Snapshots<'_> {
             } else if self.0.generations.may_have_given(id.0).await?
                 || self.0.catalog.get::<Erased>(&id.to_string()).await?.is_some()
             {
-                records.push(self.deletion(volume.id, id).await?);
+                records.push(self.deletion(volume, id).await?);
             } else if let Some(label) = label {
                 self.enter(volume, label, snapshot).await?;
             }
@@ -68,8 +69,11 @@ impl Snapshots<'_> {
     ///
     /// A clone's pin may have gone to a history that a salvage was just ending. So may any record that
     /// comes before this one, and so they go together.
-    pub(super) async fn deletion(&self, volume: VolumeId, snapshot: SnapshotId) -> Result<Record> {
-        let mut pins = self.pins_of_clones(volume).await?;
+    pub(super) async fn deletion(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Record> {
+        if let Some(Erased { era, .. }) = self.0.catalog.get(&snapshot.to_string()).await? {
+            self.0.deletions.check(volume, Deletion::Snapshot(snapshot), era).await?;
+        }
+        let mut pins = self.pins_of_clones(volume.id).await?;
         pins.retain(|pin| pin.snapshot == snapshot);
         pins.sort_by_key(|pin| pin.generation);
         // A source takes no more, so the latest have yet to be founded.

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{absentees, leftovers};
 use crate::catalog::Row;
-use crate::catalog::rows::{DELETED, Ended, Migration, Volume, VolumeName};
+use crate::catalog::rows::{Ended, Migration, Volume, VolumeName};
 use crate::catalog::rows::{WRITES_MAX, now_ms};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
@@ -104,7 +104,7 @@ impl<'a> Auditor<'a> {
             let row = self.controller.catalog.get::<VolumeName>(&id.to_string()).await;
             if matches!(row, Ok(Some(VolumeName { deleted: true, .. }))) {
                 tracing::info!(%shard, volume = %id, "removing a deleted volume's replica");
-                self.controller.remove_replicas(id, 0, DELETED, &[shard]).await;
+                self.controller.deletions().erase(id, &[shard]).await;
             }
         };
         join_all(chosen.into_iter().map(remove_if_deleted).collect::<Vec<_>>()).await;
@@ -121,7 +121,7 @@ impl<'a> Auditor<'a> {
         let audit = async |(id, shard): (VolumeId, ShardId)| -> Result<()> {
             match self.controller.catalog.get::<VolumeName>(&id.to_string()).await? {
                 Some(row) if row.deleted => {
-                    self.controller.remove_replicas(id, 0, DELETED, &[shard]).await;
+                    self.controller.deletions().erase(id, &[shard]).await;
                 }
                 Some(row) => {
                     let volume = self.controller.catalog.get::<Volume>(&row.name).await?;

@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use baton_proto::admin::{Command, Done};
+use baton_proto::admin::{Command, DELETED, Done};
 use baton_proto::{Party, ShardId, VolumeId};
 use tokio::time::timeout;
 
 use super::moves::record_placement;
-use crate::catalog::rows::{DELETED, Left, Placed, Volume, VolumeName};
+use crate::catalog::rows::{Left, Placed, Volume, VolumeName};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 
@@ -27,7 +27,10 @@ async fn try_to_clear(controller: &Controller, shard: ShardId) -> Result<bool> {
     for id in held.into_iter().filter(|id| !placed.contains(id)) {
         if let Ok(Some((salvages, as_of))) = leftover_as_of(controller, id, shard).await {
             tracing::info!(%shard, volume = %id, "removing a leftover replica");
-            controller.remove_replicas(id, salvages, as_of, &[shard]).await;
+            match as_of {
+                DELETED => is_clean &= controller.deletions().erase(id, &[shard]).await > 0,
+                _ => controller.remove_replicas(id, salvages, as_of, &[shard]).await,
+            }
         } else {
             is_clean = false;
         }

@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::catalog::Transaction;
-use crate::catalog::rows::{DELETED, Happening, Left, Move, Placed, Volume, VolumeName};
+use crate::catalog::rows::{Happening, Left, Move, Placed, Volume, VolumeName};
 use crate::catalog::rows::{Work, event};
 use crate::controller::Controller;
 use crate::failure::Result;
@@ -98,7 +98,7 @@ impl Mover {
             let Some(moving) = moving.filter(|it| it.name == name) else { return Ok(()) };
             transaction.delete(&moving);
             transaction.commit().await?;
-            self.controller.remove_replicas(id, 0, DELETED, &moving.from).await;
+            self.controller.deletions().erase(id, &moving.from).await;
             return Ok(());
         };
         if volume.founders.is_some() {

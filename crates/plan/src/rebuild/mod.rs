@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::{Deletion, HeldCopy, HeldExport};
 use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, SnapshotId, State, VolumeId};
-use baton_proto::{Ownership, Reader, Salvaged};
+use baton_proto::{Ownership, Salvaged};
 
 pub use self::attachments::{Attachment, Disk, Migration};
 pub use self::roster::Roster;
@@ -42,10 +42,13 @@ pub struct Survey {
     volumes: BTreeMap<VolumeId, Found>,
     /// As an old catalog has them.
     remembered: BTreeMap<VolumeId, State>,
-    /// Whether or not they count. Each has the latest era whose catalog is known to have had it.
+    /// Each with its era. Once they have been weighed, only those that count.
     tombstones: BTreeMap<VolumeId, u64>,
-    /// Those of them that the old catalog has.
+    undone: BTreeSet<VolumeId>,
+    /// The tombstones that the old catalog has.
     recorded: BTreeSet<VolumeId>,
+    /// The [last use](last_use) in any copy, by the tombstone that it would outweigh.
+    uses: BTreeMap<VolumeId, u64>,
     deleted: BTreeSet<VolumeId>,
     /// Those that are deleted but held, whatever their logs say.
     nameless: BTreeSet<VolumeId>,
@@ -74,6 +77,9 @@ pub struct Contents {
     pub era: u64,
     pub volumes: Volumes,
     pub deleted: BTreeSet<VolumeId>,
+    /// The era of each deletion that counts, by its tombstone. It is never raised, since absent
+    /// nodes may know of a later use.
+    pub deletions: BTreeMap<VolumeId, u64>,
     /// Also of volumes that are left out, since a replica from before the salvage may yet return.
     pub salvaged: Vec<Salvaged>,
     pub attachments: Vec<Attachment>,
@@ -111,6 +117,7 @@ pub struct Volume {
 impl Survey {
     pub fn add_copy(&mut self, shard: ShardId, HeldCopy { volume, is_set_aside, state }: HeldCopy) {
         self.disks.extend(state.members.iter().map(|member| (member.disk, member.shard.node)));
+        self.add_uses(volume, &state);
         let rank =
             |state: &State, is_set_aside: bool| (state.salvages(), !is_set_aside, state.applied);
         let mut new = Found { state, is_set_aside, is_confirmed: false, copies: BTreeSet::new() };
@@ -126,12 +133,21 @@ impl Survey {
         self.volumes.insert(volume, new);
     }
 
+    fn add_uses(&mut self, volume: VolumeId, state: &State) {
+        let snapshots = state.snapshots.live().map(|it| Deletion::Snapshot(it.id));
+        for deletion in snapshots.chain([Deletion::Volume(volume), Deletion::Name(volume)]) {
+            let latest = self.uses.entry(deletion.tombstone()).or_default();
+            *latest = last_use(state, deletion).max(*latest);
+        }
+    }
+
     /// A volume that the catalog still has, with its label, size and placement as a state.
     pub fn add_remembered(&mut self, volume: VolumeId, state: State) {
+        self.add_uses(volume, &state);
         self.remembered.insert(volume, state);
     }
 
-    /// One that the old catalog has, which is of this era.
+    /// One that the old catalog has, with the era in its row.
     pub fn add_recorded(&mut self, deletion: Deletion, era: u64) {
         self.recorded.insert(deletion.tombstone());
         self.add_tombstones(vec![(deletion.tombstone(), era)]);
@@ -149,35 +165,15 @@ impl Survey {
     /// a rebuild that missed it has brought it back, and it has been used since. Returns
     /// whether there is such a one.
     pub fn weigh_tombstones(&mut self) -> bool {
-        let mut tombstones = self.tombstones.clone();
-        let count = tombstones.len();
-        // A clone's pin keeps what it needs, even of a deleted snapshot.
-        let mut exported = BTreeMap::<SnapshotId, u64>::new();
-        let pins = self.volumes.values().flat_map(|found| found.state.snapshots.pins());
-        for pin in pins.filter(|pin| matches!(pin.reader, Reader::Host(_))) {
-            for id in pin.since.into_iter().chain([pin.snapshot]) {
-                let latest = exported.entry(id).or_default();
-                *latest = pin.generation.0.max(*latest);
-            }
-        }
-        tombstones.retain(|&tombstone, era| {
-            let last = era.saturating_add(ERA_LEAP);
-            let id = match Deletion::of(tombstone) {
-                Deletion::Volume(id) | Deletion::Name(id) => id,
-                Deletion::Snapshot(id) => return exported.get(&id).is_none_or(|&it| it <= last),
-            };
-            let found = self.volumes.get(&id).map(|found| &found.state);
-            let mut states = found.into_iter().chain(self.remembered.get(&id));
-            states.all(|state| highest_given(state) <= last)
-        });
-        let is_any_undone = tombstones.len() < count;
+        let is_undone = |tombstone: &VolumeId, era: &mut u64| {
+            self.uses.get(tombstone).is_some_and(|&last_use| outweighs(last_use, *era))
+        };
+        self.undone = self.tombstones.extract_if(.., is_undone).map(|(it, _)| it).collect();
         for (&id, state) in &mut self.remembered {
-            let name = Deletion::Name(id).tombstone();
-            state.labels.is_deleted &=
-                tombstones.contains_key(&name) || !self.recorded.contains(&name);
+            state.labels.is_deleted &= !self.undone.contains(&Deletion::Name(id).tombstone());
         }
-        self.add_deleted(tombstones.into_keys());
-        is_any_undone
+        self.add_deleted(Vec::from_iter(self.tombstones.keys().copied()));
+        !self.undone.is_empty()
     }
 
     /// By tombstones that have been weighed.
@@ -189,15 +185,6 @@ impl Survey {
                 Deletion::Snapshot(id) => self.deleted_snapshots.insert(id),
             };
         }
-    }
-
-    pub fn deleted_snapshots(&self) -> &BTreeSet<SnapshotId> {
-        &self.deleted_snapshots
-    }
-
-    /// By an old catalog. Their volumes' logs may have yet to hear of it.
-    pub fn add_deleted_snapshots(&mut self, snapshots: impl IntoIterator<Item = SnapshotId>) {
-        self.deleted_snapshots.extend(snapshots);
     }
 
     /// By a node, or by an old catalog. No salvage is ever undone, so any one's word will do.
@@ -305,10 +292,24 @@ impl Survey {
                 marks.entry(node).or_default().push((disk, mark));
             });
         }
+        let named = volumes.iter().filter(|(_, it)| !it.state.labels.is_deleted);
+        let named = named.flat_map(|(&id, it)| {
+            [Deletion::Volume(id), Deletion::Name(id)]
+                .map(|deletion| (deletion, "volume", &it.name))
+        });
+        let taken =
+            snapshots.taken.iter().map(|it| (Deletion::Snapshot(it.id), "snapshot", &it.name));
+        for (_, kind, name) in
+            named.chain(taken).filter(|it| self.undone.contains(&it.0.tombstone()))
+        {
+            notes.push(format!(
+                "{kind} {name} was deleted, but is kept, since it may have been used later"
+            ));
+        }
         let mut deleted = self.deleted;
         if roster.blind_spot().is_some() {
-            // A volume may have come back, and be in use on the absent nodes. A row would erase it
-            // when they return. With no row, they call for a rebuild that can weigh its tombstone.
+            // A volume may have come back, and be in use on the absent nodes. With no row, whichever
+            // brings it calls for a rebuild that can weigh its tombstone.
             let is_new = |id: &_| self.tombstones.contains_key(id) && !self.recorded.contains(id);
             deleted.retain(|id| seen.contains(id) || !is_new(id));
         }
@@ -318,6 +319,7 @@ impl Survey {
             era,
             volumes,
             deleted,
+            deletions: self.tombstones,
             salvaged,
             attachments,
             snapshots,
@@ -351,7 +353,8 @@ impl Survey {
     fn highest_number(&self) -> u64 {
         let ids = self.volumes.keys().chain(self.remembered.keys()).chain(&self.deleted);
         let numbers = self.volumes.values().map(|found| highest_given(&found.state));
-        ids.map(|id| id.0).chain(numbers).max().unwrap_or(0)
+        let eras = self.tombstones.values().chain(self.uses.values()).copied();
+        ids.map(|id| id.0).chain(numbers).chain(eras).max().unwrap_or(0)
     }
 
     /// An old catalog adds only what the logs can't know: a deletion that never reached one, and
@@ -463,11 +466,25 @@ impl Sockets<'_> {
     }
 }
 
+/// A number of the latest era in which what this would delete is known to have been used.
+pub fn last_use(state: &State, deletion: Deletion) -> u64 {
+    match deletion {
+        Deletion::Volume(_) | Deletion::Name(_) => highest_given(state),
+        Deletion::Snapshot(id) => state.labels.used_in(Some(id)),
+    }
+}
+
+/// Whether that use came after a rebuild which was later than a deletion of this era, and missed it.
+pub fn outweighs(last_use: u64, era: u64) -> bool {
+    last_use >= era.saturating_add(ERA_LEAP)
+}
+
 /// Only of the numbers that controllers have given out. A host can make up a snapshot's id.
 fn highest_given(state: &State) -> u64 {
     let pins = state.snapshots.pins().iter().map(|pin| pin.generation.0);
     let labelled = state.snapshots.kept().iter().filter_map(|it| state.labels.snapshot(it.id));
-    pins.chain(labelled.map(|it| it.id.0)).fold(state.ownership.highest.0, Ord::max)
+    let numbers = pins.chain(labelled.map(|it| it.id.0)).chain([state.labels.used_in(None)]);
+    numbers.fold(state.ownership.highest.0, Ord::max)
 }
 
 /// The name is cut short if there is no room for both.

@@ -61,6 +61,13 @@ impl Roster {
         }
     }
 
+    /// Whether a rebuild without these nodes would pass for complete, and so miss what only they know.
+    pub fn could_do_without(cluster: Recollection, absent: &BTreeSet<NodeId>) -> bool {
+        let mut roster = Self::new(BTreeMap::new(), cluster);
+        roster.present = roster.absent().filter(|node| !absent.contains(node)).collect();
+        absent.is_empty() || roster.blind_spot().is_none()
+    }
+
     pub fn era(&self) -> u64 {
         self.era
     }
@@ -98,8 +105,9 @@ impl Roster {
         let racks = |nodes: &mut dyn Iterator<Item = &Listing>| {
             BTreeSet::from_iter(nodes.map(|it| it.site.rack.clone())).len()
         };
+        let mut in_use = self.present().filter(|it| it.site.mode != NodeMode::Removed);
         let is_one_rack =
-            racks(&mut absent.iter().copied()) == 1 && racks(&mut self.present()) >= REPLICAS - 1;
+            racks(&mut absent.iter().copied()) == 1 && racks(&mut in_use) >= REPLICAS - 1;
         if self.present.is_empty() {
             Some("no node has answered".into())
         } else if absent.len() > 1 && !is_one_rack {

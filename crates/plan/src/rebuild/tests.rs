@@ -198,12 +198,17 @@ fn a_tombstone_is_not_made_final_while_its_volume_may_be_in_use_out_of_sight() {
 
 #[test]
 fn a_leftover_makes_no_tombstone_final_while_its_volume_may_be_in_use_out_of_sight() {
-    baton_known_bug::known_bug!("L45" fails with "its replicas are erased when they return");
     let mut survey = Survey::default();
     survey.add_copy(shard(1), held(1, &log("a", [])));
     survey.add_tombstones(vec![(VolumeId(1), 0)]);
     survey.weigh_tombstones();
     let contents = survey.conclude(&roster(6, &[1, 2, 3]), 0);
+
+    // The absent nodes return, for a rebuild that starts from this one's rows.
+    let mut later = self::survey(&[log("a", own(grant(ERA_LEAP + 5, "h1", 0, None)))]);
+    contents.deletions.iter().for_each(|(&it, &era)| later.add_recorded(Deletion::of(it), era));
+    later.weigh_tombstones();
+    let contents = later.conclude(&roster(6, &[1, 2, 3, 4, 5, 6]), contents.era);
     assert!(contents.deleted.is_empty(), "its replicas are erased when they return");
 }
 
@@ -375,6 +380,20 @@ fn a_rebuild_is_whole_with_one_rack_away_and_no_more() {
     let is_whole = |nodes, present| roster(nodes, present).blind_spot().is_none();
     assert!(is_whole(3, &[1, 2]) && is_whole(6, &[1, 2, 4, 5]));
     assert!(!is_whole(3, &[1]) && !is_whole(6, &[1, 2, 3, 4]) && !is_whole(3, &[]));
+}
+
+#[test]
+fn a_deletion_needs_nodes_that_no_complete_rebuild_could_do_without() {
+    let is_enough = |cluster: Recollection, nodes: &[u64]| {
+        !Roster::could_do_without(cluster, &nodes.iter().map(|&it| shard(it).node).collect())
+    };
+    assert!(!is_enough(recollection(3), &[]) && !is_enough(recollection(3), &[3]));
+    assert!(!is_enough(recollection(6), &[1, 4]) && is_enough(recollection(6), &[1, 2]));
+    let mut one_rack = recollection(5);
+    one_rack.nodes.iter_mut().for_each(|it| it.site.rack.clear());
+    assert!(!is_enough(one_rack.clone(), &[1]) && is_enough(one_rack, &[1, 4]));
+    let revoked = ["n1", "n2"].map(|it| Identity::new(Role::Node, it)).into();
+    assert!(is_enough(Recollection { revoked, ..recollection(3) }, &[3]));
 }
 
 #[test]
