@@ -35,7 +35,7 @@ or the peer is sick. [In a calm cluster](silence.md) it waits less.
 
 - **The first false verdict came from the store's clock.** It dated a read from the previous turn, which on an idle shard is up to 50 ms earlier. The drives' latency metric had always had that error.
 - **A narrow link was invisible.** With fair queueing, a connection that carries only heartbeats is as quick as ever, and it was the "best third". Links that bring data now go first.
-- **Stale figures condemned a node** when all nodes became distant at once: its peers' last heartbeats dated from before the fault. A comparison now needs one fresh figure.
+- **Stale figures condemned a node** when all nodes became distant at once: its peers' last heartbeats dated from before the fault. A comparison now needs one fresh figure. [A fresh heartbeat can carry a stale one too](bug-T18-everyone-far.md).
 - **We made a shard that hears nobody advertise 400 ms.** Every shard does at its start, and that blinded its peers for eight seconds.
 - **A dial gave up after 200 ms.** So with all nodes 400 ms apart, connections that TCP had timed out were never made again, and I/O stalled until the fault ended. One overdue connect is now left open beside the later ones.
 - A verdict can't tell a node whose link is narrow from one that is offered too much, if only its own link is full. It is condemned in both cases.

@@ -814,3 +814,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `use_volumes_that_came_back` | It attached at once after a rebuild, and got 404 if the host had not yet rejoined. | It waits for that host. | As strict, by the diff: all demands are the same. What it avoids is real: that 404 is marked as not retryable. |
+
+## T18's mark
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `nodes_that_are_all_suddenly_far_apart…` | It was marked as one that may fail, while T18 was open. | It is word for word as it was before the mark. | Not yet reviewed. |

@@ -74,7 +74,7 @@ pub struct Heartbeat {
     pub verdict: Verdict,
     /// It has been slow only while it was given more work than before.
     pub is_overloaded: bool,
-    /// The part of its latency which even its best links add, idle ones included.
+    /// What even its best links add, idle ones included, or may add for all that it has measured lately.
     pub link_us: u32,
     /// What it has sent to the receiver since its last heartbeat.
     pub segments: Segments,

@@ -7,7 +7,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP};
 
 use super::PeerSample;
 use super::judge::is_far_slower;
-use crate::tuning::{LASTING, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, LASTING, STUCK_AFTER};
 
 /// What a lost segment costs when no other follows it: Linux's least retransmission timeout.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
@@ -82,6 +82,17 @@ impl LinkMonitor {
     fn round_trip(&self) -> Duration {
         self.tcp_round_trip.map_or(self.round_trip, |tcp| tcp.min(self.round_trip))
     }
+}
+
+/// How slow all of a shard's links may have become, unless some heartbeat has just come back quickly.
+///
+/// The other figures trail a sudden delay by a second or more. TCP times out, so that its average stands
+/// still, and a silent link keeps the round trip that it last had. A peer that learns of the same delay
+/// sooner must not take it for its own fault.
+pub fn unrefuted_delay(peers: &[PeerSample]) -> Duration {
+    let fresh = peers.iter().filter(|peer| peer.is_fresh);
+    let quickest = fresh.map(|peer| peer.link.round_trip).min().unwrap_or(LASTING);
+    if quickest < ANSWER_TIME { Duration::ZERO } else { quickest }
 }
 
 /// The links that show whether this shard's own is narrow, given what even its `best` add.

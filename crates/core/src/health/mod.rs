@@ -114,6 +114,8 @@ pub struct Monitor {
     load: LoadMonitor,
     latency: Envelope,
     best_links: Envelope,
+    /// See [`link::unrefuted_delay`]. It is not averaged, or a glitch would blind peers for seconds.
+    unrefuted_delay: Duration,
     /// With the queue that the shard itself puts on the drive, since peers' writes meet that too.
     flush: Envelope,
     jitter: Envelope,
@@ -138,6 +140,7 @@ impl Monitor {
         let explained = 2 * (drive.flush.max(self.flush.0) + lateness);
         let best = link::own_share(peers.iter().map(|peer| peer.link).collect(), explained);
         self.best_links.add(best.0 + best.1);
+        self.unrefuted_delay = link::unrefuted_delay(peers);
         let telling = link::telling(peers, self.best_links.0);
         let (round_trip, loss) = link::own_share(telling, explained);
         let latency = Latency { round_trip, loss, cpu: lateness, flush, read };
@@ -186,9 +189,9 @@ impl Monitor {
         self.latency.0
     }
 
-    /// What even its best links add. A peer is not to blame for a link to it that is no worse.
+    /// What even its best links may add. A peer is not to blame for a link to it that is no worse.
     pub fn best_links(&self) -> Duration {
-        self.best_links.0
+        self.best_links.0.max(self.unrefuted_delay)
     }
 
     /// How much longer than usual to wait for any peer.
@@ -199,7 +202,7 @@ impl Monitor {
 
 /// The median. Of two peers it is the slower, since a commit without this shard needs both.
 fn typical_latency<'a>(peers: impl Iterator<Item = &'a PeerSample<'a>>) -> Option<Duration> {
-    let mut latencies: Vec<_> = peers.map(|peer| peer.latency).collect();
+    let mut latencies: Vec<_> = peers.map(|peer| peer.latency.max(peer.best_links)).collect();
     latencies.sort_unstable();
     latencies.get(latencies.len() / 2).copied()
 }

@@ -20,6 +20,7 @@ struct Conditions {
     read: Duration,
     drive_bytes_per_s: u64,
     peers: [Duration; 2],
+    peers_best_links: Duration,
     are_peers_stale: bool,
 }
 
@@ -49,7 +50,7 @@ impl Rig {
                 node: NodeId(peer as u64),
                 link: &self.links[peer],
                 latency: it.peers[peer],
-                best_links: Duration::ZERO,
+                best_links: it.peers_best_links,
                 is_fresh: !it.are_peers_stale,
             });
             self.monitor.tick(self.now, it.lateness, self.drive, &peers);
@@ -98,6 +99,29 @@ fn a_shard_is_not_blamed_for_a_peers_trouble_or_everyones_or_its_own_load() {
     ];
     for (case, conditions) in blameless.into_iter().enumerate() {
         assert_eq!(Rig::default().run(ms(10_000), conditions), Verdict::Healthy, "case {case}");
+    }
+}
+
+#[test]
+fn a_shard_is_not_blamed_for_a_distance_that_its_peers_have_yet_to_measure() {
+    let peers = [
+        // Their links are silent, with the figures that they had before.
+        Conditions { are_peers_stale: true, ..calm() },
+        // Their heartbeats show it, and TCP's average does not.
+        Conditions { own_queue: ms(400), ..calm() },
+    ];
+    for (case, conditions) in peers.into_iter().enumerate() {
+        let (mut rig, mut peer) = (Rig::default(), Rig::default());
+        let mut run = |span, own, its| {
+            peer.run(HEARTBEAT_INTERVAL, its);
+            let peers = [peer.monitor.advertised_latency(); 2];
+            rig.run(span, Conditions { peers, peers_best_links: peer.monitor.best_links(), ..own })
+        };
+        let distant = Conditions { round_trips: [ms(400); 2], ..calm() };
+        assert_eq!(run(ms(3000), calm(), calm()), Verdict::Healthy);
+        assert_eq!(run(ms(3000), distant, conditions), Verdict::Healthy, "case {case}");
+        // One quick round trip is enough to make them witnesses again.
+        assert!(run(LASTING + ms(100), distant, calm()).is_sick(), "case {case}");
     }
 }
 

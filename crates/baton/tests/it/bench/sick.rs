@@ -33,6 +33,5 @@ fn loss_everywhere_moves_no_target() {
 
 #[test]
 fn nodes_that_are_all_suddenly_far_apart_find_each_other_again_and_move_no_target() {
-    baton_known_bug::known_bug!("T18" may fail with "failed: a target moved\n  left: 1.0");
-    assert_eq!(most_changes("everyone-far"), 0.0, "a target moved");
+    assert_eq!(most_changes("everyone-far"), 0.0);
 }
