@@ -297,7 +297,11 @@ impl Client {
         to: &str,
     ) -> Result<Migration, Error> {
         let (id, attachment, to) = (id.to_owned(), attachment.to_owned(), to.to_owned());
-        self.post("migrations", &NewMigration { id, attachment, to }).await
+        self.create_migration(&NewMigration { id, attachment, to, hold_writes: false }).await
+    }
+
+    pub async fn create_migration(&self, new: &NewMigration) -> Result<Migration> {
+        self.post("migrations", new).await
     }
 
     pub async fn migration(&self, id: &str) -> Result<Migration, Error> {

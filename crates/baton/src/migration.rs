@@ -1,6 +1,6 @@
 //! `baton migration`
 
-use baton_api::{Client, Meant, Migration};
+use baton_api::{Client, Meant, Migration, NewMigration};
 
 use crate::error::Error;
 use crate::hypervisor::{self, Dialect};
@@ -37,6 +37,10 @@ enum Verb {
         attachment: String,
         #[arg(long, value_name = "HOST")]
         to: String,
+        /// Make the destination's writes wait for `switch` or `finish`. Use it if the guest may start
+        /// there before you know that the source has let go of it
+        #[arg(long)]
+        hold_writes: bool,
     },
     /// List every migration
     #[command(alias = "ls")]
@@ -70,11 +74,12 @@ impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let meaning = async |id: &str| api.migration(id).await.map(|it| api.meaning(it.meant()));
         match self {
-            Self::Begin { id, attachment, to } => {
+            Self::Begin { id, attachment, to, hold_writes } => {
                 // No attachment has generation 0. A repeat is answered though its VM is gone.
                 let found = if_found(api.attachment(&attachment).await)?;
                 let api = api.meaning(found.map_or(Meant::generation(0), |it| it.meant()));
-                out.show(&api.begin_migration(&id, &attachment, &to).await?, describe)
+                let new = NewMigration { id, attachment, to, hold_writes };
+                out.show(&api.create_migration(&new).await?, describe)
             }
             Self::List => out.list(api.all::<Migration>().await?),
             Self::Show { id, only: None } => out.show(&api.migration(&id).await?, describe),

@@ -79,8 +79,14 @@ fn agent() -> Agent {
         salvages: 0,
     }];
     let mut agent = Agent::new(0, Time(0));
-    let export =
-        Export { attachment: "vm".into(), grant: GRANT, claimed: true, volumes, snapshot: None };
+    let export = Export {
+        attachment: "vm".into(),
+        grant: GRANT,
+        claimed: true,
+        holds_writes: false,
+        volumes,
+        snapshot: None,
+    };
     agent.export(Time(0), export).expect("the export is sound");
     agent.handle_link(Time(0), Party::Shard(shard_id(0)), Link::Up);
     agent

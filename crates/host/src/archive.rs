@@ -196,6 +196,7 @@ mod tests {
             attachment: "vm".into(),
             grant: Grant { generation: Generation(generation), host: HostId(u64::MAX) },
             claimed: true,
+            holds_writes: false,
             volumes: Vec::new(),
             snapshot: None,
         }

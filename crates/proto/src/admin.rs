@@ -503,6 +503,8 @@ pub struct Export {
     pub grant: Grant,
     /// Every claim is known to be committed, so the first write need not make them.
     pub claimed: bool,
+    /// Until it is claimed, a write waits, and makes no claim.
+    pub holds_writes: bool,
     /// The first is the lead volume.
     pub volumes: Vec<ExportedVolume>,
     pub snapshot: Option<ExportedSnapshot>,

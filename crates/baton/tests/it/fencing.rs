@@ -230,3 +230,53 @@ fn a_zombie_stays_fenced_when_the_vm_returns_to_its_host() {
     successor.assert_fenced();
     assert!(returned.read(Zombie::BLOCKS) == before, "a zombie's write has landed");
 }
+
+/// The VM runs at both ends, and its copy at the destination has a write under way.
+fn start_unasked(cluster: &TestCluster) -> (Vm, thread::JoinHandle<Result<(), Error>>) {
+    let mut source = Vm::attach(cluster);
+    cluster.baton("migration begin m --attachment vm --to h2 --hold-writes").ok();
+    let exports = cluster.api.get("migrations/m").ok::<Migration>().exports;
+    // The hold must outlast both of these.
+    cluster.process("h2").kill().unwrap();
+    cluster.revive("h2");
+    cluster.baton("volume resize second 2G").ok();
+    let mut destination = Vm::connect("h2", exports.clone());
+    let held = thread::spawn(move || Client::connect(&exports["third"])?.write(0, &[2; 4096]));
+    for round in 0..20 {
+        let data = noise(round, BLOCK as usize);
+        source.assert_owner(cluster, &data);
+        assert!(destination.read(1).iter().all(|it| *it == data));
+        thread::sleep(Duration::from_millis(50));
+    }
+    assert!(!held.is_finished());
+    (source, held)
+}
+
+#[test]
+fn held_writes_go_on_at_a_switch_or_a_finish() {
+    for step in ["switch", "finish"] {
+        let cluster = TestCluster::start();
+        let (mut source, held) = start_unasked(&cluster);
+        let moved: Migration = cluster.api.step("m", step).ok();
+        held.join().unwrap().unwrap();
+        source.assert_fenced();
+        assert_eq!(Vm::connect("h2", moved.exports).read(1)[2], [2; 4096]);
+    }
+}
+
+#[test]
+fn held_writes_fail_at_an_abort() {
+    let cluster = TestCluster::start();
+    let (mut source, held) = start_unasked(&cluster);
+    let before = source.read(1);
+    cluster.api.step("m", "abort").ok::<Migration>();
+    assert!(held.join().unwrap().is_err_and(|it| it.is_fenced()));
+    assert!(source.read(1) == before);
+}
+
+#[test]
+fn a_migration_that_holds_no_writes_does_not_pass_for_one_that_does() {
+    let cluster = TestCluster::start();
+    Vm::attach(&cluster).begin(&cluster, "m");
+    cluster.baton("migration begin m --attachment vm --to h2 --hold-writes").failed(4, "exists");
+}

@@ -180,7 +180,7 @@ impl Controller {
             }
             let (vm, to) = (attachment.name.clone(), new.host.clone());
             let id = format!("connection-{:016x}", rand::random::<u64>());
-            let migration = api::NewMigration { id, attachment: vm, to };
+            let migration = api::NewMigration { id, attachment: vm, to, hold_writes: false };
             // A volume that is not one of the disks can join only when they have moved.
             attachment.connections.extend(is_disk.then_some(new));
             self.record_migration(&mut transaction, attachment, &migration).await?;

@@ -70,7 +70,20 @@ impl Controller {
             salvages: self.fleet.roster().salvages.get(&volume.id).copied().unwrap_or(0),
         };
         let volumes = volumes.iter().map(exported).collect();
-        Export { attachment: attachment.to_owned(), grant, claimed, volumes, snapshot: None }
+        Export {
+            attachment: attachment.to_owned(),
+            grant,
+            claimed,
+            holds_writes: false,
+            volumes,
+            snapshot: None,
+        }
+    }
+
+    pub(super) fn destination_export(&self, migration: &Migration, volumes: &[Volume]) -> Export {
+        let Migration { attachment, to, generation, holds_writes, .. } = migration;
+        let export = self.export_of(attachment, grant(to, *generation), false, volumes);
+        Export { holds_writes: *holds_writes, ..export }
     }
 
     /// Returns the path of the export's socket.
@@ -243,12 +256,7 @@ impl Controller {
             && migration.socket.is_some()
         {
             let volumes = volumes_of(transaction, &migration.disks).await?;
-            exports.push(self.export_of(
-                name,
-                grant(&migration.to, migration.generation),
-                false,
-                &volumes,
-            ));
+            exports.push(self.destination_export(&migration, &volumes));
         }
         Ok(exports)
     }

@@ -62,7 +62,9 @@ impl Controller {
         let migration = match transaction.get::<Migration>(&new.id).await? {
             Some(old) if old.attachment == new.attachment && old.to == new.to => {
                 let named = self.catalog.get::<Attachment>(&new.attachment).await?;
-                if named.is_some_and(|named| named.id != old.attachment_id) {
+                if named.is_some_and(|named| named.id != old.attachment_id)
+                    || new.hold_writes && !old.holds_writes
+                {
                     return Err(Failure::Exists("migration", old.id));
                 }
                 old
@@ -162,6 +164,7 @@ impl Controller {
             state: State::Open,
             begun_ms: now_ms(),
             may_have_moved: false,
+            holds_writes: new.hold_writes,
         };
         (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
         transaction.put(&attachment);
@@ -264,6 +267,14 @@ impl Handoff<'_> {
             self.transaction.put(&self.migration);
             self.transaction.commit().await?;
         }
+        let Migration { state, holds_writes, attachment, .. } = &self.migration;
+        if *holds_writes
+            && before == State::Open
+            && matches!(state, State::Switched | State::Finished)
+        {
+            // A guest waits for this. If it fails, the reconciler repeats it.
+            drop(self.controller.update_exports(attachment).await);
+        }
         Ok(())
     }
 
@@ -300,7 +311,7 @@ impl Handoff<'_> {
         if try_join_all(offers.collect::<Vec<_>>()).await?.contains(&Outcome::Fenced) {
             return Err(Failure::Fenced(name.clone()));
         }
-        let export = controller.export_of(name, self.destination(), false, &self.volumes);
+        let export = controller.destination_export(&self.migration, &self.volumes);
         self.migration.socket = Some(controller.export(export).await?);
         self.transaction.put(&self.migration);
         Ok(self.transaction.commit().await?)

@@ -381,6 +381,8 @@ pub struct Migration {
     pub begun_ms: u64,
     /// The source was silent when a connection ended, so the VM may have left it unannounced.
     pub may_have_moved: bool,
+    /// Only a call switches it. A rebuild forgets this, but the destination does not.
+    pub holds_writes: bool,
 }
 
 /// The index by which migrations are forgotten, long after their end.

@@ -182,6 +182,7 @@ impl Tables {
             state: if it.is_finished { MigrationState::Finished } else { MigrationState::Open },
             begun_ms: now_ms(),
             may_have_moved: false,
+            holds_writes: false,
         }));
         let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);
         let ended = labels.flat_map(|labels| labels.ended_migrations());
@@ -205,6 +206,7 @@ impl Tables {
                 },
                 begun_ms: now_ms(),
                 may_have_moved: false,
+                holds_writes: false,
             });
         }
         self.attachments.push(Attachment {

@@ -206,6 +206,7 @@ impl Exports<'_> {
             attachment: snapshot.name.clone(),
             grant,
             claimed: false,
+            holds_writes: false,
             volumes: volumes.collect(),
             snapshot: Some(ExportedSnapshot { since }),
         };

@@ -33,6 +33,8 @@ pub struct Attachment {
     grant: Grant,
     /// Every claim is committed, as this agent has seen or a controller has said.
     claimed: bool,
+    /// Only a controller makes the claims.
+    holds_writes: bool,
     snapshot: Option<ExportedSnapshot>,
     /// The switch is over, one way or the other.
     settled: bool,
@@ -72,6 +74,7 @@ impl Attachment {
             grant: export.grant,
             snapshot,
             claimed: false,
+            holds_writes: false,
             settled: false,
             asked_at: Time(0),
             disks: Vec::new(),
@@ -80,6 +83,7 @@ impl Attachment {
 
     pub fn update(&mut self, cx: &mut Context, export: Export) {
         self.claimed |= export.claimed;
+        self.holds_writes |= export.holds_writes;
         self.settled = false;
         let mut former = std::mem::take(&mut self.disks);
         for volume in export.volumes {
@@ -103,6 +107,7 @@ impl Attachment {
             attachment: self.name.clone(),
             grant: self.grant,
             claimed: self.claimed,
+            holds_writes: self.holds_writes,
             volumes: self.disks.iter().map(Disk::exported).collect(),
             snapshot: self.snapshot.clone(),
         }
@@ -162,7 +167,7 @@ impl Attachment {
             }
         } else if is_over(&disks[0]) {
             disks.iter_mut().for_each(Disk::send_claim);
-        } else if disks.iter().any(Disk::wants_to_write) {
+        } else if !self.holds_writes && disks.iter().any(Disk::wants_to_write) {
             disks[0].send_claim();
         }
     }

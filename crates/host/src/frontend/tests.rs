@@ -40,6 +40,7 @@ impl Host {
             attachment: "vm".into(),
             grant: GRANT,
             claimed: true,
+            holds_writes: false,
             volumes,
             snapshot: None,
         };

@@ -106,7 +106,14 @@ impl Catalog {
             salvages: 0,
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();
-        Export { attachment: vm.to_string(), grant, claimed, volumes, snapshot: None }
+        Export {
+            attachment: vm.to_string(),
+            grant,
+            claimed,
+            holds_writes: false,
+            volumes,
+            snapshot: None,
+        }
     }
 
     pub fn next_generation(&mut self) -> Generation {

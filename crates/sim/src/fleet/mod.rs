@@ -91,8 +91,14 @@ impl Fleet {
         self.generation.0 += 1;
         let grant = Grant { generation: self.generation, host: HostId(host as u64) };
         let volumes = placements.iter().map(|&shards| self.create(shards, grant)).collect();
-        let export =
-            Export { attachment: vm.to_string(), grant, claimed: true, volumes, snapshot: None };
+        let export = Export {
+            attachment: vm.to_string(),
+            grant,
+            claimed: true,
+            holds_writes: false,
+            volumes,
+            snapshot: None,
+        };
         self.command(host, Command::Export(Box::new(export)));
     }
 

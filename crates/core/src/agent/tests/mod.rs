@@ -83,6 +83,7 @@ impl Story {
                 attachment: "vm".into(),
                 grant: GRANT,
                 claimed: false,
+                holds_writes: false,
                 volumes,
                 snapshot: None,
             },
