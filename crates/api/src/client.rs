@@ -300,7 +300,7 @@ impl Client {
         self.create_migration(&NewMigration { id, attachment, to, hold_writes: false }).await
     }
 
-    pub async fn create_migration(&self, new: &NewMigration) -> Result<Migration> {
+    pub async fn create_migration(&self, new: &NewMigration) -> Result<Migration, Error> {
         self.post("migrations", new).await
     }
 

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterVersion, Labelled, Labelling};
 
 const LABEL_FILE: &str = "baton.toml";
+/// The formats of version 18 changed from commit to commit. This is the form that is released.
+const EDITION: u8 = 1;
 /// A process that has just been killed keeps its lock until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -38,6 +40,12 @@ pub enum Problem {
     #[error("was left untouched: it has format {0}")]
     UnknownFormat(#[from] UnknownVersion),
     #[error(
+        "was left untouched: it has an unreleased form of version 18, which this build can't read. \
+         Copy its volumes to a new cluster: `baton volume export` with the build that made it, and \
+         `baton volume import` with this one"
+    )]
+    OtherEdition,
+    #[error(
         "has an unreadable {LABEL_FILE} ({0}); if the folder is this member's, delete that file"
     )]
     BadLabel(String),
@@ -50,6 +58,8 @@ pub enum Problem {
 struct Label {
     /// The cluster's version.
     format: Version,
+    #[serde(default)]
+    edition: u8,
     cluster: String,
     member: String,
 }
@@ -80,8 +90,12 @@ impl DataFolder {
     /// Locks the folder and checks its label. A new folder is made, and nothing is written in it.
     pub fn claim(path: impl AsRef<Path>, cluster: &str, member: &str) -> Result<Self, FolderError> {
         let path = path.as_ref().to_owned();
-        let ours =
-            Label { format: Version::OLDEST, cluster: cluster.into(), member: member.into() };
+        let ours = Label {
+            format: Version::OLDEST,
+            edition: EDITION,
+            cluster: cluster.into(),
+            member: member.into(),
+        };
         match lock(&path).and_then(|lock| Ok((check_label(&path, &ours)?, lock))) {
             Ok((found, lock)) => {
                 let label = Label { format: found.unwrap_or(ours.format), ..ours };
@@ -172,6 +186,9 @@ fn check_label(folder: &Path, ours: &Label) -> Result<Option<Version>, Problem> 
     let Format { format } = toml::from_slice(&text).map_err(bad)?;
     format.check()?;
     let found: Label = toml::from_slice(&text).map_err(bad)?;
+    if found.edition != ours.edition {
+        return Err(Problem::OtherEdition);
+    }
     if found.cluster != ours.cluster {
         return Err(Problem::OtherCluster { found: found.cluster, ours: ours.cluster.clone() });
     }
@@ -231,6 +248,15 @@ mod tests {
         assert!(second_claim("c1", "n1").is_ok());
         assert!(matches!(second_claim("c2", "n1"), Err(Problem::OtherCluster { .. })));
         assert!(matches!(second_claim("c1", "n2"), Err(Problem::OtherMember { .. })));
+    }
+
+    #[test]
+    fn a_folder_of_an_unreleased_form_of_version_18_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let label = "format = 18\ncluster = 'c1'\nmember = 'n1'";
+        fs::write(folder.path().join(LABEL_FILE), label).unwrap();
+        let error = DataFolder::claim(&folder, "c1", "n1").unwrap_err();
+        assert!(error.to_string().contains("an unreleased form of version 18"), "{error}");
     }
 
     #[test]

@@ -239,7 +239,7 @@ fn start_unasked(cluster: &TestCluster) -> (Vm, thread::JoinHandle<Result<(), Er
     // The hold must outlast both of these.
     cluster.process("h2").kill().unwrap();
     cluster.revive("h2");
-    cluster.baton("volume resize second 2G").ok();
+    cluster.baton("volume grow second --size 2G").ok();
     let mut destination = Vm::connect("h2", exports.clone());
     let held = thread::spawn(move || Client::connect(&exports["third"])?.write(0, &[2; 4096]));
     for round in 0..20 {
