@@ -9,7 +9,9 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage, Space};
-use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
+use baton_proto::{
+    Blocks, BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply,
+};
 use baton_proto::{Extent, Generation, HostId, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -91,6 +93,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     dirty: Vec<VolumeId>,
     wanted_fills: Vec<(VolumeId, Option<Extent>)>,
+    wanted_peeks: VecDeque<(VolumeId, Blocks)>,
     awaiting_steady_peers: BTreeSet<VolumeId>,
     takeovers: VecDeque<Takeover>,
     last_generation: Generation,
@@ -127,6 +130,7 @@ impl<S: Store> Context<S> {
             alarms: BinaryHeap::new(),
             dirty: Vec::new(),
             wanted_fills: Vec::new(),
+            wanted_peeks: VecDeque::new(),
             awaiting_steady_peers: BTreeSet::new(),
             takeovers: VecDeque::new(),
             last_generation: Generation::default(),
@@ -205,7 +209,11 @@ impl<S: Store + ?Sized> Context<S> {
     /// When the first alarm or wanted fill is due.
     pub fn poll_timeout(&self) -> Option<Time> {
         let alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
-        if self.wanted_fills.is_empty() { alarm } else { Some(self.now) }
+        if self.wanted_fills.is_empty() && self.wanted_peeks.is_empty() {
+            alarm
+        } else {
+            Some(self.now)
+        }
     }
 
     pub fn set_alarm(&mut self, at: Time, volume: VolumeId) {
@@ -230,6 +238,15 @@ impl<S: Store + ?Sized> Context<S> {
     /// The volume has an origin to fill itself from. A read may be waiting for one extent.
     pub fn want_fill(&mut self, volume: VolumeId, awaited: Option<Extent>) {
         self.wanted_fills.push((volume, awaited));
+    }
+
+    /// A read waits for these blocks of an unfilled extent.
+    pub fn want_peek(&mut self, volume: VolumeId, blocks: Blocks) {
+        self.wanted_peeks.push_back((volume, blocks));
+    }
+
+    pub fn pop_wanted_peek(&mut self) -> Option<(VolumeId, Blocks)> {
+        self.wanted_peeks.pop_front()
     }
 
     pub fn pop_wanted_fill(&mut self) -> Option<(VolumeId, Option<Extent>)> {

@@ -123,6 +123,16 @@ pub trait Store {
     /// For a node that has no room for [`fill`](Self::fill). It changes nothing, but reads that begin
     /// at once find those blocks, and later ones may. A full store does the same with a patch.
     fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
+    /// Reads blocks of an unfilled extent as they would be after its fill, given what the origin has
+    /// in just those. It changes nothing, and ends as [`read`](Self::read) does.
+    fn read_as_filled(
+        &mut self,
+        ticket: Ticket,
+        volume: VolumeId,
+        snapshot: Option<SnapshotId>,
+        blocks: Blocks,
+        origin: &Payload,
+    );
     /// About how many more bytes the volume would take after a revert, counted as
     /// [`held_alone`](Self::held_alone) does.
     fn growth_by_revert(

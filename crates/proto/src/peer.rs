@@ -42,6 +42,17 @@ pub enum PeerMessage {
     Repaid(Loan),
     /// Ahead of a change of members: the highest that the sender has witnessed on their disks.
     Marks(Vec<(DiskId, Mark)>),
+    /// Asks for only those blocks of a loan that a read waits for. It is not repaid.
+    Peek {
+        loan: Loan,
+        blocks: Blocks,
+    },
+    Shown {
+        loan: Loan,
+        blocks: Blocks,
+        /// All of them, or none.
+        data: Option<Payload>,
+    },
 }
 
 /// One extent of a snapshot, for a volume whose origin that is.

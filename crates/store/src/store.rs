@@ -4,11 +4,12 @@ use std::io;
 use std::time::Duration;
 
 use baton_core::store::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, Snapshot, SnapshotId, State, Time,
-    Version, VolumeId,
+    Blocks, Entry, Extent, Index, Outcome, Payload, Position, ReplicaId, Snapshot, SnapshotId,
+    State, Time, Version, VolumeId,
 };
 use roaring::RoaringBitmap;
 
@@ -16,7 +17,7 @@ use crate::checkpoint::Checkpointer;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
-use crate::index::{Change, Loss, Volume};
+use crate::index::{Change, Loss, Volume, within};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
@@ -354,6 +355,26 @@ impl<Q: Queue> Store for ShardStore<Q> {
 
     fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
         self.jobs.keep(volume, self.patch_of_origin(volume, extent, blocks));
+    }
+
+    fn read_as_filled(
+        &mut self,
+        ticket: Ticket,
+        volume: VolumeId,
+        snapshot: Option<SnapshotId>,
+        blocks: Blocks,
+        origin: &Payload,
+    ) {
+        let (extent, mut contents) =
+            (blocks.extent(), vec![Content::Damaged; EXTENT_BLOCKS as usize]);
+        for (nth, block) in within(blocks, extent).enumerate() {
+            let data = origin.data.slice(nth * BLOCK_BYTES..(nth + 1) * BLOCK_BYTES);
+            contents[usize::from(block)] =
+                Content::Data(Payload { data, sums: vec![origin.sums[nth]] });
+        }
+        let patch = self.patch_of_origin(volume, extent, contents);
+        let task = Task::Read(ticket, snapshot, blocks);
+        self.jobs.start_with(&mut self.engine, key(volume, extent), task, patch);
     }
 
     fn growth_by_revert(

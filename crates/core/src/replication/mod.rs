@@ -23,7 +23,9 @@ mod target;
 
 use baton_proto::admin::{Busy, Report, Takeover};
 use baton_proto::peer::{Appended, Body, Envelope, PeerMessage};
-use baton_proto::{DiskId, Extent, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{
+    Blocks, DiskId, Extent, Index, Payload, ReplicaId, Request, ShardId, Stamp, Time, VolumeId,
+};
 
 pub use self::catch_up::{join, would_join_diverged};
 use self::doubt::Doubt;
@@ -313,6 +315,13 @@ impl Replica {
             self.repairing(cx, |repair, cx, group| {
                 repair.handle_borrowed(cx, group, extent, verdict, is_awaited);
             });
+            self.settle(cx);
+        }
+    }
+
+    pub fn handle_peeked(&mut self, cx: &mut Context, blocks: Blocks, data: &Payload) {
+        if let Some(target) = &mut self.target {
+            target.handle_peeked(cx, &self.group, blocks, data);
             self.settle(cx);
         }
     }

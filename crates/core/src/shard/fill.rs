@@ -63,10 +63,10 @@ enum Step {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tried([Option<ShardId>; REPLICAS]);
+pub struct Tried([Option<ShardId>; REPLICAS]);
 
 impl Tried {
-    fn and(mut self, lender: ShardId) -> Self {
+    pub fn and(mut self, lender: ShardId) -> Self {
         self.0.rotate_right(1);
         self.0[0] = Some(lender);
         self
@@ -97,6 +97,11 @@ impl Fills {
             }
             _ => None,
         })
+    }
+
+    /// How many extents are being borrowed because something waits for them.
+    pub fn awaited(&self) -> usize {
+        self.borrowing.values().filter(|it| it.is_awaited).count()
     }
 
     fn has_room(&self) -> bool {
@@ -143,6 +148,7 @@ impl<S: Store + 'static> Shard<S> {
                 _ => break,
             }
         }
+        self.peek();
         while let Some((volume, extent)) = self.cx.pop_wanted_fill() {
             match extent {
                 None => self.fills.schedule(volume, now),
@@ -212,7 +218,7 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn origin(&self, volume: VolumeId) -> Option<Origin> {
+    pub(super) fn origin(&self, volume: VolumeId) -> Option<Origin> {
         let state = self.cx.store.state(volume).filter(|_| self.replicas.contains_key(&volume))?;
         state.snapshots.origin().cloned()
     }
@@ -267,7 +273,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     /// The background may have asked for the extent already, and be waiting in a queue.
-    fn fill_now(&mut self, volume: VolumeId, extent: Extent) {
+    pub(super) fn fill_now(&mut self, volume: VolumeId, extent: Extent) {
         match self.fills.borrowing.get(&(volume, extent)) {
             None | Some(Borrowing { is_awaited: false, step: Step::Asking { .. } }) => {
                 self.borrow(volume, extent, Tried::default(), true);
@@ -276,7 +282,6 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    /// Asks the next lender that is in touch. One that is slow comes last.
     fn borrow(&mut self, volume: VolumeId, extent: Extent, tried: Tried, is_awaited: bool) {
         let origin = self.origin(volume).filter(|it| {
             self.may_fill(volume, extent, it.version, Space::Scarce)
@@ -285,6 +290,26 @@ impl<S: Store + 'static> Shard<S> {
         let Some(origin) = origin else {
             return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
         };
+        let Some((lender, loan)) = self.next_loan(volume, extent, origin, tried) else {
+            return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
+        };
+        let until = self.cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
+        let step = Step::Asking { lender, tried, until };
+        self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
+        match lender == self.cx.id {
+            true => self.handle_borrow(lender, loan, is_awaited),
+            false => self.cx().send_peer(lender, PeerMessage::Borrow { loan, is_awaited }),
+        }
+    }
+
+    /// The next lender that is in touch, and what to ask of it. One that is slow comes last.
+    pub(super) fn next_loan(
+        &mut self,
+        volume: VolumeId,
+        extent: Extent,
+        origin: Origin,
+        tried: Tried,
+    ) -> Option<(ShardId, Loan)> {
         let lenders = self.lenders(volume, &origin);
         lenders.iter().for_each(|lender| self.cx().need_peer(*lender));
         let is_in_touch = |it: ShardId| it == self.cx.id || self.cx.peers.touch(it) > Touch::Lost;
@@ -294,19 +319,7 @@ impl<S: Store + 'static> Shard<S> {
         };
         let left =
             lenders.into_iter().filter(|it| is_in_touch(*it) && !tried.0.contains(&Some(*it)));
-        let Some(lender) = left.min_by_key(is_slow) else {
-            return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
-        };
-        let until = self.cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
-        let step = Step::Asking { lender, tried, until };
-        self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
-        let Origin { source, snapshot, index, version } = origin;
-        let source = source.map_or(volume, |(source, _)| source);
-        let loan = Loan { borrower: volume, version, source, snapshot, index, extent };
-        match lender == self.cx.id {
-            true => self.handle_borrow(lender, loan, is_awaited),
-            false => self.cx().send_peer(lender, PeerMessage::Borrow { loan, is_awaited }),
-        }
+        Some((left.min_by_key(is_slow)?, loan(volume, extent, origin)))
     }
 
     /// This shard first, if it is one. Otherwise each borrower begins with a different lender.
@@ -343,4 +356,10 @@ impl<S: Store + 'static> Shard<S> {
         }
         self.with(volume, |replica, cx| replica.handle_borrowed(cx, extent, verdict, is_awaited));
     }
+}
+
+pub fn loan(borrower: VolumeId, extent: Extent, origin: Origin) -> Loan {
+    let Origin { source, snapshot, index, version } = origin;
+    let source = source.map_or(borrower, |(source, _)| source);
+    Loan { borrower, version, source, snapshot, index, extent }
 }

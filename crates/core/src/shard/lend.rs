@@ -140,10 +140,8 @@ impl<S: Store + 'static> Shard<S> {
         }
         let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
             && self.loans.gathering.len() < FETCHES_PER_SHARD;
-        // After a salvage, the same id may name other contents.
-        let is_same = |snapshot: &Snapshot| snapshot.index == loan.index;
         match self.cx.store.state(loan.source).filter(|_| may_lend) {
-            Some(state) if state.snapshots.get_kept(loan.snapshot).is_some_and(is_same) => {
+            Some(_) if self.has_snapshot_of(loan) => {
                 let ticket = self.cx().ticket();
                 self.loans.gathering.insert(ticket, (borrower, loan));
                 self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
@@ -159,6 +157,14 @@ impl<S: Store + 'static> Shard<S> {
             }
             _ => self.answer_loan(borrower, loan, Vec::new(), false),
         }
+    }
+
+    pub(super) fn has_snapshot_of(&self, loan: Loan) -> bool {
+        // After a salvage, the same id may name other contents.
+        let is_same = |snapshot: &Snapshot| snapshot.index == loan.index;
+        let state = self.cx.store.state(loan.source);
+        self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
+            && state.and_then(|it| it.snapshots.get_kept(loan.snapshot)).is_some_and(is_same)
     }
 
     fn answer_loan(&mut self, borrower: ShardId, loan: Loan, blocks: Vec<Content>, is_final: bool) {

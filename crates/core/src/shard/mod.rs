@@ -10,6 +10,7 @@ mod departure;
 mod fill;
 mod heartbeat;
 mod lend;
+mod peek;
 mod salvage;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use self::census::Census;
 pub use self::departure::Departure;
 use self::fill::Fills;
 use self::lend::Loans;
+use self::peek::Peeks;
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
 pub use crate::context::Stats;
@@ -44,6 +46,7 @@ pub struct Shard<S> {
     histories: Histories,
     fills: Fills,
     loans: Loans,
+    peeks: Peeks,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -76,6 +79,7 @@ impl<S: Store + 'static> Shard<S> {
             histories: Histories::found_in(&store),
             fills: Fills::default(),
             loans: Loans::default(),
+            peeks: Peeks::default(),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -173,7 +177,15 @@ impl<S: Store + 'static> Shard<S> {
         let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
         let (peers, store) = (cx.peers.poll_timeout(), cx.store.poll_timeout());
-        let others = [cx.poll_timeout(), call, census, self.fills.next_at(), peers, store];
+        let others = [
+            cx.poll_timeout(),
+            call,
+            census,
+            self.fills.next_at(),
+            self.peeks.next_at(),
+            peers,
+            store,
+        ];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 
@@ -265,6 +277,7 @@ impl<S: Store + 'static> Shard<S> {
         self.quarantined.remove(&volume);
         self.fills.forget(volume);
         self.loans.forget(volume);
+        self.peeks.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
             replica.retire(&mut self.cx);
         }
@@ -298,6 +311,10 @@ impl<S: Store + 'static> Shard<S> {
                 let cx = self.cx();
                 marks.into_iter().for_each(|(disk, mark)| cx.identity.witness(disk, mark));
                 cx.identity.save_witnessed_runs(&mut cx.store);
+            }
+            PeerMessage::Peek { loan, blocks } => self.handle_peek(sender, loan, blocks),
+            PeerMessage::Shown { loan, blocks, data } => {
+                self.handle_shown(sender, loan, blocks, data)
             }
             PeerMessage::Repaid(loan) => self.handle_repaid(sender, loan),
             PeerMessage::Lent { loan, blocks, is_final } => {
@@ -338,6 +355,9 @@ impl<S: Store + 'static> Shard<S> {
                 }
                 StoreEvent::Merged { ticket, .. } if self.fills.is_merging(ticket) => {
                     self.handle_loan_merged(ticket)
+                }
+                StoreEvent::Read { ticket, result, .. } if self.peeks.is_showing(ticket) => {
+                    self.handle_peek_read(ticket, result.ok())
                 }
                 StoreEvent::Read { volume, .. }
                 | StoreEvent::Gathered { volume, .. }

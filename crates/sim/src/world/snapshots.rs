@@ -94,7 +94,11 @@ impl World {
     }
 
     pub(super) fn is_withheld(&self, from: Pid, message: &Message) -> bool {
-        let Message::Peer(PeerMessage::Borrow { loan, .. }) = message else { return false };
+        let Message::Peer(PeerMessage::Borrow { loan, .. } | PeerMessage::Peek { loan, .. }) =
+            message
+        else {
+            return false;
+        };
         self.faults.iter().any(|(_, it)| match *it {
             Fault::Withhold(of) => of == loan.borrower,
             Fault::WithholdFrom(of, shard) => (of, shard) == (loan.borrower, from),

@@ -67,6 +67,11 @@ impl Kept {
 }
 
 impl Overlay {
+    pub fn and(mut self, patch: Patch) -> Self {
+        self.0.push(Arc::new(patch));
+        self
+    }
+
     /// Those of the replica's gaps that would be left after the merges.
     pub fn narrow(&self, gaps: Gaps) -> Gaps {
         self.0.iter().fold(gaps, |gaps, patch| difference(gaps, &spoken_for(patch)))

@@ -183,6 +183,19 @@ impl Jobs {
         self.resume(engine, Job { key, task, pages, blocks, outline: None, overlay, reads: 0 });
     }
 
+    /// Starts a read that alone sees the patch, as if that had been kept.
+    pub fn start_with<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        key: ExtentKey,
+        task: Task,
+        patch: Patch,
+    ) {
+        let overlay = self.kept.overlay(key.0, key.1.extent()).and(patch);
+        let (pages, blocks) = Default::default();
+        self.resume(engine, Job { key, task, pages, blocks, outline: None, overlay, reads: 0 });
+    }
+
     /// For reads alone, in place of a merge.
     pub fn keep(&mut self, volume: VolumeId, patch: Patch) {
         self.kept.add(volume, patch, self.uptime);

@@ -80,6 +80,8 @@ struct Query {
     gleaning: Option<Box<Gleaning>>,
     /// Unless so, a repair has just failed, and the next waits for the alarm.
     has_paused: bool,
+    /// It has been tried with the origin's blocks, so only a fill can help.
+    has_peeked: bool,
     /// What it holds of the shard's budget.
     weight: usize,
     work: Work,
@@ -217,6 +219,7 @@ impl Target {
             asked_at: cx.now,
             gleaning: None,
             has_paused: true,
+            has_peeked: false,
             weight,
             work: Work::NotBegun,
         };
@@ -264,7 +267,41 @@ impl Target {
             }
         }
         query.glean(cx, group, &mut self.queries.gleaner);
-        query.question.extent().filter(|_| matches!(query.work, Work::Repairing))
+        let (Work::Repairing, Question::Read { blocks, .. }) = (&query.work, query.question) else {
+            return None;
+        };
+        if !query.has_peeked && cx.store.is_unfilled(group.volume, blocks.extent()) {
+            cx.want_peek(group.volume, blocks);
+            return None;
+        }
+        Some(blocks.extent())
+    }
+
+    /// This is what the volume's present origin has in those blocks.
+    pub fn handle_peeked(
+        &mut self,
+        cx: &mut Context,
+        group: &Group,
+        peeked: Blocks,
+        data: &Payload,
+    ) {
+        let is_unfilled = cx.store.is_unfilled(group.volume, peeked.extent());
+        for query in &mut self.queries.pending {
+            if let (Work::Repairing | Work::Postponed, Question::Read { grant, blocks }) =
+                (&query.work, query.question)
+                && blocks == peeked
+            {
+                query.has_peeked = true;
+                query.work = match access(group.state(cx), grant, blocks).map(snapshot_of) {
+                    Ok(snapshot) if is_unfilled => {
+                        let ticket = cx.ticket();
+                        cx.store.read_as_filled(ticket, group.volume, snapshot, blocks, data);
+                        Work::Reading { ticket, last_try: false }
+                    }
+                    _ => read(cx, group, grant, blocks, false),
+                };
+            }
+        }
     }
 
     pub fn handle_gleaned(
