@@ -138,6 +138,11 @@ pub enum Failure {
          are only three"
     )]
     Irreplaceable(String),
+    #[error(
+        "node {0} is being removed, and its volumes may still need it: wait until it is removed, or \
+         end that with `baton node undrain {0}` and then drain it"
+    )]
+    BeingRemoved(String),
     #[error("{0} has been revoked: it can join only under a new name")]
     Revoked(Identity),
     #[error("{0} can't revoke itself, since it may be the last controller: call another one")]
@@ -282,7 +287,7 @@ impl Failure {
             Migrating(_) => Code::Migrating,
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
-            WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
+            WouldLoseMajority { .. } | Irreplaceable(_) | BeingRemoved(_) => Code::Unsafe,
             OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)

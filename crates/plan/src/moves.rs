@@ -265,8 +265,10 @@ impl Planner {
         let starved = self.starved.get(&volume).into_iter().flatten();
         let avoided: Vec<_> = starved.map(|&(shard, _)| shard).chain(placement.shards).collect();
         let (mut shards, mut first) = (placement.shards, None);
+        let is_borrowed_from = description.state.snapshots.clones().next().is_some();
         for (cause, from) in due {
-            if cause >= Cause::Crowded && first.is_some() {
+            // A clone must still find the volume if it hears nothing of this step.
+            if (cause >= Cause::Crowded || is_borrowed_from) && first.is_some() {
                 break;
             }
             let to = self.way_back(from, &shards, moving, description).or_else(|| {

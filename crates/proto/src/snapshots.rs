@@ -146,6 +146,14 @@ impl Snapshots {
         &self.pins
     }
 
+    /// Those that may still be filling from this volume.
+    pub fn clones(&self) -> impl Iterator<Item = VolumeId> {
+        self.pins().iter().filter_map(|pin| match pin.reader {
+            Reader::Clone(clone) => Some(clone),
+            Reader::Host(_) => None,
+        })
+    }
+
     pub fn pin_of(&self, Grant { generation, host }: Grant) -> Option<&Pin> {
         self.pins
             .iter()

@@ -134,6 +134,10 @@ impl Controller {
         let mut node: Node = known(transaction.get(name).await?, "node", name)?;
         let roster = self.registrar.refresh().await?;
         match (node.mode, mode) {
+            // It still votes, and one mode can't say both that it is leaving and that it may be down.
+            (NodeMode::Removing, NodeMode::Draining) => {
+                return Err(Failure::BeingRemoved(node.name));
+            }
             (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
                 return Ok(self.show_node(node).await);
             }

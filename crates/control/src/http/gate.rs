@@ -121,8 +121,11 @@ impl Gate {
         let change = tokio::spawn(async move {
             let _turn = self.changes.enter().await?;
             caller.check()?;
+            // It may take effect though this controller does not live to answer it.
+            let body = String::from_utf8_lossy(&body);
+            tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, "begun");
             let response = next.run(request).await;
-            let (body, status) = (String::from_utf8_lossy(&body), response.status().as_u16());
+            let status = response.status().as_u16();
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, status);
             Ok(response)
         });

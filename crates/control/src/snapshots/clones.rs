@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_api as api;
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::{Extents, Generation, Outcome, Record, ShardId, SnapshotId, VolumeId};
+use futures_util::future::join_all;
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
@@ -17,6 +18,7 @@ use crate::intent::Intent;
 
 /// Half of what a call may take.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
+const TOLD_AT_ONCE: usize = 128;
 
 pub struct Clones<'a>(pub(super) Parts<'a>);
 
@@ -76,6 +78,21 @@ impl Clones<'_> {
             )),
             _ => Err(CONTENDED),
         })
+    }
+
+    /// Comes before each step of their source's move, which replaces one replica. So a clone always
+    /// knows of two that are there, and its reads need no controller.
+    pub async fn tell_all(&self, clones: &[VolumeId]) -> Result<()> {
+        let tell = async |id: &VolumeId| match self.0.volume(*id).await? {
+            Some(clone) if clone.founders.is_some() => Err(CONTENDED),
+            _ => self.tend(&id.0.to_string()).await,
+        };
+        let mut told = Ok(());
+        for some in clones.chunks(TOLD_AT_ONCE) {
+            let tellings: Vec<_> = some.iter().map(tell).collect();
+            told = told.and(join_all(tellings).await.into_iter().collect());
+        }
+        told
     }
 
     /// Tells a clone where its source has moved to, and lets the source go once the clone is full.

@@ -109,6 +109,7 @@ impl Mover {
         let shards = moving.as_ref().map(Move::shards);
         let decision =
             self.planner.lock().decide(id, &volume.placement, shards.as_ref(), &description);
+        let clones = Vec::from_iter(description.state.snapshots.clones());
         match decision {
             Decision::Wait => return Ok(()),
             Decision::Finish { leftovers } => {
@@ -140,7 +141,17 @@ impl Mover {
                 return Ok(());
             }
             Decision::Resend => {}
+            // Its clones may know of the catalog's placement, which must not get two steps ahead.
+            Decision::Start { .. }
+                if !clones.is_empty() && description.state.placement != volume.placement => {}
             Decision::Start { placement, next, cause, from, to } => {
+                let told = self.controller.snapshots().clones().tell_all(&clones).await;
+                // A clone that can't be told holds up only a move that can wait.
+                if self.controller.fleet.is_up(from)
+                    && !matches!(cause, Cause::Starved | Cause::Full)
+                {
+                    told?;
+                }
                 let mut new = placement.shards.to_vec();
                 new.retain(|shard| !volume.placement.shards.contains(shard));
                 self.controller.check_staying(&mut transaction, &new).await?;
