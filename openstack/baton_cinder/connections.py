@@ -25,7 +25,7 @@ class Connections:
 
     def connect(self, volume, host):
         """Returns the volume's `export` on the host, and its `device`."""
-        records = _records_of(volume)
+        records = _records_of_users(volume)
         ours = [it for it in records if _is_reserved(it) or _host(it) == host]
         if records and not ours:
             raise BatonError("attached", f"{volume.name} is in use on another host")
@@ -54,7 +54,7 @@ class Connections:
     def disconnect(self, volume, connector):
         # Cinder's record of this attachment is still there. Any other keeps the connection. Cinder's own
         # use of a volume has no record, and so must not be taken for the VM's, nor for one in the making.
-        host, records = connector["host"], _records_of(volume)
+        host, records = connector["host"], _records_of_users(volume)
         there = [it.connector for it in records if _host(it) == host]
         if there != [connector] and (there or any(map(_is_reserved, records))):
             return
@@ -87,8 +87,10 @@ class Connections:
 
         # The VM's other disks may hold a migration open. Those that it is running on are let be.
         records = objects.VolumeAttachmentList.get_all_by_instance_uuid(_admin(), vm.partition(".")[0])
+        # If Cinder has it on its host no longer, as in an evacuation, a leftover there would hold it back.
+        has_left = host not in (None, siblings.get("host")) and siblings.get("host") not in map(_host, records)
         for connection in siblings["connections"]:
-            if connection["volume"] != volume.name and connection["host"] != siblings["host"]:
+            if connection["volume"] != volume.name and (has_left or connection["host"] != siblings["host"]):
                 its = [it for it in records if it.volume.name == connection["volume"]]
                 if not _may_stand_for(its, connection):
                     self._delete_leftover(connection)
@@ -114,6 +116,11 @@ def _admin():
 def _records_of(volume):
     """From the database, since those that came with the volume may be out of date."""
     return objects.VolumeAttachmentList.get_all_by_volume_id(_admin(), volume.id).objects
+
+
+def _records_of_users(volume):
+    """While Cinder writes an image to it, the VM's reservation only keeps its place."""
+    return [it for it in _records_of(volume) if not (volume.status == "downloading" and _is_reserved(it))]
 
 
 def _host(record):

@@ -67,7 +67,8 @@ class BatonDriver(driver.VolumeDriver):
                 options.max_over_subscription_ratio, supports_auto=True),
             "thin_provisioning_support": True,
             "thick_provisioning_support": False,
-            "sparse_copy_volume": True,
+            # Cinder would then skip zeros also when it reimages a used volume from a snapshot.
+            "sparse_copy_volume": False,
             "multiattach": False,
         }
 

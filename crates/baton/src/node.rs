@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, Doubts, Node, NodeMode};
+use baton_api::{Client, Code, Doubts, Node, NodeMode};
 use baton_proto::Role;
 
 use crate::error::Error;
@@ -105,7 +105,10 @@ impl ClusterVerb {
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;
                 let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
-                let left = async |node: &Node| Ok(Some(node.targets).filter(|&left| left > 0));
+                let left = async |node: &Node| match node.targets {
+                    0 => check_again(api, &name).await.map(|()| None),
+                    left => Ok(Some(left)),
+                };
                 wait.watch(api, out, node, left).await
             }
             Self::Undrain { name, timeout } => {
@@ -122,6 +125,18 @@ impl ClusterVerb {
             }
         }
     }
+}
+
+/// Only its new target can tell whether a volume's other replicas reach each other. It may take a
+/// moment to hear from them.
+async fn check_again(api: &Client, name: &str) -> Result<(), Error> {
+    for _ in 0..4 {
+        match api.drain_node(name).await {
+            Err(error) if error.code() == Some(Code::Unsafe) => {}
+            checked => return Ok(checked.map(drop)?),
+        }
+    }
+    Ok(api.drain_node(name).await.map(drop)?)
 }
 
 async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Result<(), Error> {

@@ -130,7 +130,7 @@ pub enum Failure {
     LastCopies(String),
     #[error(
         "volume {volume} would lose its majority: wait until its replicas on other nodes than \
-         {node} are current, and none of those is drained"
+         {node} are current and in touch, and none of those is drained, full or failing"
     )]
     WouldLoseMajority { node: String, volume: String },
     #[error(

@@ -186,7 +186,7 @@ mod tests {
     use super::*;
 
     fn open(folder: &Path) -> (Archive, Vec<Export>) {
-        let sockets = Sockets::prepare(&folder.join("sockets"), None).unwrap();
+        let sockets = Sockets::prepare(&folder.join("sockets"), "c", None).unwrap();
         let directory = Directory::open(folder.join("directory"));
         Archive::open(&folder.join("exports"), sockets, directory, || ()).unwrap()
     }
@@ -214,6 +214,10 @@ mod tests {
         }
     }
 
+    fn first_socket(folder: &Path) -> std::path::PathBuf {
+        folder.join(format!("sockets/g1.{:08x}.sock", baton_proto::checksum(b"c")))
+    }
+
     #[test]
     fn a_restart_finds_what_was_reported_saved() {
         let folder = tempfile::tempdir().unwrap();
@@ -236,7 +240,7 @@ mod tests {
         await_save(&archive, revision).1.unwrap();
         archive.note(Generation(1), None);
         await_save(&archive, revision).1.unwrap();
-        assert!(!folder.path().join("sockets/g1.sock").exists());
+        assert!(!first_socket(folder.path()).exists());
         assert_eq!(open(folder.path()).1, []);
     }
 
@@ -259,7 +263,7 @@ mod tests {
     fn an_export_that_gets_no_socket_fails_and_can_be_asked_for_again() {
         let folder = tempfile::tempdir().unwrap();
         let (mut archive, _) = open(folder.path());
-        let socket = folder.path().join("sockets/g1.sock");
+        let socket = first_socket(folder.path());
         std::fs::create_dir(&socket).unwrap();
         let first = archive.save(export(1));
         assert!(await_save(&archive, first).1.is_err());

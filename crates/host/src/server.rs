@@ -62,8 +62,12 @@ impl Server {
         common.register_collector(credentials.metrics());
         common.register_collector(version.metrics());
         let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
-        let sockets = Sockets::prepare(&folder, config.socket_group_id()?)
-            .map_err(|source| Error::Sockets { folder, source })?;
+        let sockets = Sockets::prepare(
+            &folder,
+            &credentials.cluster().to_string(),
+            config.socket_group_id()?,
+        )
+        .map_err(|source| Error::Sockets { folder, source })?;
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
 

@@ -11,17 +11,18 @@ use mio::net::UnixListener;
 use rustix::process::geteuid;
 
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
-const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.sock".len();
+const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.01234567.sock".len();
 
 #[derive(Clone)]
 pub struct Sockets {
     folder: PathBuf,
+    cluster: u32,
     group: Option<u32>,
 }
 
 impl Sockets {
     /// Readies the folder, and clears it of an earlier run's sockets.
-    pub fn prepare(folder: &Path, group: Option<u32>) -> io::Result<Self> {
+    pub fn prepare(folder: &Path, cluster: &str, group: Option<u32>) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         restrict(folder, group, 0o750)?;
         for entry in fs::read_dir(folder)? {
@@ -32,12 +33,13 @@ impl Sockets {
         }
         let folder = folder.canonicalize()?;
         let folder = if suits_a_uri(&folder) { folder } else { shortcut_to(&folder)? };
-        Ok(Self { folder, group })
+        Ok(Self { folder, cluster: baton_proto::checksum(cluster.as_bytes()), group })
     }
 
-    /// The same in every run, since a VM reconnects to it.
+    /// The same in every run, since a VM reconnects to it. Every cluster counts its generations from
+    /// 1, so it has the cluster too: on another cluster's host it must lead to no disk.
     pub fn path(&self, generation: Generation) -> PathBuf {
-        self.folder.join(format!("{generation}.sock"))
+        self.folder.join(format!("{generation}.{:08x}.sock", self.cluster))
     }
 
     /// The folder for the links to the exports' block devices.
@@ -105,7 +107,7 @@ mod tests {
         let group = rustix::process::getegid().as_raw();
         for (group, modes) in [(None, (0o700, 0o600)), (Some(group), (0o750, 0o660))] {
             let dir = tempfile::tempdir().unwrap();
-            let sockets = Sockets::prepare(dir.path(), group).unwrap();
+            let sockets = Sockets::prepare(dir.path(), "c", group).unwrap();
             sockets.bind(Generation(7)).unwrap();
             assert_eq!((mode(dir.path()), mode(&sockets.path(Generation(7)))), modes);
         }
@@ -116,10 +118,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let deep = dir.path().join("a folder with a long name ".repeat(8));
         let generation = Generation(u64::MAX);
-        let first = Sockets::prepare(&deep, None).unwrap();
+        let first = Sockets::prepare(&deep, "c", None).unwrap();
         drop(first.bind(generation).unwrap());
 
-        let second = Sockets::prepare(&deep, None).unwrap();
+        let second = Sockets::prepare(&deep, "c", None).unwrap();
         let _listener = second.bind(generation).unwrap();
         UnixStream::connect(first.path(generation)).unwrap();
         fs::remove_file(second.folder).unwrap();

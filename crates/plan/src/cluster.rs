@@ -155,6 +155,14 @@ impl Cluster {
         })
     }
 
+    /// Whether the volume has no replica placed on this node, or another node could take that.
+    pub fn can_leave(&self, node: NodeId, description: &Description) -> bool {
+        let (shards, bytes) = (description.state.placement.shards, description.used_bytes);
+        let has_place =
+            |shard| self.place(Cause::Removed, shard, &shards, bytes, |_| true).is_some();
+        shards.into_iter().filter(|shard| shard.node == node).all(has_place)
+    }
+
     /// Whether any volume can be [`stranded`](Self::stranded).
     pub fn may_strand(&self) -> bool {
         self.shards().any(|(shard, state)| match state.away {

@@ -162,3 +162,16 @@ fn a_backup_that_has_been_written_to_and_an_image_that_is_cut_short_are_refused(
     run(&format!("truncate --size=-1M {folder}/whole.qcow2")).ok();
     import("whole.qcow2").failed(2, "cut short");
 }
+
+/// Packaged agents all have the same folder for their sockets.
+#[test]
+fn an_export_of_one_cluster_never_has_the_socket_of_another_clusters() {
+    let sockets = [(); 2].map(|()| {
+        let uri = TestCluster::start().api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+        uri.rsplit_once('/').unwrap().1.to_owned()
+    });
+    assert_ne!(
+        sockets[0], sockets[1],
+        "an import on the wrong machine would overwrite a VM's disk"
+    );
+}

@@ -160,7 +160,7 @@ impl Drop for SmallFileSystem {
 }
 
 /// It takes effect at the node's next start.
-fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&mut Config)) {
+pub fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&mut Config)) {
     let path = cluster.process(node).entry().argv.pop().unwrap();
     let mut config = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
     edit(&mut config);
@@ -260,7 +260,7 @@ fn wait_until_all_is_well(cluster: &TestCluster) {
 }
 
 /// Until the node restarts.
-fn fail_first_drive(cluster: &TestCluster, node: &str) {
+pub fn fail_first_drive(cluster: &TestCluster, node: &str) {
     crate::harness::post(&cluster.process(node).url("/fault/drive?index=0"));
 }
 

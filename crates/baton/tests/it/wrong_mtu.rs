@@ -9,7 +9,7 @@ use crate::harness::{GIB, Load, TestCluster, run};
 const ISOLATED: &str = "BATON_TEST_HAS_OWN_NETWORK";
 
 /// Runs the test of that name again, with a network of its own. False within that run.
-fn has_run_isolated(name: &str) -> bool {
+pub fn has_run_isolated(name: &str) -> bool {
     if env::var_os(ISOLATED).is_some() {
         return false;
     }

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use baton_api::{self as api, NodeMode, Page, Paging, Problem};
 use baton_proto::health::Verdict;
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
+use baton_proto::peer::Space;
 use baton_proto::{Condition, Identity, Member, Party, Role, ShardId, VolumeId, is_quorum};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 
 use super::known;
-use super::status::{list, warning};
+use super::status::{NAMED_MAX, STUCK_FLUSH_US, list, or_else, warning};
 use crate::catalog::rows::{Host, Node, Placed, RosterVersion, Volume};
 use crate::catalog::rows::{Left, Move, VolumeName};
 use crate::catalog::{Row, Transaction};
@@ -50,8 +51,30 @@ impl Controller {
             && let Ok(placed) = self.placed_on(&node).await
         {
             shown.replicas = placed.len() as u64;
+            shown.problems.extend(self.lack_of_places(&node).await);
         }
         shown
+    }
+
+    /// Only its first few volumes are asked. The others leave, and then those that can't come first.
+    pub(super) async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
+        let prefix = format!("{}/", node.id());
+        let placed = self.catalog.page::<Placed>(&prefix, None, NAMED_MAX).await.ok()?;
+        let ask = async |placed: &Placed| {
+            let volume = self.catalog.get::<Volume>(&placed.name).await.ok()??;
+            let description = self.targets.describe(&volume).await.ok()?.description;
+            let cluster = self.fleet.recent_cluster(self.upkeep.policy());
+            (!cluster.can_leave(node.id(), &description)).then_some(volume.name)
+        };
+        let asked: Vec<_> = placed.iter().map(|it| or_else(ask(it), || None)).collect();
+        let stuck: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
+        let (Node { name, rack, .. }, volumes) = (node, list(&stuck));
+        (!stuck.is_empty()).then(|| {
+            warning(
+                format!("node {name} can't be removed yet: no other node can take its replicas of {volumes}"),
+                format!("Add a node or free space, in rack {rack} or in one that those volumes don't use. Or end the removal: `baton node undrain {name}`."),
+            )
+        })
     }
 
     pub fn node_as_reported(&self, node: &Node) -> api::Node {
@@ -215,6 +238,16 @@ impl Controller {
             let mode = roster.nodes.get(&shard.node).map(|node| node.mode);
             shard.node != node.id() && mode != Some(NodeMode::Draining)
         };
+        // An idle volume's replica is current though its node could commit nothing.
+        let report = |shard| self.fleet.sighting(shard).map(|it| it.report);
+        let commits = |shard: ShardId| {
+            let is_failing = |node| {
+                self.reported_drives(node).iter().any(|it| it.state == api::DriveState::Failing)
+            };
+            !roster.nodes.get(&shard.node).is_some_and(is_failing)
+                && report(shard).is_none_or(|it| u64::from(it.health.flush_us) <= STUCK_FLUSH_US)
+        };
+        let has_room = |shard| report(shard).is_none_or(|it| it.health.space == Space::Ample);
         let check = async |stake: &Stake| {
             let deadline = Instant::now() + SETTLING_TIME;
             while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
@@ -232,7 +265,14 @@ impl Controller {
                 let is_here = |shard: ShardId| shard.node == node.id();
                 let is_leaving = members.is_empty() && volume.leaving.iter().copied().any(is_here);
                 let is_spared = !is_leaving && !homes.any(is_here);
-                let has_majority = is_quorum(&members, |it| stays(it.shard) && is_current(it));
+                // A volume that takes no writes as it is loses none, and its nodes may need restarts for room.
+                let is_full = !is_quorum(&members, |it| has_room(it.shard));
+                let has_majority = is_quorum(&members, |it| {
+                    stays(it.shard)
+                        && is_current(it)
+                        && commits(it.shard)
+                        && (is_full || has_room(it.shard))
+                });
                 // A move may end while the node is away.
                 let will_have = !placed.into_iter().any(is_here)
                     || placed.into_iter().filter(|&shard| stays(shard)).count() > REPLICAS / 2;

@@ -24,7 +24,7 @@ pub(super) const NAMED_MAX: usize = 8;
 /// Status is needed most when the catalog is slow or down.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_FLUSH_US: u64 = 40_000;
-const STUCK_FLUSH_US: u64 = 10_000_000;
+pub(super) const STUCK_FLUSH_US: u64 = 10_000_000;
 const NEARLY_FULL_PERCENT: u64 = 85;
 
 /// Some volumes, by the reports.
@@ -96,6 +96,9 @@ impl Controller {
             problems.extend(remedies);
             problems.extend(self.last_copy_problems().await);
             problems.extend(self.node_problems(&status.nodes));
+            let removing = roster.nodes.values().filter(|it| it.mode == NodeMode::Removing);
+            let asked = removing.map(|node| or_else(self.lack_of_places(node), || None));
+            problems.extend(join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten());
             problems.extend(self.control_problems());
             problems.extend(self.keys.issuer.problems(&roster.revoked));
             problems.extend(self.versions.problem());

@@ -3,7 +3,7 @@
 
 use baton_proto::limits::SILENCE;
 use baton_proto::peer::{Body, Envelope, Gleaned, Recalled, Round, Space, VoteRequest};
-use baton_proto::{Entry, Index, Member, MemberRole, Record, ReplicaId, ShardId, Stamp};
+use baton_proto::{Blocks, Entry, Index, Member, MemberRole, Record, ReplicaId, ShardId, Stamp};
 use raft::StateRole;
 
 use super::doubt::{self, Doubt};
@@ -98,6 +98,13 @@ impl Replica {
                 self.source.handle_fetch(cx, group, (from, sender), want, is_awaited);
             }
             (Body::Glean(glean), _) => {
+                // The target may be the only member that can't reach the origin.
+                let first = glean.blocks.first().map(|&first| Blocks { first, count: 1 });
+                if let Some(block) =
+                    first.filter(|it| cx.store.is_unfilled(group.volume, it.extent()))
+                {
+                    cx.want_peek(group.volume, block);
+                }
                 if !self.gleaner.begin(cx, group, (from, epoch), &glean) {
                     let declined = Body::Gleaned(Gleaned { tag: glean.tag, blocks: None });
                     group.send(cx, Envelope { epoch, ..group.envelope(from, declined) });

@@ -358,6 +358,10 @@ impl Replica {
         }
     }
 
+    pub fn is_target(&self) -> bool {
+        self.target.is_some()
+    }
+
     pub fn is_transferring(&self) -> bool {
         self.target.as_ref().is_some_and(|target| target.is_transferring())
     }

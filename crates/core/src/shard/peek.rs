@@ -76,7 +76,9 @@ impl<S: Store + 'static> Shard<S> {
             if !is_short || self.fills.awaited() < AWAITED_MAX {
                 self.fill_now(volume, blocks.extent());
             }
-            if is_short && !self.peeks.asking.contains_key(&key(volume, blocks)) {
+            // A follower can give its target only what it has stored.
+            let is_target = self.replicas.get(&volume).is_some_and(|it| it.is_target());
+            if is_short && is_target && !self.peeks.asking.contains_key(&key(volume, blocks)) {
                 self.ask_to_peek(volume, blocks, Tried::default());
             }
         }

@@ -25,7 +25,7 @@ struct Host {
 impl Host {
     fn new() -> Self {
         let (poll, folder) = (mio::Poll::new().unwrap(), tempfile::tempdir().unwrap());
-        let sockets = Sockets::prepare(folder.path(), None).unwrap();
+        let sockets = Sockets::prepare(folder.path(), "c", None).unwrap();
         let (registry, metrics) = (poll.registry().try_clone(), Metrics::new(&mut <_>::default()));
         let mut frontend = Frontend::new(registry.unwrap(), Token(0), sockets, metrics);
         let volumes = vec![ExportedVolume {

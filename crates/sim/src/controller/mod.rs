@@ -247,7 +247,12 @@ impl Controller {
     /// Adds a VM for one of the clones that have their pins. It is as large as a volume can be.
     pub fn found_clone(&mut self, shards: [ShardId; REPLICAS]) -> Option<Source> {
         let source = self.desk.borrow_mut().catalog.snapshots.unfounded.pop()?;
-        self.add_volume(source.clone, VOLUME_BLOCKS, shards, Some(source.clone()));
+        self.add_volume(
+            source.clone,
+            VOLUME_BLOCKS.max(source.snapshot.size_blocks),
+            shards,
+            Some(source.clone()),
+        );
         self.desk.borrow_mut().catalog.vms.push(Vm::new(vec![source.clone]));
         self.run(|script| script.tend_clone(source.clone()));
         if self.catalog().upkeep.is_some() {

@@ -1,0 +1,86 @@
+//! A drain or a removal says so if the other nodes can't do without that one.
+
+use baton_api::{Node, Severity};
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::Value;
+
+use crate::control_edges::{in_one_rack, kill, status};
+use crate::drives::{configure, fail_first_drive};
+use crate::harness::{GIB, MIB, TestCluster, run, wait_until};
+use crate::wrong_mtu::has_run_isolated;
+
+/// Returns the target's node, and then the others.
+fn idle_volume(cluster: &TestCluster, mib: u64) -> [String; 3] {
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let mut disk = Client::connect(uri).unwrap();
+    (0..mib).for_each(|at| disk.write(at * MIB, &[1; MIB as usize]).unwrap());
+    cluster.api.wait_healthy("disk");
+    let volume = cluster.api.volume("disk");
+    let mut nodes: Vec<_> = volume.replicas.into_iter().map(|it| it.node).collect();
+    nodes.sort_by_key(|it| Some(it) != volume.target.as_ref());
+    nodes.try_into().unwrap()
+}
+
+fn wait_for_problem(cluster: &TestCluster, words: &str) {
+    let has_it = || status(&cluster.api).problems.iter().any(|it| it.message.contains(words));
+    wait_until(words, has_it);
+}
+
+fn shrink(cluster: &TestCluster, node: &str, bytes: u64) {
+    kill(cluster, &[node]);
+    configure(cluster, node, |config| config.capacity = Some(bytes));
+    cluster.revive(node);
+}
+
+#[test]
+fn a_drain_does_not_count_on_a_node_that_cannot_commit() {
+    let cluster = TestCluster::start();
+    let [target, other, _] = idle_volume(&cluster, 4);
+    fail_first_drive(&cluster, &other);
+    wait_until("that was noticed", || status(&cluster.api).health == Severity::Critical);
+    cluster.baton(&format!("node drain {target}")).failed(4, "majority");
+}
+
+#[test]
+fn a_drain_does_not_count_on_a_full_node() {
+    let cluster = TestCluster::with(Shape { capacity_bytes: Some(GIB), ..Shape::default() });
+    let [target, other, _] = idle_volume(&cluster, 500);
+    shrink(&cluster, &other, 512 * MIB);
+    wait_for_problem(&cluster, "is full");
+    cluster.baton(&format!("node drain {target}")).failed(4, "majority");
+    cluster.baton(&format!("node drain {other}")).ok();
+}
+
+#[test]
+fn a_drain_does_not_count_on_nodes_that_cannot_reach_each_other() {
+    if has_run_isolated("drains::a_drain_does_not_count_on_nodes_that_cannot_reach_each_other") {
+        return;
+    }
+    run("ip link set lo up").ok();
+    run("nft add table ip cut").ok();
+    run("nft add chain ip cut in { type filter hook input priority 0 ; }").ok();
+    let cluster = TestCluster::start();
+    let [target, others @ ..] = idle_volume(&cluster, 4);
+    let [a, b] = others.map(|it| cluster.process(&it).entry().address);
+    run(&format!("nft add rule ip cut in ip saddr {{ {a} , {b} }} ip daddr {{ {a} , {b} }} drop"))
+        .ok();
+    let ran = cluster.baton(&format!("node drain {target} --timeout 20"));
+    assert!(matches!(ran.code, Some(1..)), "{ran:?}");
+}
+
+#[test]
+fn a_removal_says_so_if_its_replicas_have_nowhere_to_go() {
+    let shape = Shape { nodes: 4, capacity_bytes: Some(GIB), ..Shape::default() };
+    let cluster = TestCluster::with(shape);
+    idle_volume(&cluster, 600);
+    let [old, new] = in_one_rack(&cluster.api, "disk");
+    shrink(&cluster, new, 512 * MIB);
+    wait_until("it had shrunk", || {
+        cluster.api.get(&format!("nodes/{new}")).ok::<Node>().capacity_bytes <= 512 * MIB
+    });
+    cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
+    wait_for_problem(&cluster, "no other node can take its replicas of disk");
+    let problems = cluster.api.get(&format!("nodes/{old}")).ok::<Node>().problems;
+    assert!(problems.iter().any(|it| it.message.contains("can't be removed yet")), "{problems:?}");
+}
