@@ -10,7 +10,7 @@ use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
 use crate::dice::ms;
 use crate::disk::Ailments;
-use crate::guest::{BLOCK_SECTORS, Load, VOLUME_BLOCKS, Verb};
+use crate::guest::{BLOCK_SECTORS, Load, Verb};
 use crate::network::Pid;
 
 /// P4's bound.
@@ -311,13 +311,15 @@ impl World {
 
     /// Every block that was ever written, in runs that one read may take.
     fn written(&self, volume: VolumeId) -> Vec<Blocks> {
-        let mut is_written = [false; VOLUME_BLOCKS as usize];
+        let end = self.logbook.history.written(volume).map(|it| it.end).max();
+        let blocks = end.unwrap_or(0).div_ceil(BLOCK_SECTORS);
+        let mut is_written = vec![false; blocks as usize];
         for sectors in self.logbook.history.written(volume) {
             let blocks = sectors.start / BLOCK_SECTORS..sectors.end.div_ceil(BLOCK_SECTORS);
             blocks.for_each(|block| is_written[block as usize] = true);
         }
         let mut runs: Vec<Blocks> = Vec::new();
-        for block in (0..VOLUME_BLOCKS).filter(|&block| is_written[block as usize]) {
+        for block in (0..blocks).filter(|&block| is_written[block as usize]) {
             match runs.last_mut() {
                 Some(run) if run.range().end == block && block % IO_BLOCKS_MAX > 0 => {
                     run.count += 1

@@ -17,7 +17,7 @@ use super::{Role, World};
 use crate::check::{Verdict, require};
 use crate::controller::{Plan, Upkeep};
 use crate::dice::{Dice, ms};
-use crate::guest::{Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
+use crate::guest::{BLOCK_SECTORS, Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
 use crate::layout::Layout;
 use crate::network::Pid;
 use crate::node::{Drives, SimStore};
@@ -56,7 +56,10 @@ impl World {
             world.begin(vm, world.host_pids().start + vm % shape.hosts, Plan::Attach);
         }
         for volume in world.volumes() {
-            world.logbook.history.add_volume(volume, VOLUME_SECTORS);
+            world
+                .logbook
+                .history
+                .add_volume(volume, VOLUME_SECTORS.max(shape.size_blocks * BLOCK_SECTORS));
         }
         Ok(world)
     }

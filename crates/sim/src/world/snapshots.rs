@@ -9,7 +9,7 @@ use super::finish::REPAIR;
 use super::{Fault, World};
 use crate::check::{Author, Fate, Operation, Reading, Verdict, require};
 use crate::controller::{Finding, Plan, pieces};
-use crate::guest::VOLUME_SECTORS;
+use crate::guest::{BLOCK_SECTORS, VOLUME_SECTORS};
 use crate::network::Pid;
 
 impl World {
@@ -81,7 +81,8 @@ impl World {
         let source = may_found.then(|| self.controller.found_clone(shards))??;
         let (clone, id) = (source.clone, source.snapshot.id);
         self.trace.note(self.now, format_args!("ACT found {clone} on {shards:?}, from {id}"));
-        self.logbook.history.add_clone(clone, VOLUME_SECTORS, id, source.volume);
+        let sectors = VOLUME_SECTORS.max(source.snapshot.size_blocks * BLOCK_SECTORS);
+        self.logbook.history.add_clone(clone, sectors, id, source.volume);
         self.own_work.clones += 1;
         self.begin(self.vm_of(clone), host, Plan::Attach);
         Some(clone)
