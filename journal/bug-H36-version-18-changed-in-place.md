@@ -1,6 +1,4 @@
-# H36: a cluster from an earlier commit of version 18 is not refused by name
-
-**Open until version 18 is sealed.**
+# H36: a cluster from an earlier commit of version 18 was not refused by name
 
 ## How it showed
 
@@ -12,8 +10,16 @@ All of these fixes share one version, whose formats change in place until it is 
 
 ## Fix
 
-None. No release has an earlier form of 18, and the changelog says what to do. Raising the oldest version to 19 before the release would refuse such clusters by name.
+A data folder's label has an `edition` too. One without the present edition is refused by name, with the way across, before any drive is opened.
 
 ## Test
 
-None: it needs a build of another commit.
+`a_folder_of_an_unreleased_form_of_version_18_is_refused`.
+
+## Cost
+
+One more line in `baton.toml`. Until the release, whoever changes a format on disk must raise the edition.
+
+## Review
+
+Not yet reviewed.

@@ -1,6 +1,6 @@
 # L33: the recipes let a guest run twice, and its older copy overwrote synced writes
 
-**Fixed for QEMU's recipe and the script for libvirt. Open with `--postcopy`, and under Nova.**
+**Fixed for QEMU's recipe and the script for libvirt. Open under Nova.**
 
 ## How it showed
 
@@ -15,24 +15,31 @@ Both recipes let the destination start by itself. On shared files, locks stop a 
 
 The destination stays stopped until the source is known to have let go: `-S` and `cont` for QEMU, and `--suspend` and `resume` in the script. If the source goes on beside a copy that has arrived, the script aborts, and destroys that copy.
 
+libvirt refuses `--suspend` with `--postcopy`, and such a migration may end before post-copy begins. So there the script begins its migration with `hold_writes`: the destination's writes wait, and make no switch.
+It calls `switch` once post-copy has begun, after which the source never resumes, or if the source is left paused beside a running destination. Otherwise `finish` lets them go on, and `abort` fails them. The agent keeps the hold through its restarts.
+
 ## What is left
 
-libvirt refuses `--suspend` with `--postcopy`. Once post-copy has begun the source never resumes, but such a migration may end before that, and nothing in libvirt rules this out. Nova calls libvirt itself, and passes no such flag.
-There the script aborts at once, which is right only if the destination has not yet written.
-
-Left to try: a migration whose destination's writes are held until somebody calls `switch`. That puts a controller's call in the blackout, and Nova makes none at that moment.
+Nova calls libvirt itself, lets the destination start, and tells Cinder nothing until it has cleared up. **No fix in Baton is possible there, within the promises.**
+Baton sees writes from the source, and then one from the destination. It sees just the same in a good migration, in which the source's came before the guest was paused. It must let that one switch, and answer it within 10 s (O12 and P4).
+To hold it until Nova deletes the source's connections would stall every migration for as long as Nova takes, or post-copy lasts, and for good if Nova's source service dies.
+What could tell the two apart is outside Baton: Nova could start the destination paused.
 
 ## Tests
 
 `a_guest_does_not_run_twice_when_its_source_misses_the_end_of_its_migration` and `a_guest_does_not_run_twice_when_virsh_misses_the_end_of_its_migration`.
-Expected to fail: `a_guest_that_might_have_gone_by_post_copy_does_not_run_twice_either`.
+For `--postcopy`: `a_guest_that_might_have_gone_by_post_copy_does_not_run_twice_either`, which failed before, `a_guest_writes_at_its_destination_while_post_copy_goes_on`, and `held_writes_…`.
+Expected to fail, for Nova: `a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy`.
 
 ## Cost
 
 A longer blackout: one command for QEMU, and for libvirt the source's clearing up and three calls of `virsh`. A script that is killed outright in that moment leaves the guest paused.
+With `--postcopy` the guest's first writes wait for the script and a controller, and if either is gone, for an operator's `switch`. A new field in the API, the catalog and an export.
 
 ## Review
 
 A tester reran the first cases, with `-S` for QEMU: 5 runs of QEMU's recipe and those for libvirt were clean. They then reset one connection at 12 points of libvirt's protocol, with and without `--p2p`, under a real guest. None lost a write. Two things were found.
 If the source goes on, and its guest then ends while the script can't reach it, the script resumes the stale copy and exits with 0: synced writes were overwritten in 3 of 3 (L42).
 And one lost Confirm now leaves the guest paused at both ends, with exit 3, where it used to run on (T14). Post-copy and Nova were not tried.
+
+The fix for `--postcopy`: Not yet reviewed.

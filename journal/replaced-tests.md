@@ -820,3 +820,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `nodes_that_are_all_suddenly_far_apart…` | It was marked as one that may fail, while T18 was open. | It is word for word as it was before the mark. | Not yet reviewed. |
+## Larger volumes, and sockets' names
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The simulator's history, and its last reading of all that was written | They knew only the first three extents of a volume. | They cover a larger one too, and its clones. The random runs have none. | Not yet reviewed |
+| The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bug-T19-a-boot-storm-of-clones.md)). | Not yet reviewed |
+| `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bug-L46-another-clusters-socket.md)). | It reads the new name. | Not yet reviewed |

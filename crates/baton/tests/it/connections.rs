@@ -394,3 +394,16 @@ fn whatever_the_race_and_wherever_the_controller_dies_one_host_has_every_disk() 
         }
     }
 }
+
+/// As under Nova, when the source misses the end of the copy. Baton sees the same in a good migration.
+#[test]
+fn a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy() {
+    baton_known_bug::known_bug!("L33" fails with "the stale copy has taken the disks");
+    let cluster = TestCluster::start();
+    let (_, [source, ..]) = Stay::first(&cluster.api);
+    let [stale, ..] = DISKS.map(|disk| Stay::new(&cluster.api, "second", "h2").connect(disk));
+    // The copy starts here, with the memory that the guest has now.
+    Client::connect(&stale).unwrap().read(GIB / 2, 4096).unwrap();
+    assert!(writes(&source));
+    assert!(!writes(&stale), "the stale copy has taken the disks");
+}
