@@ -20,6 +20,7 @@ use bytes::Bytes;
 use crate::drive::{Device, Queue, read_now, with_retries};
 use crate::engine::{Engine, ImageSize, References, least_demand};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
+use crate::io::run_length;
 use crate::layout::{
     Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab,
     UNIT_BLOCKS, bytes, header, unseal_sector,
@@ -32,6 +33,8 @@ use crate::space::{Footprint, Lease};
 use crate::sums::SumKey;
 use crate::{Config, Pool, Roster, ShardStore};
 
+/// Blocks that are read to save an operation: a frame's header, and one more.
+const READ_HOLES: u64 = 2;
 /// A root that replaces one which can't be read must still be the newer, should a copy of that come back.
 const RUN_PAST_ANY: u64 = 1 << 40;
 /// The same, if that can only be from a start that was cut short. Many of these are less than one of the other.
@@ -381,22 +384,33 @@ impl<D: Device> Replayed<D> {
         self.slabs.iter().for_each(|(from, slab)| segments.insert(*from, *slab));
         let (lease, loss, damaged) = (&self.lease, &self.loss, &mut self.recovery.damaged_entries);
         let key = SumKey::new(self.root.salt);
+        let locate = |logged: &Logged, block, place| {
+            let location = match place {
+                Place::Log(address) => segments
+                    .slab(address)
+                    .and_then(|it| lease.device_of(it))
+                    .and(segments.locate(address)),
+                _ => logged
+                    .home_of(block)
+                    .filter(|unit| !loss.has_unit(*unit))
+                    .map(|it| it.start().plus(u64::from(block) % UNIT_BLOCKS)),
+            };
+            location.and_then(|at| Some((at, &lease.drive(at.drive)?.device)))
+        };
+        let entries = self.index.volumes().flat_map(|(_, volume)| &volume.replica().unapplied);
+        let wanted = entries.flat_map(|logged| {
+            logged.places().filter_map(move |(block, place)| locate(logged, block, place))
+        });
+        let mut found = read_in_runs(wanted.collect(), lease.geometry().slab_blocks);
         let mut has_failed = false;
         let Ok(()) = self.index.load_entries(|logged: &Logged| {
             let mut data = Vec::new();
             for (block, place) in logged.places() {
-                let location: Option<Location> = match place {
-                    Place::Log(address) => segments
-                        .slab(address)
-                        .and_then(|it| lease.device_of(it))
-                        .and(segments.locate(address)),
-                    _ => logged
-                        .home_of(block)
-                        .filter(|unit| !loss.has_unit(*unit))
-                        .map(|it| it.start().plus(u64::from(block) % UNIT_BLOCKS)),
-                };
-                let place = location.and_then(|at| Some((lease.drive(at.drive)?, at.block)));
-                let read = place.map(|(drive, at)| with_retries(|| read_now(&drive.device, at, 1)));
+                let read =
+                    locate(logged, block, place).map(|(at, device)| match found.remove(&at) {
+                        Some(block) => Ok(block),
+                        None => with_retries(|| read_now(device, at.block, 1)).map(Bytes::from),
+                    });
                 has_failed |= matches!(read, Some(Err(_)));
                 match read.and_then(Result::ok) {
                     Some(block) => data.extend_from_slice(&block),
@@ -533,4 +547,30 @@ impl<D: Device> Sink for Replay<'_, D> {
             (change, None) => drop(self.index.make(change, address, &mut Vec::new())),
         }
     }
+}
+
+/// Reads these blocks with few operations. It leaves out all of each run that fails, since one bad
+/// sector is enough for that.
+fn read_in_runs<D: Device>(
+    mut wanted: Vec<(Location, &D)>,
+    slab_blocks: u64,
+) -> BTreeMap<Location, Bytes> {
+    wanted.sort_unstable_by_key(|(at, _)| *at);
+    wanted.dedup_by_key(|(at, _)| *at);
+    let (mut runs, mut rest) = (Vec::new(), &wanted[..]);
+    while let Some(&(_, device)) = rest.first() {
+        let count = run_length(rest.iter().map(|(at, _)| *at), READ_HOLES, slab_blocks);
+        runs.push((device, Vec::from_iter(rest[..count].iter().map(|(at, _)| *at))));
+        rest = &rest[count..];
+    }
+    let read = |device: &D, run: &Vec<Location>| {
+        let (first, last) = (run[0].block, run[run.len() - 1].block);
+        let data = Bytes::from(read_now(device, first, last + 1 - first).ok()?);
+        let block = |&at: &Location| {
+            let start = bytes(at.block - first) as usize;
+            (at, data.slice(start..start + BLOCK_BYTES))
+        };
+        Some(Vec::from_iter(run.iter().map(block)))
+    };
+    D::for_each(&runs, read).into_iter().flatten().flatten().collect()
 }

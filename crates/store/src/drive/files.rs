@@ -268,6 +268,18 @@ impl Device for FileDevice {
         side_by_side(devices, |device| device.run(&mut Operation::Flush))
     }
 
+    fn for_each<T: Sync, R: Send>(
+        items: &[(&Self, T)],
+        work: impl Fn(&Self, &T) -> R + Sync,
+    ) -> Vec<R> {
+        const THREADS: usize = 16;
+        let shares: Vec<_> = items.chunks(items.len().div_ceil(THREADS).max(1)).collect();
+        let results = side_by_side(&shares, |share| {
+            share.iter().map(|(device, item)| work(device, item)).collect::<Vec<_>>()
+        });
+        results.into_iter().flatten().collect()
+    }
+
     fn provisioning(&self) -> Provisioning {
         let thin = || {
             let stats = rustix::fs::fstatvfs(&self.0.files[0].file);

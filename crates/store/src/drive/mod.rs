@@ -36,6 +36,13 @@ pub trait Device: Clone {
     fn flush_all(devices: &[&Self]) -> Vec<io::Result<()>> {
         devices.iter().map(|device| device.run(&mut Operation::Flush)).collect()
     }
+    /// Calls `work` for each item and its device, many side by side if it can.
+    fn for_each<T: Sync, R: Send>(
+        items: &[(&Self, T)],
+        work: impl Fn(&Self, &T) -> R + Sync,
+    ) -> Vec<R> {
+        items.iter().map(|(device, item)| work(device, item)).collect()
+    }
     fn provisioning(&self) -> Provisioning;
     /// On a thin device, ranges outside of which nothing takes up room.
     fn allocated(&self) -> io::Result<Vec<Range<u64>>>;

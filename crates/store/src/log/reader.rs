@@ -169,10 +169,13 @@ impl<'a, D: Device> Reader<'a, D> {
         for address in (header.address + 1..).take(header.payload_blocks as usize) {
             payload.extend_from_slice(self.block(address)?.unwrap_or_default());
         }
-        for &(unit, sum) in &header.units {
-            if let Some(drive) = self.lease.drive(unit.drive).filter(|_| !sink.is_lost(unit.drive))
-                && key.sum(&read_now(&drive.device, unit.start().block, UNIT_BLOCKS)?) != sum
-            {
+        let kept = header.units.iter().filter(|(unit, _)| !sink.is_lost(unit.drive));
+        let units = kept.filter_map(|it| Some((&self.lease.drive(it.0.drive)?.device, *it)));
+        let matches = D::for_each(&Vec::from_iter(units), |device, &(unit, sum)| {
+            read_now(device, unit.start().block, UNIT_BLOCKS).map(|data| key.sum(&data) == sum)
+        });
+        for is_match in matches {
+            if !is_match? {
                 return Ok(false);
             }
         }
