@@ -191,6 +191,30 @@ impl<S: Store + ?Sized> Context<S> {
         self.health
     }
 
+    /// [`Health::late_ms`] of these members' latest drives. Zero if a majority can do without those.
+    pub fn late_ms(&self, members: &[Member]) -> u16 {
+        if !self.scheduler.is_any_late() {
+            return 0;
+        }
+        let of = |member: &Member| match member.shard == self.id {
+            true => Some(self.health.late_ms),
+            false => self.peers.reach(member).map(|peer| peer.health().late_ms),
+        };
+        match baton_proto::is_quorum(members, |member| of(member) == Some(0)) {
+            true => 0,
+            false => members.iter().filter_map(of).max().unwrap_or(0),
+        }
+    }
+
+    /// Called at each heartbeat.
+    pub fn tick_scheduler(&mut self) {
+        let late = |health: Health| Duration::from_millis(health.late_ms.into());
+        self.scheduler.tick(late(self.health), |shard| {
+            let peer = self.peers.get(shard)?;
+            Some((late(peer.health()), peer.round_trip()))
+        });
+    }
+
     pub fn poll_health(&mut self) {
         self.health = self.store.health(self.now);
         if self.health.space < Space::Scarce {

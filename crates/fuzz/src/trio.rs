@@ -196,5 +196,12 @@ pub fn encoded(message: &Message) -> Vec<u8> {
 
 pub fn opened(&Request { tag, volume, .. }: &Request) -> Message {
     let answer = Answer::Committed { index: 1, outcome: Outcome::Opened { next_sequence: 0 } };
-    Message::Reply(Reply { tag, volume, epoch: Epoch(1), target: Some(shard_id(0)), answer })
+    Message::Reply(Reply {
+        tag,
+        volume,
+        epoch: Epoch(1),
+        target: Some(shard_id(0)),
+        late_ms: 0,
+        answer,
+    })
 }

@@ -234,7 +234,14 @@ mod tests {
     fn reply(bytes: usize) -> Message {
         let data: Vec<u8> = (0..bytes).map(|at| (at % 251) as u8).collect();
         let answer = Answer::Data(Payload::new(data.into()));
-        Message::Reply(Reply { tag: 0, volume: VolumeId(1), epoch: Epoch(1), target: None, answer })
+        Message::Reply(Reply {
+            tag: 0,
+            volume: VolumeId(1),
+            epoch: Epoch(1),
+            target: None,
+            late_ms: 0,
+            answer,
+        })
     }
 
     fn bulk_frame(length: usize) -> Vec<u8> {

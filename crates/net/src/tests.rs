@@ -163,5 +163,12 @@ fn host_and_node(cluster: &Cluster) -> (Member, Member) {
 fn data(tag: u64, blocks: usize) -> Message {
     let bytes: Vec<u8> = (0..blocks * 4096).map(|i| (i as u64 % 251 + tag) as u8).collect();
     let answer = Answer::Data(Payload::new(bytes.into()));
-    Message::Reply(Reply { tag, volume: VolumeId(1), epoch: Epoch(1), target: None, answer })
+    Message::Reply(Reply {
+        tag,
+        volume: VolumeId(1),
+        epoch: Epoch(1),
+        target: None,
+        late_ms: 0,
+        answer,
+    })
 }

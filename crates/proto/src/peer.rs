@@ -112,6 +112,9 @@ pub struct Echo {
 pub struct Health {
     /// What a flush has lately taken, or what the one under way has taken so far if that is more.
     pub flush_us: u32,
+    /// What even the smallest flush takes, while that is long and the drives have bandwidth to spare.
+    /// Otherwise zero. Writers to such drives keep more in flight.
+    pub late_ms: u16,
     pub space: Space,
 }
 

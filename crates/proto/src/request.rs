@@ -82,6 +82,8 @@ pub struct Reply {
     pub epoch: Epoch,
     /// That epoch's target, if it is known and in touch with a majority.
     pub target: Option<ShardId>,
+    /// [`Health::late_ms`](crate::peer::Health::late_ms) of the drives that the volume's majority needs.
+    pub late_ms: u16,
     pub answer: Answer,
 }
 

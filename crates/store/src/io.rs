@@ -350,7 +350,7 @@ impl<Q: Queue> Io<Q> {
                 .unwrap_or_default(),
             reads: self.reads.0,
             read_time: self.reads.1,
-            moved_bytes: self.totals.read_bytes + self.totals.written_bytes,
+            moved_bytes: self.totals.moved_bytes(),
             ..DriveSample::default()
         }
     }

@@ -56,6 +56,12 @@ pub struct DriveCounts {
     pub latency_us: u64,
 }
 
+impl DriveCounts {
+    pub fn moved_bytes(&self) -> u64 {
+        self.read_bytes + self.written_bytes
+    }
+}
+
 impl AddAssign for DriveCounts {
     fn add_assign(&mut self, more: Self) {
         self.operations += more.operations;

@@ -486,7 +486,11 @@ impl<Q: Queue> Store for ShardStore<Q> {
     fn health(&self, now: Time) -> Health {
         let blocked_for = self.blocked_since.map(|since| now - since).unwrap_or_default();
         let flush_us = self.engine.log().flush_time(now).max(blocked_for).as_micros();
-        Health { flush_us: flush_us.try_into().unwrap_or(u32::MAX), space: self.engine.space() }
+        Health {
+            flush_us: flush_us.try_into().unwrap_or(u32::MAX),
+            late_ms: self.engine.log().latency(now).as_millis().try_into().unwrap_or(u16::MAX),
+            space: self.engine.space(),
+        }
     }
 
     fn drive_sample(&self, now: Time) -> DriveSample {

@@ -123,7 +123,9 @@ impl<T> RetransmitQueue<T> {
     /// The target orders the requests that it has, so a host only keeps its queue there short.
     pub fn credit_bytes(&self, now: Time) -> u64 {
         let bytes = self.credit.bytes(now, PATIENCE_MAX, self.waited);
-        bytes.min(Memory::DEFAULT.volume_bytes()) as u64
+        let late =
+            self.credit.late_bytes(now, self.waited).min(Memory::DEFAULT.late_volume_bytes());
+        bytes.min(Memory::DEFAULT.volume_bytes()).max(late) as u64
     }
 
     /// Oldest first.
@@ -201,6 +203,8 @@ impl<T> RetransmitQueue<T> {
         }
         self.route.note_progress();
         self.moved_at = now;
+        let late = Duration::from_millis(reply.late_ms.into());
+        self.credit.set_late(now, late, cx.paths.ping_trip(from));
         self.time(cx, from, reply, &self.flights[position]);
         let flight = self.remove(position);
         // The answer to a resend may be the answer to any copy, and so times nothing.

@@ -37,6 +37,12 @@ impl Memory {
         if bytes > least { bytes } else { least }
     }
 
+    /// The same, while its majority needs drives that are late and have bandwidth to spare.
+    pub const fn late_volume_bytes(self) -> usize {
+        let (bytes, least) = (15 * self.burst_bytes, self.volume_bytes());
+        if bytes > least { bytes } else { least }
+    }
+
     /// Past this much log in all its targets, a shard admits no write. Past half of it, it keeps none
     /// for followers outside the quorum.
     pub const fn log_bytes(self) -> usize {
@@ -61,8 +67,8 @@ impl Memory {
 const _: () = {
     assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.burst_bytes);
     // One volume's uncommitted writes fit beside all that is kept for followers outside the quorum.
-    assert!(Memory::DEFAULT.volume_bytes() < Memory::DEFAULT.log_bytes() / 2);
-    assert!(Memory::TINY.volume_bytes() < Memory::TINY.log_bytes() / 2);
+    assert!(Memory::DEFAULT.late_volume_bytes() < Memory::DEFAULT.log_bytes() / 2);
+    assert!(Memory::TINY.late_volume_bytes() < Memory::TINY.log_bytes() / 2);
 };
 
 /// How much of its [`Memory`] a shard is using.

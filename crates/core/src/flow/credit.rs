@@ -14,7 +14,7 @@ use std::time::Duration;
 use baton_proto::Time;
 use baton_proto::limits::{HICCUP, SILENCE};
 
-use crate::tuning::LASTING;
+use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
@@ -24,6 +24,9 @@ pub const QUEUED: Duration = Duration::from_millis(20);
 pub const PATIENCE: Duration = Duration::from_millis(50);
 /// The patience of one that is long overdue. Heartbeats and votes wait in the same queue.
 pub const PATIENCE_MAX: Duration = Duration::from_millis(150);
+
+/// How fast the credit for late drives grows, since ten seconds are few of their round trips.
+const LATE_GROWTH: f32 = 3.0;
 
 const _: () = assert!(PATIENCE_MAX.as_millis() < HICCUP.as_millis());
 
@@ -39,6 +42,14 @@ pub struct Credit {
     spell: Spell,
     acknowledged_at: Time,
     backoff: Backoff,
+    /// What was acknowledged within about the last round trip.
+    recent_bytes: f32,
+    /// The last round trip.
+    latest: Duration,
+    /// How late the drives at the far end say that they are.
+    late: Duration,
+    /// Until then, the link is taken to have no room for larger bursts.
+    link_full_until: Time,
 }
 
 /// The round trips of about a second, and the greatest patience that was refused meanwhile.
@@ -95,6 +106,10 @@ impl Credit {
             spell: Spell::new(Time(0)),
             acknowledged_at: Time(0),
             backoff: Backoff::default(),
+            recent_bytes: 0.0,
+            latest: Duration::ZERO,
+            late: Duration::ZERO,
+            link_full_until: Time(0),
         }
     }
 
@@ -106,6 +121,36 @@ impl Credit {
         let measured = (self.bytes_per_us * self.round_trip(patience).as_micros() as f32) as usize;
         let may_burst = patience >= PATIENCE && self.standing_queue(now).is_zero();
         measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
+    }
+
+    /// `late` is the latency of the drives at the far end, if it is long and they have bandwidth to
+    /// spare. `link` is the round trip of a message that waits for no drive.
+    pub fn set_late(&mut self, now: Time, late: Duration, link: Duration) {
+        self.late = late;
+        if link > PATIENCE_MAX {
+            self.link_full_until = now + 2 * late;
+        }
+    }
+
+    /// What may be in flight to late drives, whatever [`bytes`](Self::bytes) says. It is a multiple of
+    /// what was last delivered, so it grows only for as long as the drives and the link keep up.
+    pub fn late_bytes(&self, now: Time, waited: Duration) -> usize {
+        if waited >= self.late_round_trip() || now < self.link_full_until {
+            return 0;
+        }
+        // Acknowledgements come in bursts, just after which the recent bytes are half too many.
+        let transfer =
+            |round_trip: Duration| round_trip.saturating_sub(2 * self.late).max(PATIENCE_MIN);
+        let growth = transfer(self.late_round_trip())
+            .div_duration_f32(transfer(self.latest.max(waited)))
+            / 1.5;
+        let grown = (growth.min(LATE_GROWTH) * self.recent_bytes) as usize;
+        (grown + self.burst_bytes).min(32 * self.burst_bytes)
+    }
+
+    /// The longest that late drives account for: two commits, each with all the data that it may have.
+    pub fn late_round_trip(&self) -> Duration {
+        (2 * self.late + LASTING).min(6 * self.late).min(STUCK_AFTER)
     }
 
     /// What is granted however late the answers are, so that they go on coming.
@@ -204,6 +249,9 @@ impl Credit {
     fn measure_rate(&mut self, now: Time, took: Duration, bytes: usize) {
         let gap = now - std::mem::replace(&mut self.acknowledged_at, now);
         let micros = |span: Duration| span.as_micros().max(1) as f32;
+        let kept = micros(took) / (micros(took) + micros(gap));
+        self.recent_bytes = self.recent_bytes * kept + bytes as f32;
+        self.latest = took;
         let span = micros(QUEUED.max(3 * took));
         self.bytes_per_us = (self.bytes_per_us * span + bytes as f32) / (span + micros(gap));
     }

@@ -167,11 +167,16 @@ impl Path {
         self.pipe.credit.forget_base();
     }
 
+    /// See [`Credit::set_late`].
+    pub fn set_late(&mut self, now: Time, late: Duration, link: Duration) {
+        self.pipe.credit.set_late(now, late, link);
+    }
+
     /// A replica may drop a message and say nothing. That must not close the path to the rest.
     pub fn give_up_on_silence(&mut self, now: Time) {
         let Pipe { credit, writes, patches, .. } = &mut self.pipe;
         for in_flight in [writes, patches] {
-            while in_flight.waited(now) > LASTING {
+            while in_flight.waited(now) > LASTING.max(credit.late_round_trip()) {
                 in_flight.remove(0);
                 credit.give_up();
             }
@@ -196,8 +201,14 @@ impl Path {
 impl Pipe {
     /// Patches take none of the writes' credit. They make way as soon as any write waits.
     fn grants(&self, now: Time, slack: Duration, claim: Claim) -> bool {
-        let credit = self.credit.bytes(now, claim.patience(slack), self.writes.waited(now));
+        let waited = self.writes.waited(now);
+        let credit = self.credit.bytes(now, claim.patience(slack), waited);
         match claim {
+            Claim::Due { .. } | Claim::Early(_)
+                if self.writes.bytes < self.credit.late_bytes(now, waited) =>
+            {
+                true
+            }
             Claim::Due { waiting_bytes, .. } => {
                 self.writes.bytes < credit + self.credit.shares_bytes(waiting_bytes)
             }

@@ -71,6 +71,7 @@ pub struct Scheduler {
     /// than that delays few of them.
     slack: Duration,
     is_congested: bool,
+    is_any_late: bool,
 }
 
 impl Scheduler {
@@ -84,6 +85,7 @@ impl Scheduler {
             small_requests: 0,
             slack: QUEUED,
             is_congested: false,
+            is_any_late: false,
         }
     }
 
@@ -91,8 +93,16 @@ impl Scheduler {
         self.now = now;
     }
 
-    /// Called at each heartbeat.
-    pub fn tick(&mut self) {
+    /// Called at each heartbeat, with how late the shard's own drives are. `peer` says the same of a
+    /// peer's, and gives its last heartbeat's round trip.
+    pub fn tick(&mut self, late: Duration, peer: impl Fn(ShardId) -> Option<(Duration, Duration)>) {
+        self.paths[0].set_late(self.now, late, Duration::ZERO);
+        self.is_any_late = !late.is_zero();
+        for (&shard, id) in &self.ids {
+            let (late, link) = peer(shard).unwrap_or_default();
+            self.paths[id.0 as usize].set_late(self.now, late, link);
+            self.is_any_late |= !late.is_zero();
+        }
         let gap = HEARTBEAT_INTERVAL / std::mem::take(&mut self.small_requests).max(1);
         self.slack = gap.clamp(PATIENCE_MIN, QUEUED);
         self.is_congested = self.paths.iter().any(|path| path.is_congested(self.now));
@@ -145,6 +155,11 @@ impl Scheduler {
     /// As of the last heartbeat.
     pub fn is_any_congested(&self) -> bool {
         self.is_congested
+    }
+
+    /// Whether any path led to late drives at the last heartbeat.
+    pub fn is_any_late(&self) -> bool {
+        self.is_any_late
     }
 
     pub fn congested_paths(&self) -> usize {

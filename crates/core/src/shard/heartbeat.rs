@@ -35,7 +35,7 @@ impl<S: Store + 'static> Shard<S> {
             let lateness = now - self.next_heartbeat;
             self.next_heartbeat = on_the_heartbeat(Time(now.0 + 1));
             self.check_health(lateness);
-            self.cx.scheduler_mut().tick();
+            self.cx.tick_scheduler();
             if now >= self.waits_for_witnesses_until && self.cx.identity.stop_waiting() {
                 self.replicas.values_mut().for_each(|replica| replica.handle_voucher(&mut self.cx));
             }

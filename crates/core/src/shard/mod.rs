@@ -289,7 +289,14 @@ impl<S: Store + 'static> Shard<S> {
             self.with(volume, |replica, cx| replica.handle_request(cx, caller, request));
         } else {
             let answer = Answer::Route { shards: Vec::new() };
-            let reply = Reply { tag: caller.tag, volume, epoch: Epoch(0), target: None, answer };
+            let reply = Reply {
+                tag: caller.tag,
+                volume,
+                epoch: Epoch(0),
+                target: None,
+                late_ms: 0,
+                answer,
+            };
             self.cx().reply(caller, reply);
         }
     }

@@ -617,7 +617,7 @@ impl<Q: Queue> Engine<Q> {
     // Driving it.
 
     pub fn finish_commit_write(&mut self, number: usize, done: Finished, now: Time) {
-        let failed = self.log.finish_write(number, done, now);
+        let failed = self.log.finish_write(number, done, now, self.lease.node_bytes(&self.io));
         if !failed.is_empty() {
             self.stats.rescues += failed.len() as u64;
             failed.into_iter().for_each(|write| self.rescue(write));

@@ -15,6 +15,7 @@
 mod cache;
 mod cold;
 mod frame;
+mod latency;
 mod reader;
 mod root;
 mod segments;

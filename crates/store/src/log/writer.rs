@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use super::RETRY_PAUSE;
 use super::cache::Cache;
 use super::frame::{DirectWrite, Frame, Prefix, RECORD_BYTES_MAX, Stamp};
+use super::latency::Latency;
 use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
 use crate::bits::Bits;
@@ -36,6 +37,8 @@ const TRIES_WHEN_SHORT: u32 = 50;
 const PREFIX_BYTES_MAX: usize = 2 * 10;
 /// How soon to ask the pool again for a slab.
 const SLAB_POLL: Duration = Duration::from_millis(1);
+/// A commit to drives that are late, and have bandwidth to spare, may be this many times as large.
+const LATE_COMMIT_FACTOR: u64 = 4;
 /// A flush longer ago than this says nothing about the drive now.
 const HEALTH_MEMORY: Duration = Duration::from_secs(10);
 
@@ -84,6 +87,7 @@ pub struct Log {
     wake_at: Option<Time>,
     /// A moving average, and when it last moved.
     flush_time: (Duration, Time),
+    latency: Latency,
     cache: Cache,
     commits: u64,
     logged_blocks: u64,
@@ -94,6 +98,8 @@ struct Commit {
     frames: usize,
     attests: Position,
     started: Time,
+    /// When its writes began, and the bytes that the node had moved by then.
+    began: (Time, u64),
     /// `None` once it has ended.
     writes: Vec<Option<Write>>,
     failed: Vec<DirectWrite>,
@@ -147,6 +153,7 @@ impl Log {
             due_since: None,
             wake_at: None,
             flush_time: Default::default(),
+            latency: Latency::default(),
             cache: Cache::default(),
             commits: 0,
             logged_blocks: 0,
@@ -417,6 +424,11 @@ impl Log {
         self.usual_flush(now).max(since.map(|since| now - since).unwrap_or_default())
     }
 
+    /// What even the smallest commit takes, if that is long and a larger one takes little more. Otherwise zero.
+    pub fn latency(&self, now: Time) -> Duration {
+        self.latency.get(now)
+    }
+
     pub fn timeout(&self) -> Option<Time> {
         self.wake_at
     }
@@ -446,7 +458,13 @@ impl Log {
     }
 
     /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
-    pub fn finish_write(&mut self, number: usize, done: Finished, now: Time) -> Vec<DirectWrite> {
+    pub fn finish_write(
+        &mut self,
+        number: usize,
+        done: Finished,
+        now: Time,
+        node_bytes: u64,
+    ) -> Vec<DirectWrite> {
         let mut commit = self.commit.take().expect("a write belongs to a commit");
         let (result, buffer) = (done.result, done.into_written());
         match (commit.writes[number].take().expect("it ends once"), result) {
@@ -484,6 +502,8 @@ impl Log {
             }
         }
         self.flush_time = ((3 * self.usual_flush(now) + (now - commit.started)) / 4, now);
+        let (began_at, bytes_before) = commit.began;
+        self.latency.note_commit(now, now - began_at, node_bytes.saturating_sub(bytes_before));
         commit.failed
     }
 
@@ -513,8 +533,9 @@ impl Log {
 
     fn begin_commit<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
         let (mut frames, mut blocks) = (0, 0);
+        let factor = if self.latency(now).is_zero() { 1 } else { LATE_COMMIT_FACTOR };
         while frames < self.frames.len()
-            && blocks < self.commit_blocks_max
+            && blocks < factor * self.commit_blocks_max
             && self.leap.is_none_or(|(_, last)| self.frames[frames].address <= last.0)
             && self.place(self.frames[frames].address, lease)
         {
@@ -546,8 +567,8 @@ impl Log {
             writes.push(Some(Write::Direct(run.to_vec())));
         }
         let started = self.due_since.take().unwrap_or(now);
-        self.commit =
-            Some(Commit { frames, attests: self.attested, started, writes, failed: Vec::new() });
+        let (attests, began) = (self.attested, (now, lease.node_bytes(io)));
+        self.commit = Some(Commit { frames, attests, started, began, writes, failed: Vec::new() });
         self.lingering = None;
         self.commits += 1;
     }

@@ -75,6 +75,8 @@ pub struct Lease<D> {
     is_stocking: bool,
     /// Slabs that have been written to, and that the log takes before any other.
     spares: Vec<Slab>,
+    /// What the other shards had read and written at the last exchange.
+    others_bytes: u64,
 }
 
 impl<D: Device> Lease<D> {
@@ -97,6 +99,7 @@ impl<D: Device> Lease<D> {
             provision,
             is_stocking: false,
             spares,
+            others_bytes: 0,
         };
         lease.refresh_drives();
         lease
@@ -181,6 +184,8 @@ impl<D: Device> Lease<D> {
         ledger.set_demand(self.shard, demand);
         io.take_counts().into_iter().for_each(|(drive, counts)| ledger.count(drive, counts));
         ledger.measure(now);
+        let node_bytes: u64 = ledger.drives().map(|it| it.counts.moved_bytes()).sum();
+        self.others_bytes = node_bytes.wrapping_sub(io.totals().moved_bytes());
         if self.provision.is_none()
             && let Some(provision) = ledger.next_provision(true)
         {
@@ -191,6 +196,11 @@ impl<D: Device> Lease<D> {
         self.outlook = ledger.outlook();
         self.suspects.clear();
         self.suspects.extend(ledger.drives().filter(|it| it.is_suspect).map(|it| it.label.number));
+    }
+
+    /// A running count of what all shards have read and written. It falls when a drive is removed.
+    pub fn node_bytes<Q: Queue>(&self, io: &Io<Q>) -> u64 {
+        self.others_bytes.wrapping_add(io.totals().moved_bytes())
     }
 
     pub fn finish_provision(&mut self, done: &Finished) {

@@ -265,7 +265,10 @@ impl Story {
     fn reply(&mut self, from: ShardId, request: &Request, answer: Answer) {
         let (tag, volume, epoch) = (request.tag, request.volume, self.epoch);
         let target = Some(self.target).filter(|&target| target != shard(0));
-        self.receive(from, Message::Reply(Reply { tag, volume, epoch, target, answer }));
+        self.receive(
+            from,
+            Message::Reply(Reply { tag, volume, epoch, target, late_ms: 0, answer }),
+        );
     }
 
     fn execute(&mut self, to: ShardId, request: &Request) -> Answer {

@@ -65,6 +65,7 @@ impl Group {
 
     fn reply(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>, answer: Answer) {
         let (volume, epoch) = (self.volume, self.epoch());
-        cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, answer });
+        let late_ms = cx.late_ms(&self.members);
+        cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, late_ms, answer });
     }
 }

@@ -11,7 +11,7 @@ use crate::replication::group::Group;
 
 /// Among how many of a volume's requests a copy is looked for. An honest host has fewer in flight,
 /// and to miss one costs only a resend.
-const COPIES_SOUGHT_AMONG: usize = Memory::DEFAULT.volume_bytes() / BLOCK_BYTES;
+const COPIES_SOUGHT_AMONG: usize = Memory::DEFAULT.late_volume_bytes() / BLOCK_BYTES;
 
 impl Target {
     /// Whether the caller's request, or a copy of it, is sure to be answered.

@@ -83,7 +83,7 @@ impl Target {
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
         while let Some(bytes) = self.waiting.front().map(|(_, record)| record.weight())
             && self.transfer.is_none()
-            && group.uncommitted_bytes() < cx.memory().volume_bytes()
+            && group.uncommitted_bytes() < uncommitted_bytes_max(cx, group)
             && !self.followers.hold_back(cx, group)
         {
             let demand = self.followers.demand(group, Class::Write, bytes);
@@ -159,7 +159,14 @@ fn needs_room(cx: &Context, group: &Group, record: &Record) -> bool {
         || cx.store.allocated(group.volume, *blocks).is_empty()
 }
 
+fn uncommitted_bytes_max(cx: &Context, group: &Group) -> usize {
+    match cx.late_ms(&group.members) {
+        0 => cx.memory().volume_bytes(),
+        _ => cx.memory().late_volume_bytes(),
+    }
+}
+
 /// Whether far more waits to be committed than writes alone could have put in the log.
 fn is_flooded(cx: &Context, group: &Group) -> bool {
-    group.uncommitted_bytes() > 2 * cx.memory().volume_bytes()
+    group.uncommitted_bytes() > cx.memory().late_volume_bytes() + cx.memory().volume_bytes()
 }
