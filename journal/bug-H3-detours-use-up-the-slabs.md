@@ -26,7 +26,7 @@ A failing drive's free slabs don't count towards new writes while another drive 
 `a_node_asks_to_write_off_a_drive_that_takes_only_roots_and_marks_if_it_cannot_commit` fails without that. The cost: writes wait while the only drives with room are failing.
 A drive that dies when the others are down to their last few slabs can still leave too few, until a drive is added.
 
-A tester made drives refuse all but their header, on one to three nodes at once, for 4 to 30 s, on real processes. With room to spare nothing waited, a drive that recovered was active again within 5 s, a lone one was written off, and all data was right. Two costs showed on nodes that were 78% full. With such a drive on all three, one node was written off although the others' drives were failing too, since a drive passes for sound 2 s after its last try. Nothing was lost, as those still read. But that node was then full, and an overwrite got ENOSPC, where the earlier code had stalled for 22 s until the fault ended. And where every node's drive failed all of its writes, I/O stalled for 21 s until the fault ended, against 5 s before. Each of those two is one run.
+A tester made drives refuse all but their header, on one to three nodes at once, for 4 to 30 s, on real processes. With room to spare nothing waited, a drive that recovered was active again within 5 s, a lone one was written off, and all data was right. Two costs showed on nodes that were 78% full. With such a drive on all three, one node was written off although the others' drives were failing too, since a drive passes for sound 2 s after its last try. Nothing was lost, as those still read. But that node was then full, and an overwrite got ENOSPC, where the earlier code had stalled for 22 s until the fault ended. And where every node's drive failed all of its writes, I/O stalled for 21 s until the fault ended, against 5 s before. Each of those two is one run. They are [T15](bug-T15-a-failing-drive-on-every-full-node.md).
 
 ## Tests
 

@@ -1,23 +1,23 @@
 # H39: a deleted snapshot's layer does not sink on a node that is over its capacity
 
-This bug is open.
-
 ## How it showed
 
-Seed 1529 of the wide model's squeezed form ended with 47 MiB on drives with a capacity of 41 MiB. Both shards committed and took trims, but a layer never sank. The other 997 seeds of that sweep passed.
+Seed 1529 of the wide model's squeezed form ended with 47 MiB counted on drives with a capacity of 41 MiB. Both shards committed and took trims, but a layer never sank.
 
 ## Cause
 
-By reading, and not traced: a sink that must copy blocks waits for room in the log, and such a node has none until something else is freed.
-The seed passes on a build from before the last fixes of H3, H28 and K8. That rule is older than those, and any change moves a seed's course, but it has not been shown that they play no part.
+A sink that must copy blocks waited for room in the log as a write does, which means room for all the homes that are owed. That node had lost a drive, and owed 79 slabs for the blocks that were on it, with 63 free.
+Any node that loses more than it has room for is in that state.
 
 ## Fix
 
-None was tried, for want of time. A sink could use the slabs that write-back may, since it ends by freeing more than it takes.
+On an exhausted node, a sink may take any slabs but those of the two leaps, as write-back may. It owes no new home, and frees the units that it copies from.
 
-## Tests
+A node that has no slab beyond those still sinks only the rows that need no copy.
 
-`a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity`, which may fail.
+## Test
+
+`a_deleted_snapshot_is_freed_on_a_node_that_has_lost_more_than_it_has_room_for`, which fails without the fix. It takes the place of the seed, which other fixes have led elsewhere.
 
 ## Cost
 

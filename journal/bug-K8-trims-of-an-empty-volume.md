@@ -15,7 +15,7 @@ A replica records no trim of a block that is zeros already, unless the extent ma
 That alone was tried first, and undone: `since` must mark every block that was trimmed, and the independent check failed on it. So a volume's state now has the ranges that were trimmed after each snapshot ([W21](bug-W21-since-misses-trims.md)).
 Marking all of an extent that an earlier layer had trimmed was tried too, but every incremental backup would then list those extents.
 
-By reading, and not shown: a write and a trim of each MiB after each snapshot still leave an empty row, which takes about 280 bytes of memory and counts for only 512 of the capacity.
+A write and a trim of each MiB after each snapshot still leave an empty row. That is [K17](bug-K17-rows-without-data.md).
 
 ## Tests
 

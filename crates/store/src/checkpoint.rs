@@ -126,7 +126,8 @@ impl Checkpointer {
         let empty = (first..geometry.segment(log.end())).filter(|it| !engine.is_referred_to(*it));
         // A checkpoint that frees no more than it takes would only call for the next.
         let own_segments = engine.image_blocks() / geometry.slab_blocks;
-        let must_move = engine.is_leaving(first) && !engine.is_leaving(geometry.segment(log.end()));
+        let head = geometry.segment(log.end());
+        let must_move = engine.is_any_leaving(first..head) && !engine.is_leaving(head);
         !root.detours.is_empty()
             || must_move
             || (is_worth_it && since >= blocks(engine.config().checkpoint_bytes))

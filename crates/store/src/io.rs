@@ -47,6 +47,8 @@ pub enum Purpose {
     WriteBack(usize),
     Fold(usize),
     Probe,
+    /// A write beyond the header, to see whether a drive still refuses data.
+    Trial(crate::layout::Slab),
 }
 
 pub struct Finished {
@@ -240,11 +242,14 @@ impl<Q: Queue> Io<Q> {
 
     /// Those that hang or refuse data, by their numbers. The latter may still take roots and marks.
     pub fn unusable_drives(&self) -> Bits {
-        let refuses = |it: &Refusals| it.count >= REFUSALS && it.is_spread && self.now < it.until;
-        let unusable = self.devices.iter().filter(|(_, (id, _))| {
-            self.watchdog.hung.contains_key(id) || self.refusals.get(id).is_some_and(refuses)
-        });
+        let is_unusable = |id| self.watchdog.hung.contains_key(&id) || self.refuses_data(id);
+        let unusable = self.devices.iter().filter(|(_, (id, _))| is_unusable(*id));
         unusable.map(|(number, _)| number.get()).collect()
+    }
+
+    pub fn refuses_data(&self, id: DriveId) -> bool {
+        let refuses = |it: &Refusals| it.count >= REFUSALS && it.is_spread && self.now < it.until;
+        self.refusals.get(&id).is_some_and(refuses)
     }
 
     fn note_write(&mut self, id: DriveId, block: u64, has_failed: bool) {

@@ -3,6 +3,9 @@
 //! Soon after a drive's data changes, the shard writes how far it has flushed to a block on that
 //! drive. Once that is durable, the log records it. A drive that comes back with a lower mark counts
 //! as empty. (Peers witness the log's own drive, so a node with one drive needs no marks.)
+//!
+//! A drive may take marks and refuse data. All other writes then keep off it, so it is also tried
+//! with a block in a free slab. Otherwise it would pass for sound, and justify another's write-off.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,16 +13,18 @@ use std::time::Duration;
 use baton_proto::{Position, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::drive::{Operation, Queue};
+use crate::drive::{Buffer, Operation, Queue};
 use crate::engine::Engine;
 use crate::index::{Change, KnownDrive, Mark};
 use crate::io::{Finished, Purpose};
-use crate::layout::{DriveId, DriveNumber, Slab, header};
+use crate::layout::{DriveId, DriveNumber, Slab, bytes, header};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long a lapsed drive is still reported as failing once it works. After an outage of many nodes'
 /// drives, the first to recover must not justify the write-off of one that has yet to be probed.
 const PROBATION: Duration = Duration::from_millis(500);
+/// The blocks between one trial's place and the next.
+const TRIAL_STRIDE: u64 = 67;
 
 /// A mark as a drive has it.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +53,7 @@ struct Probe {
     in_flight: Option<(DriveId, Mark)>,
     /// In a row, with no other write succeeding in between. Counting them needs no clock.
     failures: u32,
+    is_on_trial: bool,
 }
 
 impl Probes {
@@ -110,8 +116,26 @@ impl Probes {
                 engine.io_mut().start(Purpose::Probe, number, write);
                 self.next_at = now + INTERVAL;
             }
+            if engine.io().refuses_data(id)
+                && !probe.is_on_trial
+                && let Some(slab) = engine.lease_mut().take_trial_slab(number)
+            {
+                // Each try is in another place, in case the last was a bad sector.
+                let geometry = engine.lease().geometry();
+                let block = TRIAL_STRIDE * u64::from(probe.failures) % geometry.slab_blocks;
+                let (at, zeros) =
+                    (geometry.start(slab).plus(block), Buffer::zeroed(bytes(1) as usize));
+                engine.io_mut().write(Purpose::Trial(slab), at, zeros.into(), true);
+                (probe.is_on_trial, self.next_at) = (true, now + INTERVAL);
+            }
         }
         Some(self.next_at).filter(|at| *at > now)
+    }
+
+    /// Its result has been counted, as that of any other write.
+    pub fn finish_trial<Q: Queue>(&mut self, engine: &mut Engine<Q>, slab: Slab) {
+        self.drives.entry(slab.drive).or_default().is_on_trial = false;
+        engine.free_slab(slab);
     }
 
     pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, done: &Finished) {

@@ -123,6 +123,7 @@ impl<Q: Queue> ShardStore<Q> {
             }
             Purpose::Fold(number) => self.fold.finish(number, &done),
             Purpose::Probe => self.probes.finish(engine, &done),
+            Purpose::Trial(slab) => self.probes.finish_trial(engine, slab),
         }
     }
 
@@ -519,7 +520,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
         let outlook = self.engine.lease().outlook();
         let share = |units: u64| units * UNIT_BYTES as u64 / outlook.shards;
         Usage {
-            used_bytes: share(outlook.data_units),
+            used_bytes: share(outlook.charged_units),
             capacity_bytes: share(outlook.capacity_units),
             backlog_bytes: bytes(self.engine.log().backlog_blocks()) as usize,
         }

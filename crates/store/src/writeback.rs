@@ -201,7 +201,7 @@ impl WriteBack {
             || !engine.has_log_room()
             || is_idle
             || self.stuck.contains_key(&oldest)
-            || engine.is_leaving(oldest);
+            || engine.is_any_leaving(engine.referred_segments().filter(|it| self.is_due(now, *it)));
         if is_wanted && end <= log.written_end() {
             let debt = engine.live_segments().saturating_sub(engine.log_limits().target);
             let is_urgent = !engine.has_log_room();

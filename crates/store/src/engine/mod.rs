@@ -26,7 +26,7 @@ use crate::io::{Finished, Io};
 use crate::layout::{
     Address, BOTTOM, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
-use crate::layout::{COLD_START, Geometry, blocks, bytes};
+use crate::layout::{COLD_START, EXTENT_UNITS, Geometry, blocks, bytes};
 use crate::log::{ColdLog, DirectWrite, Log, Segments};
 use crate::space::{ADMISSION_SLABS, Demand, LOG_FLOOR_SLABS, Lease};
 use crate::sums::SumKey;
@@ -415,11 +415,13 @@ impl<Q: Queue> Engine<Q> {
 
     /// Whether the log can take another write. If not, write-back and a checkpoint will make room.
     pub fn has_log_room(&self) -> bool {
+        self.is_log_short() && self.has_spare_slabs(ADMISSION_SLABS)
+    }
+
+    fn is_log_short(&self) -> bool {
         // Detours and frames in memory are no debt of write-back's. A target whose drive takes no
         // writes has both, and serves on from the other replicas.
-        let length = self.log.segments().count();
-        length < self.limits.slabs_max + self.stuck_segments
-            && self.has_spare_slabs(ADMISSION_SLABS)
+        self.log.segments().count() < self.limits.slabs_max + self.stuck_segments
     }
 
     /// Whether the pool has that many slabs for this log's data, beyond what its frames so far need.
@@ -443,12 +445,26 @@ impl<Q: Queue> Engine<Q> {
     /// Whether some data may move to the log's head, so that an older segment can go. That may take
     /// the slabs of the second leap, as far as this log has segments without data to stand for them.
     pub fn may_log_again(&self) -> bool {
+        self.may_log_beyond_a_slab(0)
+    }
+
+    /// Whether a row's sinking may log that many blocks. It ends by freeing their units, so on a full
+    /// node it does not wait for the homes that are owed, which may never be had.
+    pub fn takes_copies(&self, blocks: u64) -> bool {
+        let slabs = (blocks + EXTENT_UNITS as u64) / self.lease.geometry().slab_blocks;
+        self.takes_data()
+            || (self.space() == Space::Exhausted
+                && self.is_log_short()
+                && self.may_log_beyond_a_slab(slabs))
+    }
+
+    fn may_log_beyond_a_slab(&self, slabs: u64) -> bool {
         let outlook = self.lease.outlook();
         let referred = self.referrers.len() as u64;
         let held = self.log.segments().count() + self.cold.segments().count();
         let empty = held.saturating_sub(referred).saturating_sub(1).min(outlook.leap_slabs);
-        outlook.free_slabs + empty > self.unpromised_slabs() + 2 * outlook.leap_slabs
-            && self.has_stock(1, 1)
+        outlook.free_slabs + empty > slabs + self.unpromised_slabs() + 2 * outlook.leap_slabs
+            && self.has_stock(slabs + 1, 1)
     }
 
     /// Whether a segment is waiting for write-back, which would make room.
@@ -537,6 +553,13 @@ impl<Q: Queue> Engine<Q> {
     pub fn is_leaving(&self, segment: u64) -> bool {
         let segments = self.segments_of(self.lease.geometry().addresses(segment).start);
         segments.slabs_of(segment).any(|slab| !self.lease.is_active_slab(slab))
+    }
+
+    /// Whether the first is, or a drain waits for one of the others, which go only after it.
+    pub fn is_any_leaving(&self, mut segments: impl Iterator<Item = u64>) -> bool {
+        let is_draining = self.lease.drives().iter().any(|drive| drive.is_draining);
+        segments.next().is_some_and(|first| self.is_leaving(first))
+            || (is_draining && segments.any(|it| self.is_leaving(it)))
     }
 
     pub fn is_referred_to(&self, segment: u64) -> bool {
@@ -828,6 +851,7 @@ pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Deman
     let replayed = (CHECKPOINT_SPACING + 4) * image_blocks / geometry.slab_blocks;
     Demand {
         owed_units: index.tally().owed_units,
+        buried_rows: index.tally().buried_rows,
         log_floor_slabs: LOG_FLOOR_SLABS + replayed,
         leap_slabs: leap_slabs(image_blocks, geometry),
         ..Demand::default()

@@ -102,6 +102,8 @@ pub struct Chunk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub rows: u64,
+    /// Those of them that snapshots add, beyond an extent's first above the bottom layer.
+    pub buried_rows: u64,
     pub data_blocks: u64,
     pub owed_units: u64,
     pub deltas: u64,
@@ -143,7 +145,7 @@ static NO_ROW: Row = Row { version: 0, page: None, data: Bits::NONE, homes: [Non
 
 impl Map {
     pub fn tally(&self) -> Tally {
-        self.tally
+        Tally { buried_rows: self.stacks.buried(), ..self.tally }
     }
 
     /// An extent that was never written has an empty row.
@@ -477,6 +479,7 @@ impl From<PackedRow> for Row {
 impl AddAssign for Tally {
     fn add_assign(&mut self, more: Self) {
         self.rows += more.rows;
+        self.buried_rows += more.buried_rows;
         self.data_blocks += more.data_blocks;
         self.owed_units += more.owed_units;
         self.deltas += more.deltas;
@@ -489,6 +492,7 @@ impl AddAssign for Tally {
 impl SubAssign for Tally {
     fn sub_assign(&mut self, less: Self) {
         self.rows -= less.rows;
+        self.buried_rows -= less.buried_rows;
         self.data_blocks -= less.data_blocks;
         self.owed_units -= less.owed_units;
         self.deltas -= less.deltas;

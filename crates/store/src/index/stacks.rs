@@ -26,13 +26,21 @@ pub struct Level {
 }
 
 #[derive(Clone, Default)]
-pub struct Stacks(BTreeMap<usize, Arc<[Stack; GROUP]>>);
+pub struct Stacks {
+    groups: BTreeMap<usize, Arc<[Stack; GROUP]>>,
+    buried: u64,
+}
 
 impl Stacks {
+    /// How many of its rows lie under another.
+    pub fn buried(&self) -> u64 {
+        self.buried
+    }
+
     /// Lowest first.
     pub fn of(&self, extent: Extent, layers: &Range<Layer>) -> &[Level] {
         let extent = extent as usize;
-        self.0.get(&(extent / GROUP)).map_or(&[], |group| part(&group[extent % GROUP], layers))
+        self.groups.get(&(extent / GROUP)).map_or(&[], |group| part(&group[extent % GROUP], layers))
     }
 
     /// Those of these extents that have a row in any of the layers.
@@ -41,7 +49,7 @@ impl Stacks {
         range: Range<Extent>,
         layers: Range<Layer>,
     ) -> impl Iterator<Item = Extent> {
-        let groups = self.0.range(range.start as usize / GROUP..=range.end as usize / GROUP);
+        let groups = self.groups.range(range.start as usize / GROUP..=range.end as usize / GROUP);
         let stacks = groups.flat_map(|(at, group)| ((at * GROUP) as Extent..).zip(group.iter()));
         stacks
             .filter(move |(it, stack)| range.contains(it) && !part(stack, &layers).is_empty())
@@ -51,10 +59,12 @@ impl Stacks {
     pub fn set(&mut self, row: RowId, held: Bits, data: Bits) {
         let level = Level { layer: row.layer(), held, data };
         let extent = row.extent() as usize;
-        let stack = &mut Arc::make_mut(self.0.entry(extent / GROUP).or_default())[extent % GROUP];
+        let stack =
+            &mut Arc::make_mut(self.groups.entry(extent / GROUP).or_default())[extent % GROUP];
         match stack.binary_search_by_key(&row.layer(), |it| it.layer) {
             Ok(at) => stack[at] = level,
             Err(at) => {
+                self.buried += u64::from(!stack.is_empty());
                 stack.reserve_exact(1);
                 stack.insert(at, level);
             }
@@ -63,10 +73,12 @@ impl Stacks {
 
     pub fn remove(&mut self, row: RowId) {
         let extent = row.extent() as usize;
-        let group = self.0.get_mut(&(extent / GROUP)).expect("the row is above the bottom");
-        Arc::make_mut(group)[extent % GROUP].retain(|it| it.layer != row.layer());
+        let group = self.groups.get_mut(&(extent / GROUP)).expect("the row is above the bottom");
+        let stack = &mut Arc::make_mut(group)[extent % GROUP];
+        stack.retain(|it| it.layer != row.layer());
+        self.buried -= u64::from(!stack.is_empty());
         if group.iter().all(Vec::is_empty) {
-            self.0.remove(&(extent / GROUP));
+            self.groups.remove(&(extent / GROUP));
         }
     }
 }

@@ -48,7 +48,7 @@ pub fn sink<Q: Queue>(
         held.partition(|(block, slot)| copied.contains(*block) && slot.place == Place::Home);
     let copies = copies.into_iter().map(|(block, slot)| Some((block, slot, data(block)?)));
     let Some(copies) = copies.collect::<Option<Vec<_>>>() else { return false };
-    if !copies.is_empty() && !engine.takes_data() {
+    if !copies.is_empty() && !engine.takes_copies(copies.len() as u64) {
         return false;
     }
     let staying = view.extent.at_home() & !copied;

@@ -162,7 +162,7 @@ impl Allocator {
         self.allowance = self.allowance.min(kept).max(self.quota);
     }
 
-    fn used_slabs(&self) -> u64 {
+    pub fn used_slabs(&self) -> u64 {
         self.backed - self.backing - self.free.len()
     }
 

@@ -255,6 +255,10 @@ impl<D: Device> Lease<D> {
         self.spares.pop().or_else(|| self.change(|it, shard| it.take_slab(shard, claim, shunned)))
     }
 
+    pub fn take_trial_slab(&mut self, drive: DriveNumber) -> Option<Slab> {
+        self.change(|ledger, shard| ledger.take_trial_slab(shard, drive))
+    }
+
     /// Whether a leap could have `slabs`, if it gives back `returned` at its end.
     pub fn may_leap(&self, slabs: u64, returned: u64) -> bool {
         self.ledger.lock().may_leap(self.shard, slabs, returned)

@@ -105,6 +105,8 @@ struct Stock {
 pub struct Demand {
     /// Homes for the blocks in its log that have none.
     pub owed_units: u64,
+    /// The rows that snapshots have added to its index.
+    pub buried_rows: u64,
     pub log_floor_slabs: u64,
     /// What a leap would take, at most.
     pub leap_slabs: u64,
@@ -153,7 +155,7 @@ pub struct Outlook {
     pub space: Space,
     pub shards: u64,
     pub capacity_units: u64,
-    pub data_units: u64,
+    pub charged_units: u64,
     /// The shard's equal part of the spare space.
     pub log_share_slabs: u64,
     /// The whole slabs that no log holds, or has been promised.
@@ -416,7 +418,7 @@ impl<D: Device> Ledger<D> {
             space: self.space(None),
             shards,
             capacity_units,
-            data_units,
+            charged_units: self.charged_units(),
             log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
             free_slabs: self.free_slabs(),
             owed_slabs: self.owed_slabs(None),
@@ -430,7 +432,13 @@ impl<D: Device> Ledger<D> {
             * self.geometry.slab_units()
     }
 
-    pub fn data_units(&self) -> u64 {
+    /// What counts towards fullness. A snapshot's row takes memory even if its data has been trimmed,
+    /// so a node may have no more of those than it has units.
+    pub fn charged_units(&self) -> u64 {
+        self.data_units().max(self.sum(|it| it.demand.buried_rows))
+    }
+
+    fn data_units(&self) -> u64 {
         let held =
             self.drives().filter(|drive| !drive.has_failed).map(|it| it.allocator.used_units());
         held.sum::<u64>() + self.owed_units()
@@ -445,7 +453,7 @@ impl<D: Device> Ledger<D> {
         let capacity_slabs: u64 = self.allocators(without).map(Allocator::capacity_slabs).sum();
         let capacity_units = capacity_slabs * self.geometry.slab_units();
         let floors: u64 = self.accounts.iter().map(|account| account.demand.log_floor_slabs).sum();
-        let left = capacity_units.saturating_sub(self.data_units());
+        let left = capacity_units.saturating_sub(self.charged_units());
         // The logs' stock must not pass for room on a file system that has nothing else left.
         let is_shared = self.allocators(without).any(Allocator::is_bound_by_free_space);
         let stock = u64::from(is_shared) * LOG_STOCK_SLABS * u64::from(self.shards());
@@ -492,6 +500,18 @@ impl<D: Device> Ledger<D> {
         let Account { granted_slabs, demand: Demand { promised_slabs, .. }, .. } = account;
         *granted_slabs = granted_slabs.saturating_sub((claim == Claim::Leap).into());
         *promised_slabs = promised_slabs.saturating_sub((claim == Claim::Data).into());
+        Some(slab)
+    }
+
+    /// A slab to try a failing drive with, unless a leap might need it.
+    pub fn take_trial_slab(&mut self, shard: u16, number: DriveNumber) -> Option<Slab> {
+        let can_spare =
+            self.unclaimed_slabs() > self.sum(Account::promised_slabs) + self.leap_slabs();
+        let drive = self.drives.get_mut(&number).filter(|it| it.is_active() && can_spare)?;
+        let slab =
+            [Half::Homes, Half::Logs].into_iter().find_map(|it| drive.allocator.take_slab(it));
+        let slab = drive.slab(slab?);
+        *self.accounts[usize::from(shard)].log_slabs.entry(number).or_default() += 1;
         Some(slab)
     }
 
@@ -573,6 +593,7 @@ impl<D: Device> Ledger<D> {
                 drive.allocator.measure(drive.device.provisioning());
                 drive.is_paused = false;
             }
+            self.stand_in();
             self.shrink();
         }
         if now - self.period_began >= DISCARD_AFTER {
@@ -770,6 +791,19 @@ impl<D: Device> Ledger<D> {
         let slabs = self.kept_slabs() + self.sum(Account::promised_slabs);
         self.drives.values_mut().for_each(|drive| drive.allocator.stretch(slabs));
         self.shrink();
+    }
+
+    /// Likewise the sound drives take more than their parts of it, for the writes that a failing one
+    /// refuses. None takes more than the whole.
+    fn stand_in(&mut self) {
+        if self.active().any(|drive| drive.is_suspect) {
+            let slabs = self.kept_slabs() + self.sum(Account::promised_slabs);
+            let whole = self.capacity_units() / self.geometry.slab_units();
+            for drive in self.drives.values_mut().filter(|it| it.is_active() && !it.is_suspect) {
+                let allocator = &mut drive.allocator;
+                allocator.stretch(slabs.min(whole.saturating_sub(allocator.used_slabs())));
+            }
+        }
     }
 
     /// Takes that back, as the need passes.

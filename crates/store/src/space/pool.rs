@@ -73,7 +73,8 @@ pub enum PoolError {
 #[derive(Clone, Debug)]
 pub struct PoolStatus {
     pub space: Space,
-    /// Homes and pages, and the homes that are kept for blocks still in the logs.
+    /// Homes and pages, and the homes that are kept for blocks still in the logs. Or a unit for each
+    /// row that snapshots have added, if that is more.
     pub used_bytes: u64,
     /// Of the active drives.
     pub capacity_bytes: u64,
@@ -357,7 +358,7 @@ impl<D: Device> Pool<D> {
         };
         PoolStatus {
             space: ledger.space(None),
-            used_bytes: ledger.data_units() * UNIT_BYTES as u64,
+            used_bytes: ledger.charged_units() * UNIT_BYTES as u64,
             capacity_bytes: ledger.capacity_units() * UNIT_BYTES as u64,
             drives: ledger.drives().map(status).chain(unopened.into_iter().map(failed)).collect(),
         }
