@@ -827,3 +827,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's history, and its last reading of all that was written | They knew only the first three extents of a volume. | They cover a larger one too, and its clones. The random runs have none. | Not yet reviewed |
 | The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bug-T19-a-boot-storm-of-clones.md)). | Not yet reviewed |
 | `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bug-L46-another-clusters-socket.md)). | It reads the new name. | Not yet reviewed |
+## A lost roster, and a seed of the wide model
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The simulator's excuse for two pools | It held for ever, once a node had lost its roster. | It ends at a start that leaves no drive out. | Not yet reviewed |
+| `a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity` | It was one seed, which T15's fix led elsewhere. | [A test](bug-H39-sinking-waits-for-room.md) stages that state, and demands the same. | Not yet reviewed |

@@ -76,6 +76,6 @@ second got in. And adding a drive wrote to the labels of the others, a hung one'
 - A node that waits at its start keeps all its shards down, and not just those that lack something. It serves no metrics meanwhile.
 - If a drive has failed for good on each of a volume's three nodes, none is written off without an operator, even where they held different blocks.
 - A salvage that is ordered and never carried out leaves its nodes' write-offs to an operator, for as long as they hold that volume.
-- If each of two drives was written off in the other's absence, and the roster is then lost, either may win. Peers find the older out, as they do any old disk.
+- If each of two drives was written off in the other's absence, and the roster is lost after both, either may win. Peers find the older out, as they do any old disk.
 - A start that lacks one of only two drives renews every shard's identity, and so has each read all its data. A log that moves could instead wait for its witnesses to save a later mark.
 - The simulator's leader knows of neither moves nor salvages. Only the tests on real processes cover those.

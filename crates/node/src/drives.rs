@@ -97,6 +97,13 @@ impl Drives {
         Replayed::is_any_drive_missed(shards, &self.roster, &self.pool)
     }
 
+    /// What the start lacks is to be written off.
+    pub fn note_write_off(&mut self) {
+        if self.saved == Roster::default() {
+            self.roster.close();
+        }
+    }
+
     /// Gives those up for good.
     pub fn save_roster(&mut self) -> Result<(), Error> {
         self.roster.follow(self.pool.drive_ids());

@@ -53,6 +53,9 @@ pub fn open(
             approved = wait(config, credentials, owner, wanted, &ids, may_read)?.then_some(ids);
             continue;
         }
+        if lacks(&replayed, &drives).is_some() {
+            drives.note_write_off();
+        }
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
         let shards = replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?;
         let stores = Replayed::open_all(shards).map_err(Error::Store)?;

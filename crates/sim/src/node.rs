@@ -75,7 +75,7 @@ pub struct Node {
     roster: Roster,
     /// The drives that have been written off, as the operator remembers them.
     written_off: BTreeSet<Bay>,
-    /// The roster may not know of those.
+    /// The roster may not know of those. That ends at a start which finds none.
     has_lost_roster: bool,
     /// The roster and each shard's count of checkpoints, as this run's latest write-off found them.
     before_write_off: Option<(Roster, Vec<u64>)>,
@@ -206,6 +206,9 @@ impl Node {
                     return Ok(None);
                 }
             }
+            if writes_off && self.roster == Roster::default() {
+                roster.close();
+            }
             let shards = shards.into_iter().zip((0..).map(SimQueue::new)).collect();
             Ok(Some((Replayed::open_all(shards)?, pool, roster, writes_off)))
         };
@@ -214,6 +217,7 @@ impl Node {
                 (self.pool, self.roster) = (Some(pool), roster);
                 self.save_roster();
                 self.note_write_offs(writes_off.into());
+                self.has_lost_roster &= !self.written_off.is_empty();
                 Ok(Some(stores))
             }
             Ok(None) => {

@@ -542,6 +542,27 @@ fn a_drive_that_was_written_off_does_not_pass_for_the_pool_when_the_roster_is_lo
     tenants.assert_all_on_n1();
 }
 
+/// The drive that is left has none of the log, and so can't say which other there was.
+#[test]
+fn a_drive_that_was_written_off_unseen_and_without_a_roster_does_not_return_as_the_pool() {
+    let cluster = cluster_with(2, 1);
+    let mut tenants = Tenants::fill(&cluster, 1, MIB);
+    let [first, second] = [0, 1].map(|number| folder(&cluster, number));
+    restart(&cluster, || swap_plug(&second));
+    tenants.wait_healthy();
+    restart(&cluster, || {
+        fs::remove_file(cluster.process("n1").entry().data.join("roster")).unwrap();
+        [&first, &second].iter().for_each(|drive| swap_plug(drive));
+    });
+    tenants.salt = 7;
+    tenants.write(7);
+
+    restart(&cluster, || swap_plug(&first));
+    let left_out = format!("{} was left untouched: it was written off", first.display());
+    wait_for_problem(&cluster, Severity::Warning, &left_out);
+    tenants.assert_all_on_n1();
+}
+
 #[test]
 fn a_blank_drive_beside_one_that_was_written_off_is_not_made_a_new_pool() {
     let cluster = cluster_with(2, 1);

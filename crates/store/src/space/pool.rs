@@ -149,6 +149,12 @@ impl<D: Device> Pool<D> {
                 label => found.push((label?, spec)),
             }
         }
+        let has_current = found.iter().any(|(it, _)| it.is_some_and(|it| roster.is_current(it.id)));
+        for (label, spec) in found.iter().filter(|_| has_current) {
+            if label.is_some_and(|it| roster.shuts_out(it.id)) && !spec.holds_nothing() {
+                return Err(PoolError::Former(spec.name.clone()));
+            }
+        }
         found.sort_by_key(|(label, _)| {
             Reverse(label.map(|it| (it.joins, roster.is_current(it.id))))
         });

@@ -14,10 +14,12 @@ use crate::layout::DriveId;
 pub struct Roster {
     current: BTreeSet<DriveId>,
     former: BTreeSet<DriveId>,
+    /// It has given up drives whose ids it did not know.
+    is_closed: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("`{0}` is not `current` or `former` and a drive's id")]
+#[error("`{0}` is not `closed`, nor `current` or `former` and a drive's id")]
 pub struct BadRoster(String);
 
 impl Roster {
@@ -27,6 +29,17 @@ impl Roster {
 
     pub fn is_current(&self, drive: DriveId) -> bool {
         self.current.contains(&drive)
+    }
+
+    /// For a start that had no roster, and has written something off. That may be a drive which no
+    /// index that it could read knows of, and whose roots would outrank the new ones if it returned.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    /// Whether the drive may be such a one.
+    pub(crate) fn shuts_out(&self, drive: DriveId) -> bool {
+        self.is_closed && !self.is_current(drive)
     }
 
     /// These are the node's drives too, unless it has given them up.
@@ -48,6 +61,9 @@ impl Roster {
 
 impl fmt::Display for Roster {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if self.is_closed {
+            writeln!(f, "closed")?;
+        }
         self.current.iter().try_for_each(|id| writeln!(f, "current {:016x}", id.0))?;
         self.former.iter().try_for_each(|id| writeln!(f, "former {:016x}", id.0))
     }
@@ -62,6 +78,7 @@ impl FromStr for Roster {
             match line.split_once(' ').map(|(kind, id)| (kind, u64::from_str_radix(id, 16))) {
                 Some(("current", Ok(id))) => roster.current.insert(DriveId(id)),
                 Some(("former", Ok(id))) => roster.former.insert(DriveId(id)),
+                None if line == "closed" => std::mem::replace(&mut roster.is_closed, true),
                 _ => return Err(BadRoster(line.into())),
             };
         }
