@@ -21,7 +21,7 @@ As it is, only the destination waits, and only if the majority is missing at the
 
 ## What is done
 
-Reads go on. No write gets an error, and all are answered once the majority is back. The wait holds up no other VM ([T3](bug-T3-one-long-request.md)).
+Reads go on until a disk has a few MiB of writes waiting ([T22](bug-T22-reads-behind-a-switch.md)). No write gets an error, and all are answered once the majority is back. The wait holds up no other VM ([T3](bug-T3-one-long-request.md)).
 
 ## Test
 

@@ -70,6 +70,7 @@ impl Server {
         .map_err(|source| Error::Sockets { folder, source })?;
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
+        frontend.has_devices = config.devices;
 
         let devices = config.devices.then(|| Devices::start(sockets.clone(), wake.clone()));
         let devices = devices.transpose().map_err(Error::Devices)?;

@@ -84,3 +84,14 @@ fn a_removal_says_so_if_its_replicas_have_nowhere_to_go() {
     let problems = cluster.api.get(&format!("nodes/{old}")).ok::<Node>().problems;
     assert!(problems.iter().any(|it| it.message.contains("can't be removed yet")), "{problems:?}");
 }
+
+#[test]
+fn an_empty_node_is_not_removed_while_anothers_replicas_have_nowhere_else_to_go() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    idle_volume(&cluster, 1);
+    let [old, new] = in_one_rack(&cluster.api, "disk");
+    // A drained node is given no replica.
+    cluster.baton(&format!("node drain {new}")).ok();
+    cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
+    cluster.api.post(&format!("nodes/{new}/remove"), Value::Null).refused(409, "no other node");
+}

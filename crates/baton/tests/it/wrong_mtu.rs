@@ -4,7 +4,8 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, thread};
 
-use crate::harness::{GIB, Load, TestCluster, run};
+use crate::control_edges::status;
+use crate::harness::{GIB, Load, TestCluster, fetch, run, wait_until};
 
 const ISOLATED: &str = "BATON_TEST_HAS_OWN_NETWORK";
 
@@ -43,4 +44,31 @@ fn a_target_that_gets_no_large_packets_is_replaced_in_time() {
         loads.into_iter().for_each(|load| _ = load.stop());
         thread::sleep(Duration::from_secs(3));
     }
+}
+
+#[test]
+fn a_volume_is_not_called_unavailable_for_one_replica_that_has_lost_its_peers() {
+    if has_run_isolated(
+        "wrong_mtu::a_volume_is_not_called_unavailable_for_one_replica_that_has_lost_its_peers",
+    ) {
+        return;
+    }
+    run("ip link set lo up").ok();
+    run("nft add table ip cut").ok();
+    run("nft add chain ip cut in { type filter hook input priority 0 ; }").ok();
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.api.wait_healthy("disk");
+    let [a, b, c] = ["n1", "n2", "n3"].map(|it| cluster.process(it).entry().address);
+    for (from, to) in [(a, b), (a, c), (b, a), (c, a)] {
+        run(&format!("nft add rule ip cut in ip saddr {from} ip daddr {to} drop")).ok();
+    }
+    let metrics = cluster.process("n1").url("/metrics");
+    let is_lost = |it: &str| it.contains("leaderless_replicas") && it.ends_with(" 1");
+    wait_until("n1 knew of no target", || fetch(&metrics).unwrap().lines().any(is_lost));
+    thread::sleep(Duration::from_secs(2));
+    wait_until("it was only degraded", || {
+        let status = status(&cluster.api);
+        (status.degraded.count, status.unavailable.count) == (1, 0)
+    });
 }

@@ -57,7 +57,7 @@ impl Controller {
     }
 
     /// Only its first few volumes are asked. The others leave, and then those that can't come first.
-    pub(super) async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
+    async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
         let prefix = format!("{}/", node.id());
         let placed = self.catalog.page::<Placed>(&prefix, None, NAMED_MAX).await.ok()?;
         let ask = async |placed: &Placed| {
@@ -302,8 +302,12 @@ impl Controller {
         let racks: BTreeSet<_> = others.iter().map(|other| &other.rack).collect();
         let loses_rack = racks.len() < REPLICAS && !racks.contains(&node.rack);
         let is_needed = others.len() < REPLICAS || (loses_rack && self.node_as_reported(node).up);
-        if is_needed && !self.placed_on(node).await?.is_empty() {
-            return Err(Failure::Irreplaceable(node.name.clone()));
+        // An empty node may be where another's replicas are to go.
+        let is_leaving = |it: &&Node| it.name == node.name || it.mode == NodeMode::Removing;
+        for leaving in roster.nodes.values().filter(is_leaving).filter(|_| is_needed) {
+            if !self.placed_on(leaving).await?.is_empty() {
+                return Err(Failure::Irreplaceable(node.name.clone()));
+            }
         }
         Ok(())
     }

@@ -96,9 +96,6 @@ impl Controller {
             problems.extend(remedies);
             problems.extend(self.last_copy_problems().await);
             problems.extend(self.node_problems(&status.nodes));
-            let removing = roster.nodes.values().filter(|it| it.mode == NodeMode::Removing);
-            let asked = removing.map(|node| or_else(self.lack_of_places(node), || None));
-            problems.extend(join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten());
             problems.extend(self.control_problems());
             problems.extend(self.keys.issuer.problems(&roster.revoked));
             problems.extend(self.versions.problem());
@@ -144,19 +141,28 @@ impl Controller {
     }
 
     pub fn tally(&self, of: fn(&Report) -> &Sample) -> Tally {
+        self.tally_without(of, &BTreeSet::new())
+    }
+
+    /// Those that a report does not list are taken to be left out as often as those that it does.
+    fn tally_without(&self, of: fn(&Report) -> &Sample, left_out: &BTreeSet<VolumeId>) -> Tally {
         let mut tally = Tally::default();
         for (_, sighting) in self.fleet.sightings() {
             let sample = of(&sighting.report);
-            let repeats =
-                sample.first.iter().filter(|&&volume| !tally.first.insert(volume)).count();
-            tally.count += u64::from(sample.count).saturating_sub(repeats as u64);
+            let kept: Vec<_> = sample.first.iter().filter(|it| !left_out.contains(it)).collect();
+            let count = (u64::from(sample.count) * kept.len() as u64)
+                .checked_div(sample.first.len() as u64);
+            let repeats = kept.into_iter().filter(|&&volume| !tally.first.insert(volume)).count();
+            tally.count += count.unwrap_or(sample.count.into()).saturating_sub(repeats as u64);
         }
         tally
     }
 
     /// The volumes whose replicas know of no target, and those with no replica left to say so.
     pub fn unavailable(&self) -> Tally {
-        let mut tally = self.tally(|report| &report.leaderless);
+        // A replica that is cut off knows of none. Only a working target calls its volume degraded.
+        let served = self.tally(|report| &report.degraded).first;
+        let mut tally = self.tally_without(|report| &report.leaderless, &served);
         let unheld = self.unheld.list().into_iter();
         tally.count += unheld.filter(|&volume| tally.first.insert(volume)).count() as u64;
         tally

@@ -46,7 +46,7 @@ impl Replica {
                     group.follow(cx, envelope.epoch, ReplicaId(raft::INVALID_ID));
                 }
                 match target.as_mut().filter(|target| target.still_leads(group)) {
-                    Some(target) => target.handle_recall(cx, group, envelope.from, recall.last),
+                    Some(target) => target.handle_recall(cx, group, envelope.from, recall),
                     None => self.learn_members(cx, recall.applied),
                 }
                 let group = &self.group;

@@ -48,6 +48,7 @@ enum Phase {
 
 pub struct Client {
     pub generation: Generation,
+    pub is_device: bool,
     stream: UnixStream,
     phase: Phase,
     /// Read from the socket, but not yet taken: part of a message, or requests that lack room.
@@ -89,6 +90,7 @@ impl Client {
         let mut outbox = Outbox::default();
         Ok(Self {
             generation,
+            is_device: false,
             stream,
             phase: Phase::Handshake(Handshake::greet(&mut outbox.tail)),
             unread: Vec::new(),

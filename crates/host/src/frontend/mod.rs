@@ -16,6 +16,8 @@ use bytes::Bytes;
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::getpid;
 use tracing::{debug, warn};
 
 use crate::client::{Client, ClientError, Held, Intake};
@@ -31,6 +33,8 @@ const CLIENTS_PER_GENERATION_MAX: usize = 256;
 /// A client that keeps another waiting for memory, and moves no byte in so many reviews, is closed.
 const IDLE_REVIEWS_MAX: u32 = 30;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a device's write is tried again while its volume lacks room.
+const ROOM_RETRY: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Door {
@@ -58,6 +62,9 @@ struct Pending {
     received_at: Time,
     /// A snapshot is read by backups, whose waits are not a VM's.
     is_from_vm: bool,
+    /// A device's data. The kernel makes EIO of ENOSPC, at which a guest's file system would fail and
+    /// QEMU would not pause. So the request waits for room.
+    again: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -66,6 +73,9 @@ struct Requests {
     last_id: u64,
     /// Those that never reached the agent.
     refused: Vec<(u64, Errno)>,
+    /// Devices' requests that wait for room, and when they are next tried.
+    held: Vec<u64>,
+    retry_at: Option<Time>,
 }
 
 pub struct Frontend {
@@ -73,6 +83,8 @@ pub struct Frontend {
     sockets: Sockets,
     metrics: Metrics,
     pub latencies: Recorder,
+    /// If so, a connection that this process has made is a block device's.
+    pub has_devices: bool,
     doors: BTreeMap<Generation, Door>,
     clients: FxHashMap<Token, Client>,
     last_token: Token,
@@ -95,6 +107,7 @@ impl Frontend {
             sockets,
             metrics,
             latencies: Recorder::new(),
+            has_devices: false,
             doors: BTreeMap::new(),
             clients: FxHashMap::default(),
             last_token,
@@ -173,6 +186,7 @@ impl Frontend {
         self.review_at
             .into_iter()
             .chain(self.accept_again_at)
+            .chain(self.requests.retry_at)
             .fold(self.latencies.poll_timeout(), Time::min)
     }
 
@@ -195,6 +209,11 @@ impl Frontend {
             let tokens: Vec<_> = self.doors.values().map(|door| door.token).collect();
             tokens.into_iter().for_each(|token| self.accept(token));
         }
+        if self.requests.retry_at.take_if(|at| *at <= now).is_some() {
+            std::mem::take(&mut self.requests.held)
+                .into_iter()
+                .for_each(|id| self.retry(now, id, agent));
+        }
         let mut with_input = std::mem::take(&mut self.with_input);
         // Whoever comes first gets the room that there is.
         let shift = with_input.len().min(1);
@@ -209,7 +228,31 @@ impl Frontend {
 
     /// If the client has gone, its request was still seen through, and only the reply is dropped.
     pub fn finish(&mut self, now: Time, id: u64, result: Result<Completion, IoError>) {
-        self.reply(now, id, result.map_err(Errno::from));
+        let may_wait = self.requests.pending.get(&id).is_some_and(|it| it.again.is_some());
+        match result {
+            Err(IoError::NoSpace) if may_wait => self.hold(now, id),
+            _ => self.reply(now, id, result.map_err(Errno::from)),
+        }
+    }
+
+    fn hold(&mut self, now: Time, id: u64) {
+        self.requests.held.push(id);
+        self.requests.retry_at.get_or_insert(now + ROOM_RETRY);
+    }
+
+    /// If its connection has ended, the kernel has sent it again by another, and newer writes too.
+    fn retry(&mut self, now: Time, id: u64, agent: &mut Agent) {
+        let Some(Pending { client, key, request, again: Some(data), .. }) =
+            self.requests.pending.get(&id)
+        else {
+            return;
+        };
+        let client = self.clients.get_mut(client).filter(|it| !it.has_hung_up());
+        match client.and_then(Client::terms_mut).map(|terms| terms.io(request, data.clone())) {
+            Some(Ok(io)) if agent.accepts(*key) => agent.submit(now, id, *key, io),
+            Some(Ok(_)) => self.hold(now, id),
+            _ => self.reply(now, id, Err(Errno::NoSpc)),
+        }
     }
 
     /// The report for the controllers, if one is due.
@@ -255,7 +298,9 @@ impl Frontend {
             return false;
         }
         let (requests, last_askers) = (&mut self.requests, &mut door.last_askers);
-        let mut intake = ToAgent { agent, requests, last_askers, now, generation, token };
+        let is_device = client.is_device;
+        let mut intake =
+            ToAgent { agent, requests, last_askers, now, generation, token, is_device };
         match client.receive(&mut self.scratch, &door.disks, &mut intake) {
             Ok(()) => {
                 self.with_output.push(token);
@@ -305,8 +350,11 @@ impl Frontend {
             return warn!(%generation, "turning away a client: the attachment has too many");
         }
         let token = self.next_token();
+        let is_device =
+            self.has_devices && socket_peercred(&stream).is_ok_and(|it| it.pid == getpid());
         match Client::new(generation, stream, &self.registry, token) {
-            Ok(client) => {
+            Ok(mut client) => {
+                client.is_device = is_device;
                 self.clients.insert(token, client.sharing(&self.doors[&generation].held));
                 self.with_output.push(token);
             }
@@ -347,6 +395,7 @@ struct ToAgent<'a> {
     now: Time,
     generation: Generation,
     token: Token,
+    is_device: bool,
 }
 
 impl Intake for ToAgent<'_> {
@@ -360,7 +409,8 @@ impl Intake for ToAgent<'_> {
         let id = self.requests.last_id;
         let key = DiskKey { volume: terms.volume, generation: self.generation };
         let (received_at, is_from_vm) = (self.now, !terms.is_read_only);
-        let pending = Pending { client: self.token, key, request, received_at, is_from_vm };
+        let again = self.is_device.then(|| data.clone());
+        let pending = Pending { client: self.token, key, request, received_at, is_from_vm, again };
         self.requests.pending.insert(id, pending);
         match terms.io(&request, data) {
             Ok(io) => self.agent.submit(self.now, id, key, io),

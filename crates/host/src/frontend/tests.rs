@@ -110,3 +110,25 @@ fn two_connections_to_one_disk_are_both_served_though_one_has_finished_sending()
     host.turn(|| {});
     assert_eq!(host.taken().len(), 2);
 }
+
+#[test]
+fn only_a_devices_write_waits_for_room_and_only_while_its_connection_lasts() {
+    for is_device in [false, true] {
+        let mut host = Host::new();
+        host.frontend.has_devices = is_device;
+        let mut client = host.connect();
+        client.write_all(&write(NEW_BYTES)).unwrap();
+        host.turn(|| {});
+        host.frontend.finish(Time(0), 1, Err(IoError::NoSpace));
+        assert_eq!(host.frontend.requests.pending.contains_key(&1), is_device);
+
+        host.frontend.receive(Time(0) + ROOM_RETRY, &mut host.agent);
+        assert!(host.frontend.requests.held.is_empty());
+        assert_eq!(host.frontend.requests.pending.contains_key(&1), is_device);
+
+        host.frontend.finish(Time(0) + ROOM_RETRY, 1, Err(IoError::NoSpace));
+        drop(client);
+        host.frontend.receive(Time(0) + 2 * ROOM_RETRY, &mut host.agent);
+        assert!(host.frontend.requests.pending.is_empty());
+    }
+}

@@ -204,3 +204,19 @@ fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() 
         wait(world, ms(10_000), "it catches up", is_whole)
     });
 }
+
+#[test]
+fn a_full_disks_doubt_ends_so_that_a_later_restart_beside_a_dead_node_holds_nothing_up() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(2, full), FOREVER);
+        world.run_for(ms(3000))?;
+        world.inflict(Fault::PowerOff(2), ms(100));
+        world.run_for(ms(5000))?;
+        rest(world)?;
+        world.inflict(Fault::Kill(1), FOREVER);
+        world.inflict(Fault::Kill(2), ms(100));
+        world.request(Verb::Read, LEAD, 0..8);
+        drain(world, ms(10_000))
+    });
+}

@@ -3,8 +3,8 @@
 //! The target takes one step at a time, chosen by `reconfiguration`, and each is an entry in the
 //! log. A replica on a lost disk is replaced in this way with no word from a controller.
 
-use baton_proto::peer::Body;
-use baton_proto::{Index, Member, Position, Record, ReplicaId, Stamp};
+use baton_proto::peer::{Body, Recall};
+use baton_proto::{Index, Member, Position, Record, ReplicaId};
 
 use super::{Target, announce};
 use crate::context::{Context, Held};
@@ -65,10 +65,15 @@ impl Target {
         cx: &mut Context,
         group: &mut Group,
         id: ReplicaId,
-        last: Stamp,
+        recall: Recall,
     ) {
         match group.member(id) {
-            Some(_) => self.followers.take_back_beyond(cx, group, id, last),
+            Some(_) => {
+                self.followers.take_back_beyond(cx, group, id, recall.last);
+                if recall.is_second {
+                    self.followers.skip_ahead_if_spared(cx, group, id, recall.last);
+                }
+            }
             None => self.handle_stray(cx, group, id),
         }
     }

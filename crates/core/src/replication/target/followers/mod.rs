@@ -257,6 +257,20 @@ impl Followers {
         }
     }
 
+    /// A doubt ends only once the log has caught up, and a full disk is sent no writes. A snapshot has none.
+    pub fn skip_ahead_if_spared(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        id: ReplicaId,
+        last: Stamp,
+    ) {
+        let follower = self.get_mut(id).filter(|it| it.standing == Standing::Spared);
+        if let Some(follower) = follower.filter(|_| last.index < group.applied) {
+            follower.send_snapshot(cx, group);
+        }
+    }
+
     pub fn handle_confirmed(&mut self, from: ReplicaId, round: u64) {
         if let Some(follower) = self.get_mut(from) {
             follower.confirmed = follower.confirmed.max(round);
