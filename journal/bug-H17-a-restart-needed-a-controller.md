@@ -19,7 +19,12 @@ After a reboot it waits for the absent node or an operator, whose word needs no 
 In one of the cases the absent node waits for a write-off, and so can't answer the rebuild. It now lists its volumes in its request. The leader may approve that if the rebuild was complete, and each of
 them is placed there and whole elsewhere. 
 Two cases still need the drive, or an operator's word, since the node may have a volume's only copy, of which the rebuilt catalog knows nothing. One holds a salvaged volume. The other lacks the drive with a shard's log.
-We tried taking an empty drive in that place for a destroyed one. That [lost a last copy](bug-L44-a-partial-list.md), and was undone. A list of its volumes outside the node's drives would do only if it were durable before each replica is made.
+We tried taking an empty drive in that place for a destroyed one. That [lost a last copy](bug-L44-a-partial-list.md), and was undone. 
+**Why the present records can't do.** Take two runs. In both, the catalog is rebuilt without this node, which then starts with an empty folder in the place of a log's drive. In one, the drive is destroyed, and all of its volumes are whole elsewhere.
+In the other it is only not mounted, and has the last copy of a volume whose other two nodes were emptied before the catalog was lost. That volume is then named nowhere but on that drive. So every process sees the same in both runs, and must wait in the first or lose the volume in the second.
+
+**What is left to try** is a fourth record: a list of the node's volumes in its `data` folder. It would have to be flushed before each new replica answers anyone, or a volume could be missing from it. That puts a second file system in the path of each creation and move,
+where a full or hung one would stop them, and it helps only if that folder is on another drive. It was not built: a mistake in it loses a last copy, and the wait that it saves ends with one command.
 
 ## Tests
 

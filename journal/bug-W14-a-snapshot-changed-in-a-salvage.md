@@ -16,6 +16,7 @@ begins without any snapshot that another entry took. That one is lost, like one 
 ## Tests
 
 `a_snapshot_is_the_same_after_a_salvage_or_is_gone`, which was expected to fail. It runs in the simulator, whose controller fills in the order for itself.
+`a_salvage_from_a_copy_that_took_a_snapshot_at_another_instant…` covers the real controller, and fails if that compares no entries.
 
 ## Cost
 

@@ -15,7 +15,7 @@ No set of connections proves that. A deletion aborts a migration only if the des
 
 ## Tests
 
-`an_idle_vm_keeps_its_disks_on_whichever_host_it_is_though_only_some_have_arrived` and `an_idle_vm_that_has_moved_without_a_disk_that_is_stale…`. One older test demanded the wrong guess, and [was changed](replaced-tests.md#a-forgotten-migration).
+`an_idle_vm_keeps_its_disks_on_whichever_host_it_is_though_only_some_have_arrived` and `an_idle_vm_that_has_moved_without_a_disk_that_is_stale…`. `…on_whichever_host_it_is_through_rebuilds` loses the catalog between the calls, and found nothing. One older test demanded the wrong guess, and [was changed](replaced-tests.md#a-forgotten-migration).
 
 ## Cost
 

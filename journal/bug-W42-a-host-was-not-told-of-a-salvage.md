@@ -16,7 +16,7 @@ The tester also salvaged after an incomplete rebuild, from a copy that had misse
 
 ## Tests
 
-`news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it` covers the agent. No test here covers the controller's part: the tester's script did.
+`news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it` covers the agent. `a_host_that_only_the_controller_can_tell_of_a_salvage…` covers the controller's part, and fails without it.
 `a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…` demands the refusal.
 
 ## Cost

@@ -792,6 +792,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Sound, but a little wider than its row says. It acts only on the refusal of two pools, and takes out only drives that were written off. But `has_lost_roster` is never cleared, so that refusal is excused for the rest of the run, and the judge of a power loss leaves those drives out too. The judges of data are unchanged. |
 | The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. A second tester found the narrower form sound, by the diff. |
 | The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Stricter, by the diff: each case that it excuses was excused before. It takes the node's own word that it can't list its replicas, so only the stories would catch a node that wrongly says so. |
+| The simulator's progress at the end, once more | It excused any volume whose other voter with the longest log was not whole. | Only one that the third can't make whole. Its leader calls the real rule for that. | Not yet reviewed. |
 | The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | As strict, by the diff: it calls the real rule, and no judge has changed. A drive that is away is always unplugged there, and never an empty one in its place, and there is no rebuild's list. So it can't show L44. |
 | `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Stricter: it also demands the wait. Its former fault is now that of `a_power_cut_that_kills_a_drive_needs_no_operator`, which demands more. |
 | The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Sound, by the diff. It drops only the end of an ended connection's packets, as TCP may, and only those due over 1.2 s later. No limit has changed. Messages that arrive that late on an old connection are now a little rarer. |

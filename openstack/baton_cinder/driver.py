@@ -102,6 +102,11 @@ class BatonDriver(driver.VolumeDriver):
             if (found["id"], found["growing_to_bytes"] or found["size_bytes"]) != (id, size_bytes):
                 raise
 
+    def _complete_growth(self, volume):
+        """A growth that Baton had only accepted is lost with its catalog, but Cinder has the size."""
+        if self._client.call("GET", f"volumes/{volume.name}")["size_bytes"] < volume.size * units.Gi:
+            self.extend_volume(volume, volume.size)
+
     def create_snapshot(self, snapshot):
         self._take_snapshot(snapshot.name, snapshot.volume)
 
@@ -138,6 +143,7 @@ class BatonDriver(driver.VolumeDriver):
             raise exception.InvalidConnectorException(missing="host")
 
     def initialize_connection(self, volume, connector):
+        self._complete_growth(volume)
         connected = self._connections.connect(volume, connector["host"])
         if connected["device"]:
             kind, data = "local", {"device_path": connected["device"]}

@@ -85,9 +85,18 @@ impl Controller {
     }
 
     pub fn snapshots(&self) -> Snapshots<'_> {
-        let Self { catalog, generations, links, targets, fleet, .. } = self;
+        let Self { catalog, generations, links, targets, fleet, registrar, .. } = self;
         let (deletions, metrics) = (self.deletions(), &self.metrics.snapshots);
-        Snapshots::new(Parts { catalog, generations, links, targets, fleet, deletions, metrics })
+        Snapshots::new(Parts {
+            catalog,
+            generations,
+            links,
+            targets,
+            fleet,
+            registrar,
+            deletions,
+            metrics,
+        })
     }
 }
 

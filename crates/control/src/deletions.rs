@@ -10,8 +10,8 @@
 
 use std::collections::BTreeSet;
 
-use baton_plan::rebuild::{Roster, last_use, outweighs};
-use baton_proto::admin::{Command, Deletion, Done, Recollection};
+use baton_plan::rebuild::{last_use, outweighs};
+use baton_proto::admin::{Command, Deletion, Done};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Label, Party, ShardId, SnapshotId, State, VolumeId};
 use futures_util::future::{join_all, try_join_all};
@@ -136,14 +136,7 @@ impl Deletions<'_> {
         let tell = |&shard| self.tell(shard, deletion, era);
         let answers = join_all(shards.iter().map(tell).collect::<Vec<_>>()).await;
         let heard = shards.iter().zip(answers).filter(|it| it.1.is_ok()).map(|it| it.0.node);
-        // The disks of a node that is being removed are about to go.
-        let keepers = heard.filter(|node| roster.nodes[node].is_staying()).collect();
-        let nodes = roster.nodes.values().map(Node::listing).collect();
-        let revoked = roster.revoked.iter().cloned().collect();
-        match Roster::could_do_without(Recollection { mark: None, nodes, revoked }, &keepers) {
-            true => Err(Failure::Unrecorded),
-            false => Ok(()),
-        }
+        if roster.would_rebuild_hear(heard) { Ok(()) } else { Err(Failure::Unrecorded("deleted")) }
     }
 
     async fn tell(&self, shard: ShardId, deletion: Deletion, era: u64) -> Result<Done> {

@@ -239,13 +239,18 @@ pub enum Failure {
     Refused(String, Refusal),
     #[error("{0} does not answer; try again once it is running")]
     Silent(String),
+    #[error(
+        "no host named {0} has joined since the catalog was rebuilt; check the name, or try again \
+         once it is running"
+    )]
+    Unreturned(String),
     #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
     Untold(String),
     #[error(
-        "it is deleted, but too few nodes have heard so, and a lost catalog could undo that; try again \
+        "it is {0}, but too few nodes have heard so, and a lost catalog could undo that; try again \
          once nodes of two racks are up, or revoke those that are lost"
     )]
-    Unrecorded,
+    Unrecorded(&'static str),
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
     #[error(
@@ -280,7 +285,7 @@ impl Failure {
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
             Changed(..) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
-            HungUp | Overtaken(..) | Unrecorded => Code::Unavailable,
+            HungUp | Overtaken(..) | Unreturned(_) | Unrecorded(_) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,

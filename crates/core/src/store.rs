@@ -151,6 +151,8 @@ pub trait Store {
     /// How many extents have a block whose version is above `index`.
     fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64;
     fn flawed_extents(&self, volume: VolumeId) -> u64;
+    /// Where the latest gap of those ends. `None` if any has a block that is damaged or unread.
+    fn gaps_end(&self, volume: VolumeId) -> Option<Index>;
     /// Whether it may have flaws that [`distrust`](Self::distrust) has yet to find.
     fn is_verifying(&self, volume: VolumeId) -> bool;
     /// What the first flawed extent at or after `from` lacks.

@@ -76,6 +76,7 @@ fn agent() -> Agent {
         size_blocks: SIZE_BLOCKS,
         shards,
         limits,
+        limits_version: 0,
         salvages: 0,
     }];
     let mut agent = Agent::new(0, Time(0));

@@ -54,6 +54,9 @@ struct Contents {
     /// A controller is passing on each revocation as it is made.
     #[serde(skip)]
     is_informed: bool,
+    /// Those of `revoked` that the file does not have yet.
+    #[serde(skip)]
+    unsaved_revoked: BTreeSet<Identity>,
     /// The revocations of which a peer has shown proof.
     #[serde(skip)]
     proven: BTreeSet<Identity>,
@@ -224,10 +227,20 @@ impl Directory {
         let mut contents = self.contents();
         for member in members {
             if contents.revoked.insert(member.clone()) {
+                contents.unsaved_revoked.insert(member.clone());
                 contents.note_change();
             }
         }
         self.save_soon(contents);
+    }
+
+    /// If an earlier try to save it has failed, this begins another.
+    pub fn has_saved_revocation(&self, member: &Identity) -> bool {
+        let contents = self.contents();
+        let is_saved =
+            contents.revoked.contains(member) && !contents.unsaved_revoked.contains(member);
+        self.save_soon(contents);
+        is_saved
     }
 
     pub fn note_salvages(&self, news: &[Salvaged]) {
@@ -279,10 +292,12 @@ impl Directory {
         if !mem::take(&mut contents.unsaved) {
             return Ok(());
         }
-        let bytes = contents.encode();
+        let (bytes, revoked) = (contents.encode(), contents.unsaved_revoked.clone());
         drop(contents);
         let result = baton_daemon::write_atomically(&self.0.path, &bytes);
-        self.contents().unsaved |= result.is_err();
+        let mut contents = self.contents();
+        contents.unsaved |= result.is_err();
+        contents.unsaved_revoked.retain(|it| result.is_err() || !revoked.contains(it));
         result
     }
 

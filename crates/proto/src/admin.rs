@@ -446,6 +446,8 @@ pub enum Command {
     TrustDisk { boot: BootId },
     /// To a host: let no earlier history of the volume serve it.
     Shun(crate::Salvaged),
+    /// To a node, as any of its shards: whether it has this revocation on its disk.
+    HasRevoked(Identity),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -472,6 +474,7 @@ pub enum Done {
     Deleted(Vec<ShardId>),
     /// Each with the era of the latest catalog that has sent it.
     Tombstones(Vec<(VolumeId, u64)>),
+    Saved(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -525,6 +528,8 @@ pub struct ExportedVolume {
     /// Where its replicas are, the likeliest target first.
     pub shards: Vec<ShardId>,
     pub limits: Limits,
+    /// Rises with each change of those, so that a late export undoes none.
+    pub limits_version: u64,
     /// How often it is known to have been salvaged. No target of an earlier history may serve it.
     pub salvages: u16,
 }

@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::state::EPOCH_LEAP;
-use crate::{Epoch, Generation, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, VolumeId};
+use crate::{
+    Epoch, Generation, Index, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, VolumeId,
+};
 
 /// The part of a member's id above this counts the volume's salvages.
 const SALVAGES_SHIFT: u32 = 32;
@@ -76,10 +78,15 @@ pub struct VolumeCopy {
     pub is_in_doubt: bool,
     /// The last entry of its log.
     pub last: Stamp,
+    /// The last one that it has applied, and the voters as of that.
+    pub applied: Index,
+    pub voters: Vec<ReplicaId>,
     /// It has yet to be sent some of the writes that its log speaks of.
     pub has_gaps: bool,
     /// Extents with such a gap, or with a block that is damaged or that its drive has failed to read.
     pub flawed_extents: u64,
+    /// If all of those flaws are gaps: it lacks nothing from this entry on.
+    pub gaps_end: Option<Index>,
     /// Extents that it has yet to copy from its origin.
     pub unfilled_extents: u64,
     /// Extents with a change from after `last`, which a repair or an early trim has made.
@@ -97,6 +104,14 @@ impl VolumeCopy {
     /// of another that is less, unless an operator says so.
     pub fn is_whole(&self) -> bool {
         !self.is_part_built() && self.flawed_extents == 0 && !self.is_verifying
+    }
+
+    /// Whether a repair from that copy alone would make it whole.
+    pub fn can_be_made_whole_by(&self, other: &Self) -> bool {
+        let has_gaps_filled = self.gaps_end.is_some_and(|end| end <= other.applied + 1);
+        let mended = Self { has_gaps: false, flawed_extents: 0, ..self.clone() };
+        let is_one_history = self.id.salvages() == other.id.salvages();
+        is_one_history && other.is_whole() && has_gaps_filled && mended.is_whole()
     }
 
     /// Whether it is no disk that there ever was, even with all of its blocks read.

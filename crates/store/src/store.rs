@@ -406,6 +406,11 @@ impl<Q: Queue> Store for ShardStore<Q> {
         flawed.len() + unreadable.count() as u64
     }
 
+    fn gaps_end(&self, volume: VolumeId) -> Option<Index> {
+        let is_read = self.jobs.unreadable_extents(volume, 0).next().is_none();
+        self.volume(volume).replica().flaws.gaps_end().filter(|_| is_read)
+    }
+
     fn is_verifying(&self, volume: VolumeId) -> bool {
         !self.volume(volume).replica().unverified.is_empty()
     }

@@ -407,3 +407,51 @@ fn a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy(
     assert!(writes(&source));
     assert!(!writes(&stale), "the stale copy has taken the disks");
 }
+
+/// The catalog is lost after each of the calls of two stories in which nothing says where the VM is.
+#[test]
+fn an_idle_vm_keeps_its_disks_on_whichever_host_it_is_through_rebuilds() {
+    let story = |has_moved: bool| {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        let rebuild = || {
+            let controller = cluster.process("c1");
+            controller.kill().and_then(|()| controller.empty_data()).unwrap();
+            cluster.revive("c1");
+            wait_until("the catalog was found out", || api.get("status").body["catalog"] == "old");
+            cluster.baton("catalog rebuild").ok();
+        };
+        let (source, exports) = Stay::first(api);
+        let destination = Stay::new(api, "second", "h2");
+        let arrived = ["b", "c"].map(|disk| destination.connect(disk));
+        for (stay, disk) in [(&destination, "b"), (&source, "a"), (&source, "b")] {
+            rebuild();
+            stay.disconnect(disk);
+        }
+        rebuild();
+        let (uri, stale) =
+            if has_moved { (&arrived[1], source) } else { (&exports[2], destination) };
+        assert!(writes(uri), "the VM has lost its disks");
+        stale.disconnect("c");
+        wait_until("the unplugged disks had left", || vm(api).volumes == ["c"]);
+        assert!(writes(uri));
+    };
+    thread::scope(|scope| [true, false].map(|it| scope.spawn(move || story(it))).map(drop));
+}
+
+#[test]
+fn a_disk_leaves_a_silent_host_though_another_is_waiting_to_join_it() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (stay, _) = Stay::first(api);
+    api.post("volumes", json!({ "name": "d", "size_bytes": GIB })).ok::<Value>();
+    cluster.process("h1").pause().unwrap();
+    assert_eq!(api.send("POST", "volumes/d/connections", &stay.body().to_string()).status, 503);
+    cluster.process("h1").kill().unwrap();
+    DISKS.into_iter().for_each(|disk| stay.disconnect(disk));
+    assert_eq!(owners(api), ["", "", ""]);
+
+    cluster.revive("h1");
+    assert!(writes(&stay.connect("d")));
+    assert_eq!(vm(api).volumes, ["d"]);
+}

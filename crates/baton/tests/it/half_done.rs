@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 
 use crate::control_edges::{comes_true, create, kill, nodes_of, revive, status, visiting, write};
 use crate::failure_domains::delay_disk;
-use crate::harness::{Api, GIB, MIB, TestCluster, noise, wait_until};
+use crate::harness::{Api, GIB, MIB, TestCluster, noise, run, wait_until};
+use crate::wrong_mtu::has_run_isolated;
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 
@@ -64,6 +65,116 @@ fn a_vm_is_rescued_from_a_host_that_froze_while_it_was_given_a_disk() {
     api.begin("rescue", "vm", "h2");
     write(&api.step("rescue", "finish").ok::<Migration>().exports["root"], 1);
     assert_eq!(api.volume("extra").attachment, None);
+}
+
+#[test]
+fn a_vm_is_rescued_from_a_host_that_froze_while_one_of_its_disks_was_replaced() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["root", "old"], GIB);
+    create(api, "new");
+    cluster.process("h1").pause().unwrap();
+    assert_eq!(api.send("PUT", "attachments/vm/volumes/new", "").status, 503);
+    api.send("DELETE", "attachments/vm/volumes/old", "");
+
+    api.begin("rescue", "vm", "h2");
+    write(&api.step("rescue", "finish").ok::<Migration>().exports["root"], 1);
+    assert_eq!(["old", "new"].map(|name| api.volume(name).attachment), [None, None]);
+}
+
+#[test]
+fn a_growth_that_is_only_recorded_outlasts_a_rebuild_that_starts_from_that_catalog() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    api.wait_healthy("disk");
+    kill(&cluster, &NODES);
+    let grow = json!({ "size_bytes": 2 * GIB }).to_string();
+    assert_eq!(api.send("PATCH", "volumes/disk", &grow).status, 503);
+    assert_eq!(api.get("volumes/disk").body["growing_to_bytes"], 2 * GIB);
+    assert_eq!(api.post("catalog/distrust", Value::Null).status, 204);
+    // So that no order which is on its way does it.
+    kill(&cluster, &["c1"]);
+    revive(&cluster, &["c1", "n1", "n2", "n3"]);
+    rebuild(&cluster);
+    assert!(comes_true(|| api.volume("disk").size_bytes == 2 * GIB), "it never grew");
+}
+
+#[test]
+fn a_host_that_a_rebuild_has_forgotten_is_waited_for() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    api.snapshot("daily", &["disk"]);
+    kill(&cluster, &["h1"]);
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    let calls = [
+        ("attachments", json!({ "name": "vm", "host": "h1", "volumes": ["disk"] })),
+        ("snapshots/daily/exports", json!({ "host": "h1" })),
+    ];
+    for (path, body) in &calls {
+        let answer = api.send("POST", path, &body.to_string());
+        assert_eq!(answer.body["retryable"], true, "{answer:?}");
+    }
+    cluster.process("h1").start().unwrap();
+    calls.into_iter().for_each(|(path, body)| drop(api.post(path, body).ok::<Value>()));
+}
+
+fn revoke(api: &Api, role: &str, name: &str) -> u16 {
+    api.send("POST", "revocations", &json!({ "role": role, "name": name }).to_string()).status
+}
+
+fn is_revoked(api: &Api, name: &str) -> bool {
+    let listed = api.get("revocations").body["items"].take();
+    listed.as_array().unwrap().iter().any(|it| it["name"] == name)
+}
+
+#[test]
+fn a_revocation_is_not_confirmed_until_a_rebuild_would_find_it() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    kill(&cluster, &NODES);
+    assert_eq!([revoke(api, "host", "h1"), revoke(api, "node", "n9")], [503; 2]);
+    cluster.revive("n1");
+    assert_eq!(revoke(api, "host", "h1"), 503);
+    cluster.revive("n2");
+    wait_until("it was confirmed", || revoke(api, "host", "h1") == 200);
+    kill(&cluster, &["n1", "n2"]);
+    lose_catalog(&cluster);
+    revive(&cluster, &["n2", "n3"]);
+    rebuild(&cluster);
+    assert!(is_revoked(api, "h1"));
+}
+
+/// Only n1 hears that n3 is revoked, and it is away for a rebuild. Returns whether that was confirmed.
+fn rebuild_without_the_node_that_knows_of_a_revocation(cluster: &TestCluster) -> bool {
+    create(&cluster.api, "disk");
+    kill(cluster, &["n2", "n3"]);
+    let is_confirmed = comes_true(|| revoke(&cluster.api, "node", "n3") == 200);
+    kill(cluster, &["n1"]);
+    lose_catalog(cluster);
+    revive(cluster, &["n2", "n3"]);
+    rebuild(cluster);
+    is_confirmed
+}
+
+#[test]
+fn a_revocation_that_a_rebuild_has_missed_is_back_with_the_node_that_knows_of_it() {
+    let cluster = TestCluster::start();
+    rebuild_without_the_node_that_knows_of_a_revocation(&cluster);
+    cluster.revive("n1");
+    rebuild(&cluster);
+    assert!(is_revoked(&cluster.api, "n3"));
+}
+
+#[test]
+fn a_nodes_revocation_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild() {
+    baton_known_bug::known_bug!("K20" fails with "it is let in again");
+    let cluster = TestCluster::start();
+    let is_confirmed = rebuild_without_the_node_that_knows_of_a_revocation(&cluster);
+    assert!(!is_confirmed || is_revoked(&cluster.api, "n3"), "it is let in again");
 }
 
 #[test]
@@ -203,4 +314,67 @@ fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
     cluster.revive("n3");
     rebuild(&cluster);
     assert_eq!(paths.map(|path| api.get(path).status), [404; 3]);
+}
+
+/// For a test that has a network of its own.
+fn cluster_that_can_be_cut() -> TestCluster {
+    run("ip link set lo up").ok();
+    run("nft add table ip cut").ok();
+    run("nft add chain ip cut in { type filter hook input priority 0 ; }").ok();
+    TestCluster::start()
+}
+
+fn cut(cluster: &TestCluster, a: &str, b: &str) {
+    let [a, b] = [a, b].map(|name| cluster.process(name).entry().address);
+    run(&format!("nft add rule ip cut in ip saddr {a} ip daddr {b} drop")).ok();
+    run(&format!("nft add rule ip cut in ip saddr {b} ip daddr {a} drop")).ok();
+}
+
+#[test]
+fn a_host_that_only_the_controller_can_tell_of_a_salvage_writes_no_more_to_the_earlier_history() {
+    let name = "a_host_that_only_the_controller_can_tell_of_a_salvage_writes_no_more_to_the_earlier_history";
+    if has_run_isolated(&format!("half_done::{name}")) {
+        return;
+    }
+    let cluster = cluster_that_can_be_cut();
+    let api = &cluster.api;
+    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    api.wait_healthy("disk");
+    for (a, b) in [("n1", "n3"), ("n2", "n3"), ("h1", "n3"), ("n1", "c1"), ("n2", "c1")] {
+        cut(&cluster, a, b);
+    }
+    disk.write(0, &[1; 4096]).unwrap();
+    cluster.baton("volume salvage disk --node n3 --accept-data-loss --others-are-stopped").ok();
+
+    let write = thread::spawn(move || disk.write(0, &[2; 4096]).is_ok());
+    let is_acknowledged = comes_true(|| write.is_finished()) && write.join().unwrap();
+    assert!(!is_acknowledged, "the two old replicas took a write");
+}
+
+#[test]
+fn a_report_of_a_failed_path_is_not_answered_with_an_earlier_epoch_than_it_names() {
+    let name = "a_report_of_a_failed_path_is_not_answered_with_an_earlier_epoch_than_it_names";
+    if has_run_isolated(&format!("half_done::{name}")) {
+        return;
+    }
+    let cluster = cluster_that_can_be_cut();
+    let api = &cluster.api;
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    api.wait_healthy("disk");
+    let Volume { target, epoch, .. } = api.volume("disk");
+    // The controller reaches only the old target, and that reaches nobody else.
+    let old = target.unwrap();
+    let others = NODES.into_iter().filter(|it| *it != old);
+    let cuts = others.flat_map(|node| [(node, "c1"), (node, &old)]).chain([("h1", &*old)]);
+    cuts.for_each(|(a, b)| cut(&cluster, a, b));
+    write(&uri, 1);
+    let report = json!({ "host": "h1", "epoch": epoch + 1 });
+    let answer = api.send("POST", "volumes/disk/republish", &report.to_string());
+    assert!(answer.status == 503 || answer.body["epoch"].as_u64() > Some(epoch), "{answer:?}");
+
+    // One that names an epoch that never was gets the present one.
+    run("nft flush chain ip cut in").ok();
+    api.wait_healthy("disk");
+    let answer = api.post("volumes/disk/republish", json!({ "host": "h1", "epoch": epoch + 1000 }));
+    assert!(answer.body["epoch"].as_u64() > Some(epoch), "{answer:?}");
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use baton_api::{self as api, Change, Meant, Page, Paging};
+use baton_proto::admin::Export;
 use baton_proto::{Generation, GrantLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
@@ -115,7 +116,7 @@ impl Controller {
             disk.stage = DiskStage::Leaving;
             record_unsettled(&mut transaction, &attachment).await?;
         }
-        self.settle(transaction, attachment).await.map(shown)
+        self.let_go(transaction, attachment).await.map(|(attachment, _)| shown(attachment))
     }
 
     pub async fn attachment(&self, name: &str) -> Result<api::Attachment> {
@@ -234,27 +235,47 @@ impl Controller {
     /// Brings the volumes and the host in line with the attachment, and records that they are.
     pub(super) async fn settle(
         &self,
+        transaction: Transaction,
+        attachment: Attachment,
+    ) -> Result<Attachment> {
+        let (attachment, joined) = self.let_go(transaction, attachment).await?;
+        joined.map(|()| attachment)
+    }
+
+    /// The same, but disks leave even if others can't join. The inner result is that of the joining.
+    pub(super) async fn let_go(
+        &self,
         mut transaction: Transaction,
         mut attachment: Attachment,
-    ) -> Result<Attachment> {
+    ) -> Result<(Attachment, Result<()>)> {
         let was_settled = is_settled(&attachment);
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;
-        if !attachment.is_partial {
-            self.settle_staying(&mut transaction, &mut attachment, &generations(&leaving)).await?;
+        let joined = match attachment.is_partial {
+            true => Ok(()),
+            false => {
+                self.settle_staying(&mut transaction, &mut attachment, &generations(&leaving)).await
+            }
+        };
+        if leaving.is_empty() || matches!(joined, Err(Failure::Catalog(_))) {
+            joined.clone()?;
         }
         if was_settled {
-            return Ok(attachment);
+            return Ok((attachment, joined));
         }
         self.settle_leaving(&mut transaction, &attachment, leaving).await?;
         match attachment.disks.is_empty() {
             true => transaction.delete(&attachment),
             false => transaction.put(&attachment),
         }
-        transaction.delete(&Work::Attachment.on(&attachment.name));
+        match joined {
+            Ok(()) => transaction.delete(&Work::Attachment.on(&attachment.name)),
+            // The host may not have been told of the disks that have left.
+            Err(_) => transaction.put(&Work::Update.on(&attachment.name)),
+        }
         transaction.commit().await?;
-        Ok(attachment)
+        Ok((attachment, joined))
     }
 
     /// `shrinking` has the generations that are losing disks.
@@ -280,16 +301,24 @@ impl Controller {
             return Err(Failure::Fenced(name.clone()));
         }
         let growing = generations(disks.iter().filter(|disk| disk.stage == DiskStage::Joining));
-        for export in self.owner_exports(transaction, name, host, disks).await? {
-            let generation = export.grant.generation;
-            if !shrinking.is_empty() && !growing.contains(&generation) {
+        let is_needed = |generation| shrinking.is_empty() || growing.contains(&generation);
+        let mut exports = self.owner_exports(transaction, name, host, disks).await?;
+        exports.retain(|it| {
+            is_needed(it.grant.generation) || shrinking.contains(&it.grant.generation)
+        });
+        // All at once, since a call has time to wait for a frozen host only once.
+        let send = async |export: Export| (export.grant.generation, self.export(export).await);
+        for (generation, socket) in
+            join_all(exports.into_iter().map(send).collect::<Vec<_>>()).await
+        {
+            if !is_needed(generation) {
                 // A disk leaves even a dead host: its Release fences it, and the sweep tells the host.
-                if shrinking.contains(&generation) && self.export(export).await.is_err() {
+                if socket.is_err() {
                     transaction.put(&Work::Update.on(name));
                 }
                 continue;
             }
-            let socket = self.export(export).await?;
+            let socket = socket?;
             for disk in disks.iter_mut().filter(|disk| disk.generation == generation) {
                 if disk.stage == DiskStage::Joining {
                     record_owner(transaction, disk, Some(host), &format!("attached to {name}"));

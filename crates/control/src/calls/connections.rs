@@ -76,7 +76,8 @@ impl Controller {
             // A copy of this call may have stopped half-way.
             let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
             return match is_unneeded && attachment.migration.is_none() {
-                true => self.finish_attachment(&vm).await,
+                true if is_settled(&attachment) => Ok(()),
+                true => self.let_go(transaction, attachment).await.map(drop),
                 false => self.label_connections(volume).await,
             };
         };
@@ -104,7 +105,7 @@ impl Controller {
         let disk = attachment.disks.iter_mut().find(|disk| disk.name == volume);
         disk.expect("a connection's volume is one of the disks").stage = DiskStage::Leaving;
         record_unsettled(&mut transaction, &attachment).await?;
-        self.settle(transaction, attachment).await.map(drop)
+        self.let_go(transaction, attachment).await.map(drop)
     }
 
     async fn is_source_writing(&self, migration: &Migration) -> Result<bool> {

@@ -67,6 +67,7 @@ impl Controller {
             size_blocks: volume.size_blocks,
             shards: self.targets.shards(volume),
             limits: volume.limits,
+            limits_version: volume.limits_version,
             salvages: self.fleet.roster().salvages.get(&volume.id).copied().unwrap_or(0),
         };
         let volumes = volumes.iter().map(exported).collect();

@@ -337,6 +337,7 @@ impl Controller {
         transaction.get::<Identity>(&member.key()).await?;
         transaction.put(&member);
         self.registrar.commit(transaction).await?;
+        self.registrar.confirm_revocation(&member).await?;
         Ok(revocation.clone())
     }
 

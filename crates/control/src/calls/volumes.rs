@@ -104,6 +104,7 @@ impl Controller {
             placement: State::new(size_blocks, founders).placement,
             founders: Some(founders),
             limits: Limits::default(),
+            limits_version: 0,
             attachment: None,
             highest: Generation::default(),
             owner_changes: 0,
@@ -349,6 +350,7 @@ impl Controller {
         }
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
             volume.limits = Limits { iops, bytes_per_s };
+            volume.limits_version = self.generations.next_above(volume.limits_version).await?;
             let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
             // Or a call that has paused since it read the row would replace a later call's label.
             transaction.commit().await?;

@@ -98,6 +98,8 @@ pub struct Volume {
     /// Kept until the volume has a target, since every copy of `Create` must say the same.
     pub founders: Option<[(ShardId, RackId, DiskId); REPLICAS]>,
     pub limits: Limits,
+    /// Drawn like a generation at each change of those, so that it rises through a rebuild too.
+    pub limits_version: u64,
     pub attachment: Option<String>,
     /// The highest generation that it had seen when it was last detached. While it is attached,
     /// this and `owner_changes` are kept in the attachment's row instead, so that a migration need

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_proto::admin::AdminMessage;
+use baton_proto::admin::{AdminMessage, Command, Done};
 use baton_proto::gateway::Gossip;
 use baton_proto::{HostId, Identity, Party, Role, Salvaged};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify};
+use tokio::time::{sleep, timeout};
 
 use super::{Fleet, Links, Machine, Roster};
 use crate::catalog::rows::{Host, Node, RosterVersion};
@@ -15,6 +18,11 @@ use crate::failure::{Failure, Result};
 
 /// How soon a controller hears of a change that another has made, if that one's word is lost.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long nodes are given to save a revocation, and how often each is asked.
+const SAVING_TIME: Duration = Duration::from_secs(2);
+const SAVING_PAUSE: Duration = Duration::from_millis(50);
+/// For this long after a rebuilt catalog has come into use, a host that it lacks may be on its way back.
+const HOSTS_RETURN_TIME: Duration = Duration::from_secs(10 * 60);
 
 pub struct Registrar {
     catalog: Catalog,
@@ -23,17 +31,20 @@ pub struct Registrar {
     /// When the last reading of the whole roster began. It is locked during a reading.
     read_at: Mutex<Option<Instant>>,
     changed: Notify,
+    /// When this controller last found the catalog to be current.
+    opened_at: parking_lot::Mutex<Instant>,
 }
 
 impl Registrar {
     pub fn new(catalog: Catalog, links: Arc<Links>, fleet: Arc<Fleet>) -> Self {
-        Self { catalog, links, fleet, read_at: Mutex::default(), changed: Notify::new() }
+        let opened_at = Instant::now().into();
+        Self { catalog, links, fleet, read_at: Mutex::default(), changed: Notify::new(), opened_at }
     }
 
     /// Returns once `me` has been revoked.
     pub async fn follow(&self, me: &Identity) {
         while !self.fleet.roster().revoked.contains(me) {
-            drop(tokio::time::timeout(POLL_INTERVAL, self.changed.notified()).await);
+            drop(timeout(POLL_INTERVAL, self.changed.notified()).await);
             self.fleet.note_catalog(self.refresh().await.err());
         }
     }
@@ -70,6 +81,43 @@ impl Registrar {
         self.refresh().await
     }
 
+    /// Waits until a revocation that has been committed would outlast the catalog.
+    ///
+    /// One node will do for another's, if no more answer: that is how lost nodes are given up.
+    pub async fn confirm_revocation(&self, member: &Identity) -> Result<()> {
+        let roster = self.fleet.roster();
+        let is_revoked = |it: &Node| roster.revoked.contains(&Identity::new(Role::Node, &it.name));
+        let saves = async |node: &Node| loop {
+            let (party, ask) =
+                (Machine::Node(node.id()).party(), Command::HasRevoked(member.clone()));
+            match self.links.command_if_alive(party, ask).await {
+                Some(Ok(Done::Saved(true))) => return Some(node.id()),
+                Some(Ok(_)) => sleep(SAVING_PAUSE).await,
+                _ => return None,
+            }
+        };
+        let nodes = roster.nodes.values().filter(|it| it.is_staying() && !is_revoked(it));
+        let (mut asked, mut saved) =
+            (nodes.map(saves).collect::<FuturesUnordered<_>>(), Vec::new());
+        if asked.is_empty() {
+            return Ok(());
+        }
+        let enough = async {
+            while let Some(node) = asked.next().await {
+                saved.extend(node);
+                if node.is_some() && roster.would_rebuild_hear(saved.iter().copied()) {
+                    return true;
+                }
+            }
+            false
+        };
+        let is_enough = timeout(SAVING_TIME, enough).await == Ok(true);
+        match is_enough || (member.role == Role::Node && !saved.is_empty()) {
+            true => Ok(()),
+            false => Err(Failure::Unrecorded("revoked")),
+        }
+    }
+
     /// Tells a machine that has just connected all that it needs of the roster.
     pub fn welcome(&self, machine: Machine) {
         self.tell(machine, &self.fleet.roster().news_since(&Roster::default()));
@@ -78,6 +126,7 @@ impl Registrar {
 
     /// The catalog has been found to be current, perhaps after a rebuild.
     pub fn welcome_all(&self) {
+        *self.opened_at.lock() = Instant::now();
         self.fleet.start_afresh();
         self.links.machines().into_iter().for_each(|machine| self.welcome(machine));
     }
@@ -89,10 +138,13 @@ impl Registrar {
         if !knows(&self.fleet.roster()) && !knows(&*self.refresh().await?) {
             // It may have connected a moment ago, and be on its way into the catalog.
             let is_joining = self.links.is_up(Party::Host(id));
-            self.catalog.era().await?;
-            return Err(match is_joining {
-                true => Failure::Silent(identity.to_string()),
-                false => Failure::Unknown("host", name.to_owned()),
+            // A rebuild finds only the hosts that export something.
+            let may_be_forgotten = self.catalog.era().await? > 0
+                && self.opened_at.lock().elapsed() < HOSTS_RETURN_TIME;
+            return Err(match (is_joining, may_be_forgotten) {
+                (true, _) => Failure::Silent(identity.to_string()),
+                (false, true) => Failure::Unreturned(name.to_owned()),
+                (false, false) => Failure::Unknown("host", name.to_owned()),
             });
         }
         if self.fleet.roster().revoked.contains(&identity) {

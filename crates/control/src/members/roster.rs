@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::NodeMode;
-use baton_proto::admin::AdminMessage;
+use baton_plan::rebuild;
+use baton_proto::admin::{AdminMessage, Recollection};
 use baton_proto::{HostId, Identity, NodeId, RackId, Salvaged, ShardId, VolumeId};
 
 use crate::catalog::rows::{Node, RosterVersion, Shard};
@@ -45,6 +46,15 @@ impl Roster {
     /// The nodes that have not been removed.
     pub fn nodes_in_use(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|node| node.mode != NodeMode::Removed)
+    }
+
+    /// Whether a rebuild of the catalog that is called complete must hear one of these nodes.
+    pub fn would_rebuild_hear(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        // The disks of a node that is being removed are about to go.
+        let keepers = nodes.filter(|id| self.nodes.get(id).is_some_and(Node::is_staying)).collect();
+        let nodes = self.nodes.values().map(Node::listing).collect();
+        let revoked = self.revoked.iter().cloned().collect();
+        !rebuild::Roster::could_do_without(Recollection { mark: None, nodes, revoked }, &keepers)
     }
 
     /// What a member that knows `old` has yet to be told.

@@ -128,7 +128,14 @@ impl Targets {
         };
         let found = search.get_or_init(|| self.patiently(volume, self.search(volume, seen))).await;
         self.locating.lock().remove(&volume.id);
-        found.clone()
+        match found.clone()? {
+            // The search may have been another's, or have reached only replicas that are behind. Or
+            // the caller is wrong, which only a target that is in touch with a majority can say.
+            (_, epoch) if epoch < seen => {
+                self.describe(volume).await.map(|it| (it.target, it.epoch))
+            }
+            route => Ok(route),
+        }
     }
 
     /// Where the volume's replicas are, the likeliest target first.

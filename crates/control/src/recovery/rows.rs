@@ -53,7 +53,7 @@ pub async fn write(
         tables.add_attachment(found, id.copied().unwrap_or_else(unique_number), contents);
     }
     tables.add_snapshots(contents);
-    tables.add_volumes(contents);
+    tables.add_volumes(surveyed);
     // A repeat of such a call must not pass for confirmed.
     for work in rewrite.catalog().all::<Unfinished>(&Work::Deletion.on("").key()).await? {
         let counts = |(it, _): (Deletion, u64)| contents.deletions.contains_key(&it.tombstone());
@@ -92,7 +92,7 @@ pub async fn write(
 
 impl Tables {
     /// It comes last, since each row names its attachment.
-    fn add_volumes(&mut self, contents: &Contents) {
+    fn add_volumes(&mut self, Surveyed { contents, growing, .. }: &Surveyed) {
         let disks =
             self.attachments.iter().flat_map(|it| it.disks.iter().map(|disk| (disk.id, &it.name)));
         let attached: HashMap<_, _> = disks.collect();
@@ -102,6 +102,9 @@ impl Tables {
             if found.state.labels.is_deleted {
                 volume.name = nameless(&volume);
                 self.unfinished.push(Work::Erasure.on(&volume.name));
+            } else if let Some(&blocks) = growing.get(&id).filter(|it| **it > volume.size_blocks) {
+                volume.growing_to = Some(blocks);
+                self.unfinished.push(Work::Growth.on(&volume.name));
             }
             if !found.is_confirmed && !found.is_unfounded {
                 volume.has_had_snapshots = true;
@@ -306,6 +309,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         leaving: found.leaving.clone(),
         founders,
         limits: label.limits,
+        limits_version: contents.era,
         attachment: None,
         highest: Generation(contents.era),
         owner_changes: 0,

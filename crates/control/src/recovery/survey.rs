@@ -31,6 +31,8 @@ pub struct Surveyed {
     pub unheard: BTreeSet<NodeId>,
     /// The eras in the old catalog's rows of the volumes that have names.
     pub reached: BTreeMap<VolumeId, u64>,
+    /// The sizes that the old catalog's volumes were growing to.
+    pub growing: BTreeMap<VolumeId, u64>,
     /// Some shard has a tombstone of a volume that is in use.
     pub has_stale_tombstones: bool,
     silent_hosts: BTreeSet<String>,
@@ -87,7 +89,9 @@ impl Surveyed {
         }
         let salvaged = catalog.all::<Salvaged>("").await?;
         survey.lock().add_salvaged(salvaged);
+        let mut growing = BTreeMap::new();
         for volume in catalog.all::<Volume>("").await? {
+            growing.extend(volume.growing_to.map(|blocks| (volume.id, blocks)));
             survey.lock().add_remembered(volume.id, remembered(&volume, old_era));
         }
         let has_stale_tombstones = survey.lock().weigh_tombstones();
@@ -98,7 +102,7 @@ impl Surveyed {
         let contents = survey.into_inner().conclude(&roster, old_era.max(roster.era()));
         let mut silent_hosts = contents.hosts();
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
-        Ok(Self { roster, contents, unheard, reached, has_stale_tombstones, silent_hosts })
+        Ok(Self { roster, contents, unheard, reached, growing, has_stale_tombstones, silent_hosts })
     }
 
     pub fn report(&self) -> api::Rebuild {

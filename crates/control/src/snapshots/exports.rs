@@ -12,8 +12,8 @@ use futures_util::future::{join, try_join_all};
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
-use crate::catalog::rows::{Host, Pinned, Snapshot, SnapshotExport, Volume, Work};
-use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::catalog::rows::{Pinned, Snapshot, SnapshotExport, Volume, Work};
+use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::intent::Intent;
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -119,8 +119,7 @@ impl Exports<'_> {
         host: &str,
         since: Option<Snapshot>,
     ) -> Result<SnapshotExport> {
-        known(self.0.catalog.get::<Host>(host).await?, "host", host)?;
-        self.0.check_up(HostId::named(host))?;
+        self.0.check_up(self.0.registrar.known_host(host).await?)?;
         let states = self.0.states(volumes).await?;
         let mut compared = Vec::new();
         for (disk, State { snapshots, .. }) in snapshot.disks.iter().zip(&states) {
@@ -199,6 +198,7 @@ impl Exports<'_> {
             size_blocks: disk.size_blocks,
             shards: self.0.targets.shards(volume),
             limits: Limits::default(),
+            limits_version: 0,
             salvages: roster.salvages.get(&disk.id).copied().unwrap_or(0),
         });
         let (grant, since) = (export.grant(), export.since.clone().map(|(name, _)| name));

@@ -39,7 +39,7 @@ use crate::catalog::{Catalog, Counter, Transaction};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
-use crate::members::{Fleet, Links, Targets};
+use crate::members::{Fleet, Links, Registrar, Targets};
 use crate::metrics::SnapshotMetrics;
 
 /// A host answers once its volumes have, which may have to wait for a failover.
@@ -54,6 +54,7 @@ pub struct Parts<'a> {
     pub links: &'a Links,
     pub targets: &'a Targets,
     pub fleet: &'a Fleet,
+    pub registrar: &'a Registrar,
     pub deletions: Deletions<'a>,
     pub metrics: &'a SnapshotMetrics,
 }

@@ -17,6 +17,7 @@ use crate::catalog::rows::{
 };
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
+use crate::members::Machine;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +46,15 @@ async fn hear(controller: &Controller, id: NodeId) -> Result<()> {
     let held = timeout(TIMEOUT, try_join_all(lists)).await.map_err(|_| Failure::TimedOut)??;
     let mut held = BTreeSet::from_iter(held.into_iter().flatten());
     let mut knows_more = !rebuilt.report.missing.is_empty() && node.mode != NodeMode::Removed;
+    let party = Machine::Node(id).party();
+    let Some(Ok(Done::Recollection(said))) =
+        controller.links.command_if_alive(party, Command::Recollect).await
+    else {
+        return Err(Failure::Silent(node.name.clone()));
+    };
+    // A node may hear of a revocation sooner than this controller, so the roster is read afterwards.
+    let known = controller.registrar.refresh().await?;
+    knows_more |= said.revoked.iter().any(|member| !known.revoked.contains(member));
     for volume in &held {
         knows_more = knows_more
             || controller.catalog.get::<VolumeName>(&volume.to_string()).await?.is_none();

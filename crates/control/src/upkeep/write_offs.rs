@@ -99,7 +99,7 @@ async fn is_whole_elsewhere(
             others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
         }
         if let Some(bar) = Bar::of_doubted(stake.id, held, &others) {
-            return Ok(others.iter().any(|(_, copy)| bar.is_met_by(copy)));
+            return Ok(bar.is_met_between(&others));
         }
     }
     let bar = match own.iter().flatten().flatten().map(Bar::of_copy).max() {

@@ -34,6 +34,7 @@ impl Host {
             size_blocks: 256,
             shards: vec![ShardId { node: NodeId(1), index: 0 }],
             limits: Limits::default(),
+            limits_version: 0,
             salvages: 0,
         }];
         let export = Export {

@@ -103,6 +103,7 @@ impl Catalog {
             size_blocks: self.volumes[id].size_blocks,
             shards: self.volumes[id].placement.shards.to_vec(),
             limits: self.volumes[id].limits,
+            limits_version: 0,
             salvages: 0,
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();

@@ -166,7 +166,15 @@ impl Fleet {
         self.targets.insert(volume, Vec::new());
         self.logbook.history.add_volume(volume, VOLUME_SECTORS);
         let (name, shards, limits) = (volume.to_string(), shards.to_vec(), Limits::default());
-        ExportedVolume { id: volume, name, size_blocks: VOLUME_BLOCKS, shards, limits, salvages: 0 }
+        ExportedVolume {
+            id: volume,
+            name,
+            size_blocks: VOLUME_BLOCKS,
+            shards,
+            limits,
+            limits_version: 0,
+            salvages: 0,
+        }
     }
 
     fn command(&mut self, to: Pid, command: Command) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_core::store::Store;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Blocks, VolumeId};
+use baton_proto::{Blocks, VolumeCopy, VolumeId};
 
 use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
@@ -113,13 +113,17 @@ impl World {
     }
 
     /// A node stays down, and so is away, since what it can't read may be the last copy of something:
-    /// the end of a log, an entry that no other has, or data of a volume whose other voter with the longest log is not whole.
+    /// the end of a log, an entry that no other has, or data of a volume whose other voter with the longest log
+    /// lacks blocks that the third is not known to have.
     fn may_a_last_copy_be_away(&self) -> bool {
         let lacks_a_stand_in = |volume| {
             let copies = self.copies_of(volume).into_iter().map(|(_, copy)| copy);
             let voters = Vec::from_iter(copies.filter(|it| it.is_member && it.was_voter));
             let best = voters.iter().max_by_key(|it| (it.last, it.is_whole()));
-            voters.iter().any(|it| it.is_in_doubt) && best.is_some_and(|it| !it.is_whole())
+            let is_lacking = |best: &VolumeCopy| {
+                !best.is_whole() && !voters.iter().any(|it| best.can_be_made_whole_by(it))
+            };
+            voters.iter().any(|it| it.is_in_doubt) && best.is_some_and(is_lacking)
         };
         let mut down = self.node_pids().filter(|&pid| self.shard(pid).is_none());
         down.any(|pid| {

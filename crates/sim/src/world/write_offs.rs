@@ -105,9 +105,10 @@ impl World {
             .filter(|it| !is_own(it) && !self.node(*it).has_failing_drive());
         let found = |pid| copies_on(pid).into_iter().map(move |it| (self.layout.shard_of(pid), it));
         let others = Vec::from_iter(sound.flat_map(found));
-        let bar = (held.and_then(|held| Bar::of_doubted(volume, held, &others)))
-            .or(own)
-            .or_else(|| self.served_state(volume).map(Bar::of_served));
+        if let Some(bar) = held.and_then(|held| Bar::of_doubted(volume, held, &others)) {
+            return bar.is_met_between(&others);
+        }
+        let bar = own.or_else(|| self.served_state(volume).map(Bar::of_served));
         bar.is_some_and(|bar| others.iter().any(|(_, copy)| bar.is_met_by(copy)))
     }
 }

@@ -39,6 +39,12 @@ impl Flaws {
         !(self.shared.is_empty() && self.single.is_empty() && self.unfilled.is_empty())
     }
 
+    /// `None` if any block is damaged. Extents that are only unfilled don't count.
+    pub fn gaps_end(&self) -> Option<Index> {
+        let gaps = self.shared.iter().map(|(gap, _)| gap).chain(self.single.values().flatten());
+        self.damaged.is_empty().then(|| gaps.map(|gap| gap.end).max().unwrap_or(0))
+    }
+
     pub fn gaps(&self, extent: Extent) -> Gaps {
         let unfilled = self.origin_gap().filter(|_| self.unfilled.contains(extent));
         if !self.extents.contains(extent) {

@@ -160,3 +160,16 @@ fn a_queue_is_told_of_however_seldom_it_moves() {
 fn a_vm_that_leaves_room_unused_has_no_queue_to_tell_of() {
     assert_eq!(backlog_ms(250, 200), 0);
 }
+
+#[test]
+fn a_late_export_undoes_no_change_of_limits() {
+    let mut story = Story::owner(1);
+    let late = story.export.clone();
+    story.export.volumes[0].limits = Limits { iops: Some(100), bytes_per_s: None };
+    story.export.volumes[0].limits_version = 1;
+    story.export_again();
+    story.export = late;
+    story.export_again();
+    (0..200).for_each(|_| _ = story.write(1, 0, 4 * KIB, 1));
+    assert_eq!(story.wire.len(), 11);
+}

@@ -67,6 +67,7 @@ impl Story {
             size_blocks: SIZE_BLOCKS,
             shards: shards(),
             limits: Limits::default(),
+            limits_version: 0,
             salvages: 0,
         };
         let volumes: Vec<_> = (1..=volumes).map(volume).collect();
