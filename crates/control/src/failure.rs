@@ -172,6 +172,8 @@ pub enum Failure {
          right, and otherwise revoke it, and replace the authority"
     )]
     OtherKey(Identity),
+    #[error("that key of {0} has been replaced, and is shut out: join with a new one")]
+    ReplacedKey(Identity),
     #[error("authority {0} is still being replaced: wait for that, or retire it")]
     Replacing(u32),
     #[error("authority {0} has no successor: replace it first")]
@@ -283,7 +285,7 @@ impl Failure {
                 Code::Conflict
             }
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
-            Changed(..) => Code::Changed,
+            Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             HungUp | Overtaken(..) | Unreturned(_) | Unrecorded(_) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,

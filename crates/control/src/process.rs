@@ -13,6 +13,7 @@ use baton_proto::{Identity, Role, Version};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 
+use crate::catalog::rows::ReplacedKey;
 use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::controller::Controller;
 use crate::keys::{Keys, Signer};
@@ -48,6 +49,8 @@ pub enum Error {
     Threads(io::Error),
     #[error("{0} has been revoked: it can come back only under a new name")]
     Revoked(Identity),
+    #[error("another machine has joined as {0}, and this one's key is shut out")]
+    Replaced(Identity),
     #[error("a part of the controller has stopped: see its log")]
     Stopped,
 }
@@ -143,9 +146,13 @@ async fn serve(config: Config) -> Result<(), Error> {
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     let revoked = || controller.fleet.roster().revoked.clone();
+    let own_key = ReplacedKey::new(identity, credentials.certificate().key.fingerprint());
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
+        () = controller.registrar.follow_successions(&own_key) => {
+            Err(Error::Replaced(identity.clone()))
+        }
         () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
         error = controller.versions.run() => Err(error.into()),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),

@@ -105,6 +105,10 @@ impl Connection {
         self.tls.peer()
     }
 
+    pub fn peer_key(&self) -> Option<crate::Fingerprint> {
+        self.tls.peer_key()
+    }
+
     pub fn is_resumed(&self) -> bool {
         self.tls.is_resumed()
     }

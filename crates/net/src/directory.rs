@@ -10,7 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
-use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection, SignedRevocations};
+use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection};
+use baton_proto::admin::{Revocation, SignedRevocations};
 use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
 use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,7 @@ struct Shared {
 struct Contents {
     nodes: BTreeMap<NodeId, Listing>,
     machines: BTreeSet<IpAddr>,
-    revoked: BTreeSet<Identity>,
+    revoked: BTreeSet<Revocation>,
     /// The proof of those, to show to others. The latest is first.
     signed: Vec<SignedRevocations>,
     /// Only a node is given one.
@@ -56,10 +57,10 @@ struct Contents {
     is_informed: bool,
     /// Those of `revoked` that the file does not have yet.
     #[serde(skip)]
-    unsaved_revoked: BTreeSet<Identity>,
+    unsaved_revoked: BTreeSet<Revocation>,
     /// The revocations of which a peer has shown proof.
     #[serde(skip)]
-    proven: BTreeSet<Identity>,
+    proven: BTreeSet<Revocation>,
     /// What shards have told a host of the nodes, where that is not as a controller listed it.
     #[serde(skip)]
     rumours: BTreeMap<NodeId, Listing>,
@@ -146,7 +147,7 @@ impl Directory {
         self.contents().machines.contains(&address)
     }
 
-    pub(crate) fn revoked(&self) -> Vec<Identity> {
+    pub(crate) fn revoked(&self) -> Vec<Revocation> {
         self.contents().revoked.iter().cloned().collect()
     }
 
@@ -163,11 +164,15 @@ impl Directory {
 
     /// Returns whether any is news, and `is_genuine`. None shuts a controller out, since only a
     /// controller could put that right if the signer's key had leaked.
-    pub(crate) fn note_proven(&self, members: &[Identity], is_genuine: impl Fn() -> bool) -> bool {
+    pub(crate) fn note_proven(
+        &self,
+        members: &[Revocation],
+        is_genuine: impl Fn() -> bool,
+    ) -> bool {
         let contents = self.contents();
         let is_known =
-            |it: &Identity| contents.revoked.contains(it) || contents.proven.contains(it);
-        let news = members.iter().filter(|it| it.role != Role::Control && !is_known(it));
+            |it: &Revocation| contents.revoked.contains(it) || contents.proven.contains(it);
+        let news = members.iter().filter(|it| it.member.role != Role::Control && !is_known(it));
         let news: Vec<_> = news.cloned().collect();
         drop(contents);
         if news.is_empty() || !is_genuine() {
@@ -179,7 +184,7 @@ impl Directory {
         true
     }
 
-    pub(crate) fn proven(&self) -> Vec<Identity> {
+    pub(crate) fn proven(&self) -> Vec<Revocation> {
         self.contents().proven.iter().cloned().collect()
     }
 
@@ -190,7 +195,7 @@ impl Directory {
     }
 
     /// The signed lists that name a member for which `pick` holds.
-    pub(crate) fn signed(&self, pick: impl Fn(&Identity) -> bool) -> Vec<SignedRevocations> {
+    pub(crate) fn signed(&self, pick: impl Fn(&Revocation) -> bool) -> Vec<SignedRevocations> {
         self.contents().signed.iter().filter(|it| it.members.iter().any(&pick)).cloned().collect()
     }
 
@@ -223,7 +228,7 @@ impl Directory {
         self.save_soon(contents);
     }
 
-    pub(crate) fn revoke(&self, members: &[Identity]) {
+    pub(crate) fn revoke(&self, members: &[Revocation]) {
         let mut contents = self.contents();
         for member in members {
             if contents.revoked.insert(member.clone()) {
@@ -236,6 +241,7 @@ impl Directory {
 
     /// If an earlier try to save it has failed, this begins another.
     pub fn has_saved_revocation(&self, member: &Identity) -> bool {
+        let member = &Revocation::from(member.clone());
         let contents = self.contents();
         let is_saved =
             contents.revoked.contains(member) && !contents.unsaved_revoked.contains(member);
@@ -277,10 +283,12 @@ impl Directory {
     /// All that it holds of the catalog.
     pub fn recollect(&self) -> Recollection {
         let contents = self.contents();
+        let (names, keys) = (contents.revoked.iter(), contents.revoked.iter());
         Recollection {
             mark: contents.catalog_mark,
             nodes: contents.nodes.values().cloned().collect(),
-            revoked: contents.revoked.iter().cloned().collect(),
+            revoked: names.filter(|it| it.key.is_none()).map(|it| it.member.clone()).collect(),
+            replaced: keys.filter_map(|it| Some((it.member.clone(), it.key?))).collect(),
         }
     }
 

@@ -32,7 +32,7 @@ use crate::dial::{Dials, Goal};
 use crate::fault::Fault;
 use crate::gateways::{Change, Gateways};
 use crate::greeting::Hello;
-use crate::{Credentials, Directory, NEVER, entropy, socket};
+use crate::{Credentials, Directory, Fingerprint, NEVER, entropy, socket};
 
 /// The endpoint uses tokens from this one up. Those below are the caller's.
 pub const FIRST_TOKEN: usize = 1 << 48;
@@ -97,6 +97,8 @@ struct Line {
     /// must be heard again before its replicas replace it, however many hosts are dialling too.
     urgent: bool,
     stage: Stage,
+    /// The other end's, once it has proved who it is.
+    key: Option<Fingerprint>,
     /// When the line came up. Until then, when we last took our turn in its handshake: the time that
     /// it waited for us must not count against it, or in a storm no handshake would ever end.
     since: Time,
@@ -388,6 +390,11 @@ impl Endpoint {
     /// What the party's certificate says, while its link is up.
     pub fn identity(&self, party: Party) -> Option<&Identity> {
         self.lines[self.parties.get(&party)?].identity()
+    }
+
+    /// The key that the party has proved to have, while its link is up.
+    pub fn key(&self, party: Party) -> Option<Fingerprint> {
+        self.lines[self.parties.get(&party)?].key
     }
 
     #[cfg(test)]

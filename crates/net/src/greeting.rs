@@ -44,6 +44,8 @@ pub(crate) enum Refusal {
     Duplicate,
     #[error("the build of one does not know the version that the other is at")]
     Version,
+    #[error("the key has been replaced, by a machine that has joined under the same name")]
+    ReplacedKey,
 }
 
 impl Greeting {

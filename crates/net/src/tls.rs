@@ -11,7 +11,7 @@ use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
 use crate::Credentials;
 use crate::fault::Fault;
-use crate::pki::{identity_in, server_name};
+use crate::pki::{Fingerprint, identity_in, key_in, server_name};
 
 /// What a dialler keeps from one connection to the next with the same peer, to resume its session.
 ///
@@ -74,6 +74,11 @@ impl Tls {
         }
         let certificate = either!(self, end => end.peer_certificates()).and_then(<[_]>::first);
         certificate.and_then(identity_in).map(Some).ok_or(Fault::Nameless)
+    }
+
+    /// The key of the [`peer`](Self::peer).
+    pub fn peer_key(&self) -> Option<Fingerprint> {
+        either!(self, end => end.peer_certificates()).and_then(<[_]>::first).and_then(key_in)
     }
 
     /// Takes in the whole records at the start of `input`, and returns their length. What TLS has

@@ -39,8 +39,8 @@ pub enum AdminMessage {
     /// From a controller: where shards listen. It adds to what the member knows.
     /// From a shard it is hearsay, which counts only while no controller is heard.
     Directory(Vec<Listing>),
-    /// From a controller: members that are shut out for good. It adds to what the member knows.
-    Revoked(Vec<Identity>),
+    /// From a controller: those that are shut out for good. It adds to what the member knows.
+    Revoked(Vec<Revocation>),
     /// From a shard, every second.
     Report(Box<Report>),
     /// The answer to a report that has no mark: the highest that the catalog remembers for that
@@ -85,10 +85,24 @@ pub enum AdminMessage {
     Revocations(Box<SignedRevocations>),
 }
 
+/// A member that is shut out, or just one of its keys, which another has replaced.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Revocation {
+    pub member: Identity,
+    /// The key's fingerprint. `None` stands for every key.
+    pub key: Option<u128>,
+}
+
+impl From<Identity> for Revocation {
+    fn from(member: Identity) -> Self {
+        Self { member, key: None }
+    }
+}
+
 /// Proves to a member that has missed them that a controller has made these revocations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRevocations {
-    pub members: Vec<Identity>,
+    pub members: Vec<Revocation>,
     /// The signer's, as in [`Certificates`].
     pub chain: String,
     pub signature: Vec<u8>,
@@ -113,6 +127,8 @@ pub struct Recollection {
     /// Its own is among them.
     pub nodes: Vec<Listing>,
     pub revoked: Vec<Identity>,
+    /// The fingerprints of keys that have been replaced.
+    pub replaced: Vec<(Identity, u128)>,
 }
 
 /// A shard's replica of a volume, or a copy that it has set aside.

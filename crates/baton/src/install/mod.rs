@@ -166,7 +166,13 @@ impl Join {
             if old.as_ref().is_some_and(|old| *old.identity() != member) {
                 paths.check_unused(role)?;
             }
-            let joined = ask_to_join(&token, role, &Key::open(&folder)?)?;
+            let joined = match ask_to_join(&token, role, &Key::open(&folder)?) {
+                // Another machine has had the name meanwhile, and this one's key is shut out.
+                Err(Error::Api(error)) if error.code() == Some(baton_api::Code::Changed) => {
+                    ask_to_join(&token, role, &Key::replace(&folder)?)?
+                }
+                joined => joined?,
+            };
             let cluster = Trust::parse(&joined.trusted)?.cluster();
             if old.is_some_and(|old| old.cluster() != cluster) {
                 paths.check_unused(role)?;

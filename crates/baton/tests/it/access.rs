@@ -185,7 +185,7 @@ fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
         intruder.reach(node);
         for message in [
             AdminMessage::Command { tag: 1, command: remove.clone() },
-            AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]),
+            AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1").into()]),
         ] {
             intruder.endpoint.send(node, Message::Admin(message));
         }

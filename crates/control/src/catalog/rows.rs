@@ -64,6 +64,8 @@ tables! {
     Identity: "revoked", |member| member_key(member);
     Authorities: "authorities", |_| String::new();
     Holding: "certificates", long = true, |row| member_key(&row.member);
+    Succession: "successions", |row| member_key(&row.member);
+    ReplacedKey: "replaced-keys", |row| format!("{}/{}", member_key(&row.member), row.key);
     Invitation: "invitations", |row| row.name.clone();
     Salvaged: "salvaged", |row| row.volume.to_string();
     Superseded: "superseded", |row| format!("{}/{}", row.node, row.id);
@@ -631,6 +633,36 @@ impl Holding {
     }
 }
 
+/// A name has joined again with another key. Its earlier keys are shut out once that one has
+/// connected, so a join that is abandoned harms nobody.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Succession {
+    pub member: Identity,
+    pub key: Fingerprint,
+    pub has_connected: bool,
+    /// Those that are yet to be shut out.
+    pub earlier: BTreeSet<Fingerprint>,
+    /// An earlier one was lost with the catalog. The next other key to connect is taken for it.
+    pub lacks_one: bool,
+}
+
+/// A key that is shut out for good, though its name is not.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplacedKey {
+    pub member: Identity,
+    pub key: Fingerprint,
+}
+
+impl ReplacedKey {
+    pub fn new(member: &Identity, key: Fingerprint) -> Self {
+        Self { member: member.clone(), key }
+    }
+
+    pub fn revocation(&self) -> admin::Revocation {
+        admin::Revocation { member: self.member.clone(), key: Some(self.key.into()) }
+    }
+}
+
 /// The latest invitation for a name.
 #[derive(Serialize, Deserialize)]
 pub struct Invitation {
@@ -647,8 +679,8 @@ pub struct Invitation {
     pub expires_s: u64,
 }
 
-/// A random number that changes whenever the nodes, hosts, revocations or salvages do, so that
-/// controllers need poll only this row.
+/// A random number that changes whenever the nodes, hosts, revocations, successions or salvages do,
+/// so that controllers need poll only this row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);
 

@@ -17,8 +17,10 @@ use baton_proto::{Identity, Role};
 use parking_lot::Mutex;
 
 use super::signer::Signer;
+use super::{is_listed, is_replaced};
 use crate::Config;
 use crate::catalog::rows::{Holding, Host, Invitation, Node, Presence, member_key};
+use crate::catalog::rows::{RosterVersion, Succession};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 
@@ -168,6 +170,7 @@ impl Invitations {
             Some(Some(_)) => return Err(Failure::Uninvited("has been used, by another machine")),
         };
         self.check_free(&mut transaction, &member, invitation.again || is_repeat).await?;
+        self.succeed(&mut transaction, &member, key.fingerprint()).await?;
 
         let Certificates { chain, trusted } = signing.certify(&member, &key)?;
         transaction.put(&Holding::new(&signing.trust.verify(&chain)?, &signing.trust));
@@ -176,6 +179,37 @@ impl Invitations {
         tracing::info!(target: "audit", %member, key = %key.fingerprint(), "joined");
         let secrets = (member.role == Role::Control).then(|| self.secrets(&signing.authority));
         Ok(api::Joined { chain, trusted, controllers: self.controllers().await?, secrets })
+    }
+
+    /// Notes which keys of that name are to be shut out when this one connects.
+    async fn succeed(
+        &self,
+        transaction: &mut Transaction,
+        member: &Identity,
+        key: Fingerprint,
+    ) -> Result<()> {
+        if is_replaced(transaction, member, key).await? {
+            return Err(Failure::ReplacedKey(member.clone()));
+        }
+        let last = transaction.get::<Succession>(&member_key(member)).await?;
+        let (mut earlier, mut lacks_one) = (BTreeSet::new(), false);
+        match transaction.get::<Holding>(&member_key(member)).await?.map(|it| it.key) {
+            Some(known) if !is_replaced(transaction, member, known).await? => {
+                earlier.insert(known);
+            }
+            _ => lacks_one = is_listed(&self.catalog, member).await?,
+        }
+        if let Some(last) = &last {
+            earlier.extend(last.earlier.iter().chain([&last.key]));
+            lacks_one |= last.lacks_one;
+        }
+        earlier.remove(&key);
+        if (lacks_one || !earlier.is_empty()) && last.is_none_or(|last| last.key != key) {
+            let member = member.clone();
+            transaction.put(&Succession { member, key, has_connected: false, earlier, lacks_one });
+            transaction.put(&RosterVersion(rand::random()));
+        }
+        Ok(())
     }
 
     async fn controllers(&self) -> Result<Vec<String>> {

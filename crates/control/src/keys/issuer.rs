@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::problems::problems;
 use super::signer::Signer;
+use super::{is_listed, is_replaced};
 use crate::catalog::rows::{Holding, Host, Node, member_key};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result};
@@ -100,13 +101,22 @@ impl Issuer {
             return Ok(Err(Failure::Uncertified(member.clone())));
         };
         let holding = Holding::new(&certificate, &its_trust);
-        let known = transaction.get::<Holding>(&member_key(member)).await?;
+        if is_replaced(&mut transaction, member, holding.key).await? {
+            return Ok(Err(Failure::ReplacedKey(member.clone())));
+        }
+        let mut known = transaction.get::<Holding>(&member_key(member)).await?;
+        // A catalog from a backup has the key of that time.
+        if let Some(key) = known.as_ref().map(|it| it.key).filter(|key| *key != holding.key)
+            && is_replaced(&mut transaction, member, key).await?
+        {
+            known = None;
+        }
         match &known {
             Some(known) if known.key != holding.key => {
                 return Ok(Err(Failure::OtherKey(member.clone())));
             }
             None if (holding.authority != trust.newest() || holding.expires_s <= unix_s())
-                && !self.is_listed(member).await? =>
+                && !is_listed(&self.catalog, member).await? =>
             {
                 return Ok(Err(Failure::Uncertified(member.clone())));
             }
@@ -118,15 +128,6 @@ impl Issuer {
         }
         self.holdings.lock().insert(member.clone(), holding.clone());
         Ok(Ok((holding, certificate.key)))
-    }
-
-    /// A member is listed without its key only by a rebuild, to which others have vouched for it.
-    async fn is_listed(&self, Identity { role, name }: &Identity) -> Result<bool> {
-        Ok(match role {
-            Role::Node => self.catalog.get::<Node>(name).await?.is_some(),
-            Role::Host => self.catalog.get::<Host>(name).await?.is_some(),
-            Role::Control => false,
-        })
     }
 
     /// Renews certificates, and completes replacements of the authority, for ever.

@@ -10,11 +10,16 @@ mod signer;
 
 use std::sync::Arc;
 
+use baton_net::Fingerprint;
+use baton_proto::{Identity, Role};
+
 use self::invitations::Invitations;
 use self::issuer::Issuer;
 pub use self::signer::Signer;
 use crate::Config;
-use crate::catalog::Catalog;
+use crate::catalog::rows::{Host, Node, ReplacedKey};
+use crate::catalog::{Catalog, Row, Transaction};
+use crate::failure::Result;
 use crate::members::Links;
 
 pub struct Keys {
@@ -32,4 +37,21 @@ impl Keys {
             signer,
         }
     }
+}
+
+/// A member is listed without its key only by a rebuild, to which others have vouched for it.
+async fn is_listed(catalog: &Catalog, Identity { role, name }: &Identity) -> Result<bool> {
+    Ok(match role {
+        Role::Node => catalog.get::<Node>(name).await?.is_some(),
+        Role::Host => catalog.get::<Host>(name).await?.is_some(),
+        Role::Control => false,
+    })
+}
+
+async fn is_replaced(
+    transaction: &mut Transaction,
+    member: &Identity,
+    key: Fingerprint,
+) -> Result<bool> {
+    Ok(transaction.get::<ReplacedKey>(&ReplacedKey::new(member, key).key()).await?.is_some())
 }

@@ -93,6 +93,7 @@ impl Applicant {
         {
             return Err(Failure::Collision(identity.clone(), other.name.clone()));
         }
+        registrar.shut_out_earlier_keys(identity).await?;
         let mut transaction = catalog.transaction();
         let known = transaction.get::<Node>(&identity.name).await?;
         // The catalog has forgotten this node, and so its volumes. If it were let in, their ids
@@ -214,7 +215,10 @@ impl HostAdmission {
 
     async fn register(&self, exports: &[Generation]) -> Result<()> {
         let (Controller { registrar, catalog, .. }, identity) = (&*self.controller, &self.identity);
-        match registrar.refresh().await?.hosts.get(&self.host) {
+        let roster = registrar.refresh().await?;
+        // Before it is given any export, which an earlier machine could take from it.
+        registrar.shut_out_earlier_keys(identity).await?;
+        match roster.hosts.get(&self.host) {
             Some(name) if *name == identity.name => Ok(()),
             Some(other) => Err(Failure::Collision(identity.clone(), other.clone())),
             // The catalog knows none of its exports, and would close them all under running VMs.

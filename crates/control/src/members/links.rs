@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_daemon::ClusterVersion;
-use baton_net::{Credentials, Endpoint, Event, Place, now};
+use baton_net::{Credentials, Endpoint, Event, Fingerprint, Place, now};
+use baton_proto::admin::Revocation;
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::{ControlId, Identity, Link, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
@@ -28,7 +29,7 @@ const NOTICES_MAX: usize = 16 * 1024;
 
 /// A change to whom the endpoint has connections with.
 enum Order {
-    Revoke(Identity),
+    Revoke(Revocation),
     DialPeers(BTreeSet<SocketAddr>),
     Open,
 }
@@ -39,6 +40,8 @@ pub struct Links {
     orders: Mutex<Vec<Order>>,
     /// When each member last let a command's whole time pass, unless it has answered one since.
     hung: Mutex<HashMap<Party, Instant>>,
+    /// This controller's own is among them.
+    keys: Mutex<HashMap<Identity, BTreeSet<Fingerprint>>>,
 }
 
 impl Links {
@@ -51,11 +54,13 @@ impl Links {
         let poll = mio::Poll::new()?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         endpoint.follow(version.clone());
+        let own_key = credentials.certificate().key.fingerprint();
         let links = Arc::new(Self {
             waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
             switchboard: Mutex::new(Switchboard::new(rand::random())),
             orders: Mutex::default(),
             hung: Mutex::default(),
+            keys: Mutex::new([(credentials.identity().clone(), [own_key].into())].into()),
         });
         let (notices, receiver) = mpsc::channel(NOTICES_MAX);
         let driver =
@@ -114,8 +119,13 @@ impl Links {
         self.wake();
     }
 
-    pub fn revoke(&self, member: Identity) {
-        self.order(Order::Revoke(member));
+    pub fn revoke(&self, revocation: Revocation) {
+        self.order(Order::Revoke(revocation));
+    }
+
+    /// The keys with which that name has connected to this process.
+    pub fn keys_of(&self, member: &Identity) -> BTreeSet<Fingerprint> {
+        self.keys.lock().get(member).cloned().unwrap_or_default()
     }
 
     /// To be called once it has been told of every revocation in the catalog.
@@ -282,6 +292,8 @@ impl Driver {
                 Event::Link(party, Link::Up) => {
                     // Otherwise it has closed again already.
                     if let Some(identity) = self.endpoint.identity(party) {
+                        let mut keys = self.links.keys.lock();
+                        keys.entry(identity.clone()).or_default().extend(self.endpoint.key(party));
                         board.handle_up(now, party, identity.clone());
                     }
                 }
@@ -307,7 +319,7 @@ impl Driver {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Open => self.is_open = true,
-            Order::Revoke(member) => self.endpoint.revoke(member),
+            Order::Revoke(revocation) => self.endpoint.revoke(revocation),
             Order::DialPeers(peers) => {
                 self.peers.difference(&peers).for_each(|&it| self.endpoint.forget_controller(it));
                 peers.iter().for_each(|&it| self.endpoint.dial_controller(it));

@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
 use super::{Fleet, Links, Machine, Roster};
-use crate::catalog::rows::{Host, Node, RosterVersion};
+use crate::catalog::rows::{Host, Node, ReplacedKey, RosterVersion, Succession, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result};
 
@@ -47,6 +47,52 @@ impl Registrar {
             drop(timeout(POLL_INTERVAL, self.changed.notified()).await);
             self.fleet.note_catalog(self.refresh().await.err());
         }
+    }
+
+    /// Shuts out the keys that others have succeeded. Returns once `own` is among them.
+    pub async fn follow_successions(&self, own: &ReplacedKey) {
+        while !self.fleet.roster().replaced.contains(own) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            for member in self.fleet.roster().successions.keys() {
+                // What fails is tried again in the next round.
+                drop(self.shut_out_earlier_keys(member).await);
+            }
+        }
+    }
+
+    /// Does nothing until the key with which the name has last joined has connected.
+    pub async fn shut_out_earlier_keys(&self, member: &Identity) -> Result<()> {
+        let roster = self.fleet.roster();
+        let Some(succession) = roster.successions.get(member) else { return Ok(()) };
+        let is_out = |key: &_| roster.replaced.contains(&ReplacedKey::new(member, *key));
+        let mut others = self.links.keys_of(member);
+        let has_connected = others.remove(&succession.key) || succession.has_connected;
+        others.retain(|key| {
+            succession.lacks_one && !succession.earlier.contains(key) && !is_out(key)
+        });
+        // A row from a backup may be for a key that has been replaced in its turn.
+        if !has_connected || is_out(&succession.key) {
+            return Ok(());
+        }
+        let lacks_one = succession.lacks_one && others.is_empty();
+        let next =
+            Succession { has_connected, earlier: [].into(), lacks_one, ..succession.clone() };
+        let mut transaction = self.catalog.transaction();
+        if next == *succession
+            || transaction.get(&member_key(member)).await?.as_ref() != Some(succession)
+        {
+            return Ok(());
+        }
+        let keys = succession.earlier.union(&others);
+        keys.clone().for_each(|&key| transaction.put(&ReplacedKey::new(member, key)));
+        if lacks_one {
+            transaction.put(&next)
+        } else {
+            transaction.delete(&next)
+        }
+        self.commit(transaction).await?;
+        keys.for_each(|key| tracing::info!(target: "audit", %member, %key, "shut out a key"));
+        Ok(())
     }
 
     /// Another controller says that it has changed the roster.
@@ -156,11 +202,13 @@ impl Registrar {
     async fn read(catalog: &Catalog) -> Result<Roster> {
         // The version comes first, so that the rest is at least as new.
         let version = catalog.get::<RosterVersion>("").await?;
-        let (nodes, hosts, salvages, revoked) = tokio::try_join!(
+        let (nodes, hosts, salvages, revoked, replaced, successions) = tokio::try_join!(
             catalog.all::<Node>(""),
             catalog.all::<Host>(""),
             catalog.all::<Salvaged>(""),
             catalog.all::<Identity>(""),
+            catalog.all::<ReplacedKey>(""),
+            catalog.all::<Succession>(""),
         )?;
         Ok(Roster {
             version,
@@ -168,12 +216,14 @@ impl Registrar {
             hosts: hosts.into_iter().map(|host| (host.id(), host.name)).collect(),
             salvages: salvages.into_iter().map(|it| (it.volume, it.count)).collect(),
             revoked: revoked.into_iter().collect(),
+            replaced: replaced.into_iter().collect(),
+            successions: successions.into_iter().map(|it| (it.member.clone(), it)).collect(),
         })
     }
 
     fn adopt(&self, roster: Roster) {
         let old = self.fleet.roster();
-        roster.revoked.difference(&old.revoked).for_each(|it| self.links.revoke(it.clone()));
+        roster.revocations_since(&old).into_iter().for_each(|it| self.links.revoke(it));
         let news = roster.news_since(&old);
         self.fleet.set_roster(Arc::new(roster), || {
             self.links.machines().into_iter().for_each(|machine| self.tell(machine, &news));

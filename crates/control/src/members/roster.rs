@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::NodeMode;
 use baton_plan::rebuild;
-use baton_proto::admin::{AdminMessage, Recollection};
+use baton_proto::admin::{AdminMessage, Recollection, Revocation};
 use baton_proto::{HostId, Identity, NodeId, RackId, Salvaged, ShardId, VolumeId};
 
-use crate::catalog::rows::{Node, RosterVersion, Shard};
+use crate::catalog::rows::{Node, ReplacedKey, RosterVersion, Shard, Succession};
 
 /// Keeps a message well within a frame, whatever the names.
 const LISTINGS_MAX: usize = 4096;
@@ -18,6 +18,8 @@ pub struct Roster {
     pub nodes: BTreeMap<NodeId, Node>,
     pub hosts: HashMap<HostId, String>,
     pub revoked: BTreeSet<Identity>,
+    pub replaced: BTreeSet<ReplacedKey>,
+    pub successions: BTreeMap<Identity, Succession>,
     /// The latest salvage of each volume that has had one. It revokes the volume's former members.
     pub salvages: BTreeMap<VolumeId, u16>,
 }
@@ -54,14 +56,20 @@ impl Roster {
         let keepers = nodes.filter(|id| self.nodes.get(id).is_some_and(Node::is_staying)).collect();
         let nodes = self.nodes.values().map(Node::listing).collect();
         let revoked = self.revoked.iter().cloned().collect();
-        !rebuild::Roster::could_do_without(Recollection { mark: None, nodes, revoked }, &keepers)
+        let cluster = Recollection { nodes, revoked, ..Recollection::default() };
+        !rebuild::Roster::could_do_without(cluster, &keepers)
+    }
+
+    pub fn revocations_since(&self, old: &Roster) -> Vec<Revocation> {
+        let names = self.revoked.difference(&old.revoked).cloned().map(Revocation::from);
+        names.chain(self.replaced.difference(&old.replaced).map(ReplacedKey::revocation)).collect()
     }
 
     /// What a member that knows `old` has yet to be told.
     pub fn news_since(&self, old: &Roster) -> Vec<AdminMessage> {
         let mut listings: Vec<_> = self.nodes.values().map(Node::listing).collect();
         listings.retain(|it| old.nodes.get(&it.node).is_none_or(|known| known.listing() != *it));
-        let revoked: Vec<_> = self.revoked.difference(&old.revoked).cloned().collect();
+        let revoked = self.revocations_since(old);
         let directory =
             listings.chunks(LISTINGS_MAX).map(|some| AdminMessage::Directory(some.into()));
         let revoked = revoked.chunks(LISTINGS_MAX).map(|some| AdminMessage::Revoked(some.into()));

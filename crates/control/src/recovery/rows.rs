@@ -424,6 +424,8 @@ async fn write_members(
 ) -> Result<()> {
     let catalog = rewrite.catalog().clone();
     rewrite.put(&Vec::from_iter(roster.revoked.iter().cloned())).await?;
+    let replaced = roster.replaced.iter().map(|(it, key)| ReplacedKey::new(it, (*key).into()));
+    rewrite.put(&replaced.collect::<Vec<_>>()).await?;
     // One that has been used since would be good again.
     rewrite.replace::<Invitation>(&[]).await?;
     let old = catalog.all::<Node>("").await?;

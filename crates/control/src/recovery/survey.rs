@@ -149,7 +149,8 @@ async fn roster(catalog: &Catalog, links: &Links, members: &[Party]) -> Result<R
         .collect();
     let said = in_turn(one_each.into_values().map(recollect).collect()).await;
     let nodes = catalog.all::<Node>("").await?.iter().map(Node::listing).collect();
-    let left = Recollection { mark: None, nodes, revoked: catalog.all::<Identity>("").await? };
+    let revoked = catalog.all::<Identity>("").await?;
+    let left = Recollection { nodes, revoked, ..Recollection::default() };
     Ok(Roster::new(said.into_iter().flatten().collect(), left))
 }
 

@@ -135,6 +135,7 @@ impl Endpoint {
             goal,
             urgent: goal.is_some() || self.directory.as_ref().is_some_and(is_node),
             stage: Stage::Securing,
+            key: None,
             since: self.now,
             heard: Version::OLDEST,
             watch: Watch::default(),
@@ -155,7 +156,9 @@ impl Endpoint {
         let goal = line.goal;
         let Some(identity) = line.connection.peer()? else { return Ok(()) };
         if let Stage::Securing = line.stage {
-            self.line(token).stage = Stage::Greeting(identity.clone());
+            let key = line.connection.peer_key().ok_or(Fault::Nameless)?;
+            let line = self.line(token);
+            (line.stage, line.key) = (Stage::Greeting(identity.clone()), Some(key));
             if identity.role == Role::Host {
                 let is_shard = matches!(self.me, Party::Shard(_));
                 let bytes = if is_shard { REQUEST_FRAME_BYTES_MAX } else { ANSWER_FRAME_BYTES_MAX };
@@ -196,8 +199,8 @@ impl Endpoint {
     }
 
     fn judge(&self, token: Token, party: Party, hello: &Hello) -> Result<(), Refusal> {
-        if self.revocations.shuts_out(party) {
-            return Err(Refusal::Revoked);
+        if let Some(refusal) = self.revocations.bar(&self.lines[&token]) {
+            return Err(refusal);
         }
         if !(hello.oldest..=hello.newest).contains(&self.version.spoken())
             || self.scratch.version.is_some_and(|theirs| theirs < Version::OLDEST)

@@ -17,9 +17,9 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use baton_proto::admin::{AdminMessage, SignedRevocations};
+use baton_proto::admin::{AdminMessage, Revocation, SignedRevocations};
 use baton_proto::limits::GATEWAY_SILENCE;
-use baton_proto::{Identity, Message, Party, ShardId, Time};
+use baton_proto::{Message, Party, ShardId, Time};
 use mio::Token;
 use rustc_hash::FxHashSet;
 
@@ -39,9 +39,9 @@ const TOLD_AT_ONCE: usize = 4096;
 #[derive(Default)]
 pub(super) struct Revocations {
     /// On a controller's word.
-    known: FxHashSet<Identity>,
+    known: FxHashSet<Revocation>,
     /// Those, and the ones of which a peer has shown proof. A node stands here as its first shard.
-    shut_out: FxHashSet<Party>,
+    shut_out: FxHashSet<(Party, Option<u128>)>,
     /// On a controller.
     announced: Announced,
     /// Zero once it is open.
@@ -56,7 +56,7 @@ pub(super) struct Revocations {
 /// All that a controller has told any member of, signed anew only when those or its certificate change.
 #[derive(Default)]
 struct Announced {
-    members: BTreeSet<Identity>,
+    members: BTreeSet<Revocation>,
     renewals: u64,
     signed: Vec<SignedRevocations>,
 }
@@ -78,10 +78,20 @@ impl Revocations {
     }
 
     pub fn shuts_out(&self, party: Party) -> bool {
-        self.shut_out.contains(&match party {
+        let member = match party {
             Party::Shard(shard) => Party::Shard(ShardId { index: 0, ..shard }),
             party => party,
-        })
+        };
+        self.shut_out.contains(&(member, None))
+    }
+
+    /// Why the other end of this line is shut out, if it is.
+    pub fn bar(&self, line: &Line) -> Option<Refusal> {
+        let (member, key) = (line.identity()?.party(0), line.key?);
+        if self.shuts_out(member) {
+            return Some(Refusal::Revoked);
+        }
+        self.shut_out.contains(&(member, Some(key.into()))).then_some(Refusal::ReplacedKey)
     }
 
     /// Returns whether the dial must wait.
@@ -112,12 +122,12 @@ impl Endpoint {
         self.revocations.informed_until.is_some()
     }
 
-    /// Closes a member's connections, and refuses it from now on.
-    pub fn revoke(&mut self, member: Identity) {
-        self.take_revocations(vec![member]);
+    /// Closes the connections of a member or a key, and refuses it from now on.
+    pub fn revoke(&mut self, revocation: impl Into<Revocation>) {
+        self.take_revocations(vec![revocation.into()]);
     }
 
-    pub(super) fn take_revocations(&mut self, mut members: Vec<Identity>) {
+    pub(super) fn take_revocations(&mut self, mut members: Vec<Revocation>) {
         members.retain(|member| self.revocations.known.insert(member.clone()));
         self.review_shut_out();
         if !members.is_empty() {
@@ -133,13 +143,13 @@ impl Endpoint {
     }
 
     /// On a controller: the proof of these revocations, and of all before them.
-    pub(super) fn sign_revocations(&mut self, members: &[Identity]) -> Vec<SignedRevocations> {
+    pub(super) fn sign_revocations(&mut self, members: &[Revocation]) -> Vec<SignedRevocations> {
         let Announced { members: all, renewals, signed } = &mut self.revocations.announced;
         let (before, now) = ((all.len(), *renewals), self.credentials.renewals());
         all.extend(members.iter().cloned());
         if before != (all.len(), now) {
             let all = Vec::from_iter(all.iter().cloned());
-            let sign = |some: &[Identity]| self.credentials.sign_revocations(some.into());
+            let sign = |some: &[Revocation]| self.credentials.sign_revocations(some.into());
             (*renewals, *signed) = (now, all.chunks(TOLD_AT_ONCE).map(sign).collect());
         }
         let members = FxHashSet::from_iter(members);
@@ -209,13 +219,19 @@ impl Endpoint {
     fn review_shut_out(&mut self) {
         let revocations = &mut self.revocations;
         let proven = self.directory.as_ref().map(Directory::proven).unwrap_or_default();
-        let shut_out: FxHashSet<_> =
-            revocations.known.iter().chain(&proven).map(|member| member.party(0)).collect();
+        let shut_out: FxHashSet<_> = revocations
+            .known
+            .iter()
+            .chain(&proven)
+            .map(|it| (it.member.party(0), it.key))
+            .collect();
         if shut_out != revocations.shut_out {
-            revocations.shut_out.clone_from(&shut_out);
-            let is_theirs =
-                |line: &Line| line.identity().is_some_and(|it| shut_out.contains(&it.party(0)));
-            self.close_each(is_theirs, || Fault::Refusing(Refusal::Revoked));
+            revocations.shut_out = shut_out;
+            let lines = self.lines.iter();
+            let refused = lines.filter_map(|(&token, line)| Some((token, revocations.bar(line)?)));
+            for (token, refusal) in refused.collect::<Vec<_>>() {
+                self.close(token, Fault::Refusing(refusal));
+            }
         }
     }
 
@@ -224,7 +240,7 @@ impl Endpoint {
         picked.collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, fault()));
     }
 
-    fn signed_to_show(&self, pick: impl Fn(&Identity) -> bool) -> Vec<SignedRevocations> {
+    fn signed_to_show(&self, pick: impl Fn(&Revocation) -> bool) -> Vec<SignedRevocations> {
         let directory = self.directory.as_ref().filter(|_| matches!(self.me, Party::Shard(_)));
         directory.map(|it| it.signed(pick)).unwrap_or_default()
     }

@@ -227,6 +227,11 @@ pub(super) fn uri(identity: &Identity) -> String {
     format!("baton://{}/{}", identity.role, identity.name)
 }
 
+pub(crate) fn key_in(certificate: &CertificateDer) -> Option<Fingerprint> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    Some(Fingerprint::of(&parsed.public_key().subject_public_key.data))
+}
+
 pub(crate) fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     let member = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix("baton://"))?;

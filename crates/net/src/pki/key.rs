@@ -27,9 +27,11 @@ impl Key {
 
     /// The key in `folder`, which is made and saved if there is none.
     pub fn open(folder: &Path) -> Result<Self, PkiError> {
-        if folder.join(KEY_FILE).exists() {
-            return Self::load(folder);
-        }
+        if folder.join(KEY_FILE).exists() { Self::load(folder) } else { Self::replace(folder) }
+    }
+
+    /// Puts a new key in place of the one in `folder`, whose certificate is then of no use.
+    pub fn replace(folder: &Path) -> Result<Self, PkiError> {
         let key = KeyPair::generate_for(ALGORITHM)?;
         write_secret(folder, KEY_FILE, &key.serialize_pem())?;
         Ok(Self(key))
@@ -81,7 +83,7 @@ impl PublicKeyData for PublicKey {
 }
 
 /// The first 128 bits of a SHA-256 digest, spelled in hexadecimal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Fingerprint(u128);
 
@@ -103,6 +105,18 @@ impl FromStr for Fingerprint {
 
     fn from_str(text: &str) -> Result<Self, ParseIntError> {
         u128::from_str_radix(text, 16).map(Self)
+    }
+}
+
+impl From<u128> for Fingerprint {
+    fn from(number: u128) -> Self {
+        Self(number)
+    }
+}
+
+impl From<Fingerprint> for u128 {
+    fn from(fingerprint: Fingerprint) -> Self {
+        fingerprint.0
     }
 }
 

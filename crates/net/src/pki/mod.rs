@@ -5,7 +5,7 @@
 //!  controllers' ca.key  a member's cert.pem                 a member's ca.pem
 //! ```
 //!
-//! A member keeps one key for life. Its [`Credentials`] take new certificates while it runs.
+//! A member keeps one key until its name joins again. Its [`Credentials`] take new certificates while it runs.
 //!
 //! Handshakes ignore the calendar, so that neither a wrong clock nor a missed renewal stops I/O.
 //! Only controllers look at a certificate's expiry: to renew it, and to bar a newcomer.
@@ -24,7 +24,7 @@ use baton_proto::{Identity, NAME_RULE};
 
 pub use authority::{Authority, CERTIFICATE_LIFE};
 pub use certificate::{Certificate, ClusterId, Trust, unix_s};
-pub(crate) use certificate::{identity_in, server_name};
+pub(crate) use certificate::{identity_in, key_in, server_name};
 pub use credentials::Credentials;
 pub use key::{Fingerprint, Key, PublicKey};
 pub use pinned::trusting_only;

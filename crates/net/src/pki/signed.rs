@@ -1,14 +1,14 @@
 //! A controller's signature on a list of revocations, so that any node can carry it and none can forge it.
 
-use baton_proto::admin::SignedRevocations;
-use baton_proto::{Identity, Role};
+use baton_proto::Role;
+use baton_proto::admin::{Revocation, SignedRevocations};
 use rcgen::PublicKeyData;
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 
 use super::{Credentials, Trust};
 
 impl Credentials {
-    pub(crate) fn sign_revocations(&self, members: Vec<Identity>) -> SignedRevocations {
+    pub(crate) fn sign_revocations(&self, members: Vec<Revocation>) -> SignedRevocations {
         let (chain, signature) = self.sign(&signed_text(&members));
         SignedRevocations { members, chain, signature }
     }
@@ -25,6 +25,6 @@ impl Trust {
 }
 
 /// Nothing that the same key signs in TLS begins like this.
-fn signed_text(members: &[Identity]) -> Vec<u8> {
+fn signed_text(members: &[Revocation]) -> Vec<u8> {
     postcard::to_extend(members, b"Baton revokes\0".to_vec()).expect("it is plain data")
 }

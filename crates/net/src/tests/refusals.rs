@@ -163,7 +163,7 @@ fn a_revoked_member_is_cut_off_and_stays_out_after_a_restart() {
     node.endpoint.join(node.directory.clone(), &[control.address()]);
     run_until([&mut node, &mut control], |[_, control]| control.is_up());
 
-    let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]);
+    let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1").into()]);
     control.endpoint.send(node.party, Message::Admin(revoked));
     run_until([&mut host, &mut node, &mut control], |[host, ..]| host.rejected() == 1);
     node.directory.save().unwrap();
@@ -201,7 +201,7 @@ fn only_a_controller_can_revoke_or_list() {
         address: node.address(),
         site: Default::default(),
     };
-    let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]);
+    let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1").into()]);
     for message in [AdminMessage::Directory(vec![listing]), revoked] {
         host.endpoint.send(node.party, Message::Admin(message));
     }
@@ -218,7 +218,7 @@ fn returning_and_revoked(cluster: &Cluster) -> (Member, Member) {
 }
 
 fn revocation_of(nodes: &[&str]) -> Message {
-    let members = nodes.iter().map(|&name| Identity::new(Role::Node, name));
+    let members = nodes.iter().map(|&name| Identity::new(Role::Node, name).into());
     Message::Admin(AdminMessage::Revoked(members.collect()))
 }
 
@@ -308,7 +308,7 @@ fn one_peer_that_knows_outweighs_any_number_of_revoked_nodes_and_still_does_afte
     let mut node = cluster.start(Role::Node, "n3");
     let to = node.party;
     node.endpoint.await_revocations(now());
-    let accused = vec![Identity::new(Role::Node, "n1")];
+    let accused = vec![Identity::new(Role::Node, "n1").into()];
     let mut altered = cluster.credentials(Role::Control, "c1").sign_revocations(Vec::new());
     altered.members.clone_from(&accused);
     let own = cluster.credentials(Role::Node, "n4").sign_revocations(accused);

@@ -9,6 +9,8 @@ use baton_proto::{Identity, NodeId, Role};
 pub struct Roster {
     pub nodes: BTreeMap<NodeId, Listing>,
     pub revoked: BTreeSet<Identity>,
+    /// The fingerprints of keys that have been replaced.
+    pub replaced: BTreeSet<(Identity, u128)>,
     /// Those that are not revoked, and of which every shard has answered.
     present: BTreeSet<NodeId>,
     /// The latest era of their marks.
@@ -56,6 +58,7 @@ impl Roster {
         Self {
             nodes: listings.map(|listing| (listing.node, listing)).collect(),
             revoked,
+            replaced: said.values().flat_map(|it| it.replaced.iter().cloned()).collect(),
             era: marks.map(|mark| mark.era).max().unwrap_or(0),
             present: said.into_keys().collect(),
         }

@@ -1,0 +1,195 @@
+//! A name that joins again on another machine, while the old machine still has its key.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use baton_api::{CatalogState, Node, Status};
+use baton_local::Role;
+use baton_net::Credentials;
+use serde_json::Value;
+
+use crate::etcd::{Etcd, cluster_on};
+use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, wait_until};
+
+/// The new machine.
+struct Successor {
+    root: PathBuf,
+    role: Role,
+    address: String,
+}
+
+impl Successor {
+    fn join(cluster: &TestCluster, name: &str) -> Self {
+        let (old, root) = (cluster.process(name), cluster.dir().join("new"));
+        let [a, b, c, _] = old.entry().address.octets();
+        let new = Self { root, role: old.role(), address: format!("{a}.{b}.{c}.150") };
+        join_again(cluster, name, &new.root, &new.address);
+        if new.role == Role::Node {
+            let mut config: toml::Table =
+                fs::read_to_string(new.config()).unwrap().parse().unwrap();
+            config.insert("capacity".into(), (GIB as i64).into());
+            fs::write(new.config(), config.to_string()).unwrap();
+        }
+        new
+    }
+
+    fn config(&self) -> PathBuf {
+        self.root.join(format!("etc/baton/{}.toml", self.role))
+    }
+
+    fn start(&self) -> Background {
+        let mut command = Background::command(&format!("{BATON} {} run --config", self.role));
+        Background::spawn(command.arg(self.config()).stderr(Stdio::inherit()))
+    }
+}
+
+fn join_again(cluster: &TestCluster, name: &str, root: &Path, address: &str) {
+    let role = cluster.process(name).role();
+    let command = cluster.baton(&format!("invite {name} --as {role} --again")).ok();
+    let options = if role == Role::Node { "--rack r1 --cores 1" } else { "" };
+    let words = format!("{} --address {address} {options}", &command["baton ".len()..]);
+    Ran::from(baton(&words).arg("--root").arg(root)).ok();
+}
+
+fn log(cluster: &TestCluster, name: &str) -> String {
+    fs::read_to_string(cluster.process(name).log()).unwrap()
+}
+
+/// Switches the old machine on, until each of these has turned it away.
+fn assert_refused(cluster: &TestCluster, old: &str, by: &[&str]) {
+    let refusals = |name: &&str| log(cluster, name).matches("refused it: the key has").count();
+    let before: Vec<_> = by.iter().map(refusals).collect();
+    cluster.process(old).start().unwrap();
+    for (name, before) in by.iter().zip(before) {
+        wait_until(&format!("{name} had refused the old {old}"), || refusals(name) > before);
+    }
+    cluster.process(old).kill().unwrap();
+}
+
+fn rebuild(cluster: &TestCluster) {
+    wait_until("the catalog was found out", || {
+        cluster.api.get("status").ok::<Status>().catalog == CatalogState::Old
+    });
+    wait_until("it was rebuilt", || cluster.api.post("catalog/rebuild", Value::Null).status == 200);
+}
+
+fn wait_for_export(cluster: &TestCluster, root: &Path) -> String {
+    let name = |it: fs::DirEntry| {
+        Some(it.path()).filter(|it| it.extension().is_some_and(|it| it == "sock"))
+    };
+    let find = || fs::read_dir(root.join("run/baton")).ok()?.flatten().find_map(name);
+    wait_until("the new machine had the export", || find().is_some());
+    cluster.api.wait_healthy("disk");
+    baton_api::uri("disk", find().unwrap().to_str().unwrap())
+}
+
+fn wait_for_node_at(cluster: &TestCluster, address: &str) {
+    wait_until(&format!("n1 was up at {address}"), || {
+        let node = cluster.api.get("nodes/n1").ok::<Node>();
+        node.up && node.address.starts_with(&format!("{address}:"))
+    });
+}
+
+#[test]
+fn a_replaced_host_is_refused_with_or_without_a_controller_and_fences_nobody() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.process("h1").kill().unwrap();
+    let new = Successor::join(&cluster, "h1");
+    let _running = new.start();
+    let uri = &wait_for_export(&cluster, &new.root);
+    let load = Load::start(uri);
+    load.wait_for_writes(50);
+    assert_refused(&cluster, "h1", &["c1"]);
+    load.wait_for_writes(50);
+
+    cluster.process("c1").kill().unwrap();
+    for node in ["n1", "n2", "n3"] {
+        cluster.process(node).kill().unwrap();
+        cluster.process(node).start().unwrap();
+    }
+    load.wait_for_writes(50);
+    assert_refused(&cluster, "h1", &["h1"]);
+    load.wait_for_writes(50);
+    load.stop().assert_on(uri);
+}
+
+#[test]
+fn a_replaced_node_stays_out_after_a_restore_and_can_have_its_name_back_with_a_new_key() {
+    let mut etcd = Etcd::start();
+    let (cluster, _) = cluster_on(&etcd);
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB / 16).exports["disk"];
+    let load = Load::start(uri);
+    etcd.back_up();
+    cluster.process("n1").kill().unwrap();
+    let new = Successor::join(&cluster, "n1");
+    let running = new.start();
+    wait_for_node_at(&cluster, &new.address);
+    cluster.api.wait_healthy("disk");
+    assert_refused(&cluster, "n1", &["n1"]);
+
+    etcd.restore();
+    rebuild(&cluster);
+    wait_for_node_at(&cluster, &new.address);
+    assert_refused(&cluster, "n1", &["n1"]);
+    // Only a key that the catalog takes for the name's own is certified again.
+    cluster.baton("cert replace-authority --timeout 40").ok();
+
+    drop(running);
+    let (root, folder) = (cluster.dir().join("old"), cluster.dir().join("credentials/n1"));
+    fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();
+    std::os::unix::fs::symlink(&folder, root.join("var/lib/baton/credentials/node")).unwrap();
+    let key = || Credentials::load(&folder).unwrap().certificate().key;
+    let (shut_out, address) = (key(), cluster.process("n1").entry().address.to_string());
+    join_again(&cluster, "n1", &root, &address);
+    assert_ne!(key(), shut_out);
+    cluster.revive("n1");
+    wait_for_node_at(&cluster, &address);
+    cluster.api.wait_healthy("disk");
+    load.stop().assert_on(uri);
+}
+
+#[test]
+fn a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    for name in ["h1", "c1"] {
+        cluster.process(name).kill().unwrap();
+    }
+    cluster.process("c1").empty_data().unwrap();
+    cluster.revive("c1");
+    rebuild(&cluster);
+    let new = Successor::join(&cluster, "h1");
+    let _running = new.start();
+    wait_for_export(&cluster, &new.root);
+    assert_refused(&cluster, "h1", &["c1"]);
+}
+
+#[test]
+fn a_join_that_is_abandoned_shuts_nobody_out_and_is_shut_out_by_the_next() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let load = Load::start(uri);
+    let abandoned = Successor::join(&cluster, "h1");
+    for name in ["c1", "h1"] {
+        cluster.process(name).kill().unwrap();
+        cluster.revive(name);
+        load.wait_for_writes(50);
+    }
+    wait_until("the old machine was named", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.message.contains("host h1 has connected with another key"))
+    });
+
+    let root = cluster.dir().join("old");
+    fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();
+    let folder = cluster.dir().join("credentials/h1");
+    std::os::unix::fs::symlink(folder, root.join("var/lib/baton/credentials/host")).unwrap();
+    join_again(&cluster, "h1", &root, &cluster.process("h1").entry().address.to_string());
+    wait_until("a key was shut out", || log(&cluster, "c1").contains("shut out a key"));
+    let _late = abandoned.start();
+    wait_until("it was refused", || log(&cluster, "c1").contains("refused it: the key has"));
+    load.wait_for_writes(50);
+    load.stop().assert_on(uri);
+}

@@ -1,0 +1,40 @@
+# W54 and H40: a replaced machine came back, and was let in
+
+## How it showed
+
+A tester gave a dead machine's name to a new one with `baton invite --again`, and later switched the old one on.
+An old host was given the exports, and the running VM got EPERM from then on (W54). An old node and its successor evicted each other without end (H40).
+
+## Cause
+
+Members knew each other by name alone. The catalog had the new key, but used it only to decide whose certificate to renew.
+
+## Fix
+
+A revocation can name one key of a member. It travels as the others do: members save it, shards show it to peers with a controller's signature,
+and a rebuild learns it from the nodes. So it holds with no controller up, and after a restore.
+
+- **Old keys are listed, and not the right one.** A member or a catalog with an old list then lets too many in, but never bars the rightful machine.
+- **A join only notes the succession.** The earlier keys are shut out when the new one first connects to a controller, before that machine is admitted.
+  So a join that is abandoned stops nothing, and its key goes with the next.
+- **A key that is shut out can't join.** `baton join` is told so, and makes a new one.
+- **After a restore,** a key in the catalog that is shut out gives way to the one that connects.
+- **If a rebuild has lost the old key,** the first other key to connect under that name is taken for it.
+- A controller whose own key is shut out stops.
+
+## What is left
+
+A key that was lost with the catalog counts until it connects, and a second or so longer. If the catalog is lost between a join and its first connection,
+nothing is shut out until the name joins again. A node that is cut off from all who know still believes the old key, and relays for it.
+
+## Tests
+
+`replaced_machines.rs`. A controller's replacement has no test.
+
+## Cost
+
+Two tables, and another format for revocations. Each handshake parses a certificate once more. An old node's data can be had again only by joining again.
+
+## Review
+
+Not yet reviewed.
