@@ -111,6 +111,7 @@ pub enum Record {
         before: Index,
     },
     /// Asks whether the migration that brought this grant has been finished. It changes nothing.
+    /// It is `Repeated` if the grant has only been claimed.
     AskIfFinished(Grant),
 }
 

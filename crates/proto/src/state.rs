@@ -204,6 +204,9 @@ impl State {
             }
             Record::Label(label) => self.labels.add(label),
             Record::AskIfFinished(grant) if self.has_finished(*grant) => Outcome::Finished,
+            Record::AskIfFinished(grant) if self.ownership.has_owned(grant.generation) => {
+                Outcome::Repeated
+            }
             Record::AskIfFinished(_) => Outcome::Applied,
             &Record::ForgetEpochs { before } => {
                 self.epochs.drain(..self.epochs_to_forget(before));

@@ -95,3 +95,13 @@ fn an_empty_node_is_not_removed_while_anothers_replicas_have_nowhere_else_to_go(
     cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
     cluster.api.post(&format!("nodes/{new}/remove"), Value::Null).refused(409, "no other node");
 }
+
+#[test]
+fn a_drained_node_is_not_counted_on_once_its_removal_has_begun() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    idle_volume(&cluster, 1);
+    let [old, new] = in_one_rack(&cluster.api, "disk");
+    [new, old].iter().for_each(|node| _ = cluster.baton(&format!("node drain {node}")).ok());
+    cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
+    cluster.baton("node drain n2").failed(4, "majority");
+}

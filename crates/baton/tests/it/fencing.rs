@@ -7,7 +7,8 @@ use std::time::Duration;
 use baton_api::{Exports, Migration};
 use baton_nbd_client::{Client, Errno, Error};
 
-use crate::harness::{GIB, TestCluster, noise};
+use crate::control_edges::comes_true;
+use crate::harness::{GIB, TestCluster, noise, wait_until};
 
 const DISKS: [&str; 3] = ["lead", "second", "third"];
 const BLOCK: u64 = 4096;
@@ -262,6 +263,21 @@ fn held_writes_go_on_at_a_switch_or_a_finish() {
         source.assert_fenced();
         assert_eq!(Vm::connect("h2", moved.exports).read(1)[2], [2; 4096]);
     }
+}
+
+#[test]
+fn held_writes_go_on_though_no_controller_tells_their_agent_of_the_switch() {
+    let cluster = TestCluster::start();
+    Vm::attach(&cluster);
+    cluster.baton("migration begin m --attachment vm --to h2 --hold-writes").ok();
+    cluster.process("h2").kill().unwrap();
+    let uri = cluster.api.step("m", "switch").ok::<Migration>().exports["third"].clone();
+    cluster.process("c1").kill().unwrap();
+    cluster.process("h2").start().unwrap();
+    wait_until("the agent listened", || Client::connect(&uri).is_ok());
+    let write = thread::spawn(move || Client::connect(&uri)?.write(0, &[2; 4096]));
+    assert!(comes_true(|| write.is_finished()), "it is still held");
+    write.join().unwrap().unwrap();
 }
 
 #[test]

@@ -168,6 +168,7 @@ impl Controller {
             (_, NodeMode::Removing) => self.check_replaceable(&node, &roster).await?,
             _ => {}
         }
+        node.was_drained = (node.mode, mode) == (NodeMode::Draining, NodeMode::Removing);
         node.mode = mode;
         node.needed_by.clear();
         transaction.put(&node);
@@ -235,8 +236,8 @@ impl Controller {
     /// Every volume on the node must have a majority elsewhere that is current, and here to stay.
     async fn check_spare(&self, node: &Node, roster: &Roster) -> Result<()> {
         let stays = |shard: ShardId| {
-            let mode = roster.nodes.get(&shard.node).map(|node| node.mode);
-            shard.node != node.id() && mode != Some(NodeMode::Draining)
+            let may_stop = |it: &Node| it.mode == NodeMode::Draining || it.was_drained;
+            shard.node != node.id() && !roster.nodes.get(&shard.node).is_some_and(may_stop)
         };
         // An idle volume's replica is current though its node could commit nothing.
         let report = |shard| self.fleet.sighting(shard).map(|it| it.report);

@@ -542,6 +542,9 @@ pub struct Node {
     /// kept here so that the removal does not end just because the node is away.
     #[serde(default)]
     pub needed_by: BTreeSet<String>,
+    /// It was drained when its removal began, and so may be stopped at any moment.
+    #[serde(default)]
+    pub was_drained: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -141,6 +141,7 @@ impl NodeJoins {
             joined_ms: known.map_or_else(now_ms, |node| node.joined_ms),
             mode: known.map_or(NodeMode::Active, |node| node.mode),
             shards,
+            was_drained: known.is_some_and(|node| node.was_drained),
             needed_by: known.map(|node| node.needed_by.clone()).unwrap_or_default(),
         }
     }

@@ -20,6 +20,8 @@
 //!
 //! An exported snapshot is an attachment whose disks take no write, and so never claim anything.
 
+use std::time::Duration;
+
 use baton_proto::admin::{CommandError, Export, ExportedSnapshot};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
 use baton_proto::{Grant, Time, VolumeId};
@@ -28,12 +30,15 @@ use super::disk::{Claim, Disk};
 use super::{Context, Event, Standing, earliest};
 use crate::tuning::STUCK_AFTER;
 
+/// While a write is held for a switch.
+const ASK_INTERVAL: Duration = Duration::from_millis(500);
+
 pub struct Attachment {
     name: String,
     grant: Grant,
     /// Every claim is committed, as this agent has seen or a controller has said.
     claimed: bool,
-    /// Only a controller makes the claims.
+    /// Only a controller makes the lead volume's claim.
     holds_writes: bool,
     snapshot: Option<ExportedSnapshot>,
     /// The switch is over, one way or the other.
@@ -135,10 +140,27 @@ impl Attachment {
         if !self.settled {
             self.advance_switch(cx);
         }
-        earliest(throttled, self.disks.iter_mut().filter_map(|disk| disk.advance(cx)).min())
+        let asks_at = self.is_holding().then_some(self.asked_at + ASK_INTERVAL);
+        earliest(
+            earliest(throttled, asks_at),
+            self.disks.iter_mut().filter_map(|disk| disk.advance(cx)).min(),
+        )
+    }
+
+    fn is_holding(&self) -> bool {
+        self.holds_writes
+            && !self.settled
+            && !self.disks[0].is_decided
+            && self.disks.iter().any(Disk::wants_to_write)
     }
 
     fn advance_switch(&mut self, cx: &mut Context) {
+        let is_holding = self.is_holding();
+        // The controller that makes the switch may not reach us.
+        if is_holding && cx.now >= self.asked_at + ASK_INTERVAL {
+            self.asked_at = cx.now;
+            self.disks[0].ask_if_finished();
+        }
         let disks = &mut self.disks;
         if disks.iter().any(|disk| disk.has_finished) {
             disks.iter_mut().for_each(|disk| disk.claim = Claim::Committed);
@@ -167,7 +189,7 @@ impl Attachment {
             }
         } else if is_over(&disks[0]) {
             disks.iter_mut().for_each(Disk::send_claim);
-        } else if !self.holds_writes && disks.iter().any(Disk::wants_to_write) {
+        } else if !is_holding && disks.iter().any(Disk::wants_to_write) {
             disks[0].send_claim();
         }
     }

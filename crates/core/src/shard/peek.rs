@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::{Loan, PeerMessage};
-use baton_proto::{Blocks, Payload, ShardId, Time, VolumeId};
+use baton_proto::{Blocks, Extent, Payload, ShardId, Time, VolumeId};
 
 use super::Shard;
 use super::fill::Tried;
 use crate::store::{Store, Ticket};
-use crate::tuning::FETCH_TIME;
+use crate::tuning::{FETCH_TIME, STUCK_AFTER};
 
 /// A longer read wastes little by waiting for its extent.
 const BLOCKS_MAX: u32 = EXTENT_BLOCKS as u32 / 2;
@@ -22,6 +22,7 @@ const BLOCKS_MAX: u32 = EXTENT_BLOCKS as u32 / 2;
 const AWAITED_MAX: usize = 2;
 /// The most blocks that a lender reads for peeks at once, so that a hung drive gathers no more.
 const SHOWN_MAX: u32 = 16 * EXTENT_BLOCKS as u32;
+const QUEUED_MAX: usize = 1024;
 
 type Key = (VolumeId, u32, u32);
 
@@ -30,6 +31,8 @@ pub struct Peeks {
     asking: BTreeMap<Key, Asking>,
     /// Earliest first. Those that `asking` no longer has are passed over.
     deadlines: VecDeque<(Time, Key)>,
+    /// What followers' targets have asked them for, each with when that read will have been given up.
+    queued_fills: VecDeque<(VolumeId, Extent, Time)>,
     /// The lender's end.
     showing: BTreeMap<Ticket, (ShardId, Loan, Blocks)>,
     shown_blocks: u32,
@@ -45,6 +48,14 @@ struct Asking {
 impl Peeks {
     pub fn next_at(&self) -> Option<Time> {
         self.deadlines.front().map(|(at, _)| *at)
+    }
+
+    fn queue_fill(&mut self, now: Time, volume: VolumeId, extent: Extent) {
+        let (until, has_room) = (now + STUCK_AFTER, self.queued_fills.len() < QUEUED_MAX);
+        match self.queued_fills.iter_mut().find(|it| (it.0, it.1) == (volume, extent)) {
+            Some(queued) => queued.2 = until,
+            None => self.queued_fills.extend(has_room.then_some((volume, extent, until))),
+        }
     }
 
     pub fn is_showing(&self, ticket: Ticket) -> bool {
@@ -73,13 +84,25 @@ impl<S: Store + 'static> Shard<S> {
         }
         while let Some((volume, blocks)) = self.cx.pop_wanted_peek() {
             let is_short = blocks.count <= BLOCKS_MAX;
+            // A follower can give its target only what it has stored.
+            let is_target = self.replicas.get(&volume).is_some_and(|it| it.is_target());
+            if !is_target {
+                self.peeks.queue_fill(self.cx.now, volume, blocks.extent());
+                continue;
+            }
             if !is_short || self.fills.awaited() < AWAITED_MAX {
                 self.fill_now(volume, blocks.extent());
             }
-            // A follower can give its target only what it has stored.
-            let is_target = self.replicas.get(&volume).is_some_and(|it| it.is_target());
-            if is_short && is_target && !self.peeks.asking.contains_key(&key(volume, blocks)) {
+            if is_short && !self.peeks.asking.contains_key(&key(volume, blocks)) {
                 self.ask_to_peek(volume, blocks, Tried::default());
+            }
+        }
+        while self.fills.awaited() < AWAITED_MAX
+            && let Some((volume, extent, until)) = self.peeks.queued_fills.pop_front()
+        {
+            let is_here = self.replicas.contains_key(&volume);
+            if self.cx.now < until && is_here && self.cx.store.is_unfilled(volume, extent) {
+                self.fill_now(volume, extent);
             }
         }
     }
