@@ -11,7 +11,7 @@ The agent kept the news only in memory.
 ## Fix
 
 Each volume of an export says how often it has been salvaged. The agent saves that with the export, and a controller puts it in every export that it sends. That also takes the place of the list that [W37](bug-W37-old-replicas-refuse-a-snapshot.md) gave to snapshots' exports.
-The save may take half a second. A host that crashes within that, or never got the news, is as one that is cut off ([W13](bug-W13-a-salvage-beside-a-living-majority.md)) until a controller next sends it that export.
+It answers once that is saved ([W64](bug-W64-a-salvage-before-its-save.md)). A host that never got the news is as one that is cut off ([W13](bug-W13-a-salvage-beside-a-living-majority.md)) until a controller next sends it that export.
 
 ## Test
 

@@ -49,6 +49,9 @@ pub struct Attachment {
     /// Empty unless it was made one volume at a time.
     #[serde(default)]
     pub connections: Vec<Connection>,
+    /// Only in a list: its volumes could not be asked, and the switch may have happened since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
 }
 
 /// A VM's use of one volume on one host.
@@ -110,6 +113,9 @@ pub struct Migration {
     /// Each volume's NBD URI on the destination.
     #[schema(value_type = BTreeMap<String, String>)]
     pub exports: Exports,
+    /// Only in a list: its volumes could not be asked, and the switch may have happened since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
 }
 
 words! {

@@ -140,6 +140,7 @@ impl Row for Attachment {
 
     fn cells(&self) -> Vec<String> {
         let migration = or_dash(self.migration.as_ref());
-        vec![self.name.clone(), self.host.clone(), self.volumes.join(","), migration]
+        let host = format!("{}{}", self.host, if self.unconfirmed { " (unconfirmed)" } else { "" });
+        vec![self.name.clone(), host, self.volumes.join(","), migration]
     }
 }

@@ -105,6 +105,7 @@ impl Row for Migration {
 
     fn cells(&self) -> Vec<String> {
         let Self { id, attachment, from, to, state, .. } = self;
-        vec![id.clone(), attachment.clone(), from.clone(), to.clone(), state.to_string()]
+        let state = format!("{state}{}", if self.unconfirmed { " (unconfirmed)" } else { "" });
+        vec![id.clone(), attachment.clone(), from.clone(), to.clone(), state]
     }
 }

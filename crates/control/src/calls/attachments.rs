@@ -127,11 +127,32 @@ impl Controller {
         self.row("attachment", name).await.map(shown)
     }
 
-    /// One whose migration can't be looked into just now is shown as the catalog has it.
+    /// One whose migration can't be looked into just now goes by its lead volume, or says that it can't.
     pub async fn attachments(&self, paging: &Paging) -> Result<Page<api::Attachment>> {
         self.page(paging, |attachment: Attachment| async move {
-            let looked = repeat(|| self.attachment(&attachment.name)).await;
-            looked.unwrap_or_else(|_| shown(attachment))
+            let glance = async {
+                let id = attachment.migration.as_ref()?;
+                Some(self.glance_at(self.catalog.get(id).await.ok()??).await)
+            };
+            let (looked, glanced) =
+                tokio::join!(repeat(|| self.attachment(&attachment.name)), glance);
+            looked.unwrap_or_else(|_| match (shown(attachment), glanced) {
+                (
+                    shown,
+                    Some(api::Migration {
+                        state: api::MigrationState::Switched,
+                        to,
+                        generation,
+                        exports,
+                        ..
+                    }),
+                ) => api::Attachment { host: to, generation, exports, ..shown },
+                (shown, glanced) => {
+                    let unconfirmed =
+                        glanced.map_or(shown.migration.is_some(), |it| it.unconfirmed);
+                    api::Attachment { unconfirmed, ..shown }
+                }
+            })
         })
         .await
     }
@@ -441,5 +462,15 @@ fn shown(attachment: Attachment) -> api::Attachment {
     let Attachment { name, host, disks, migration, connections, .. } = attachment;
     let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
     let volumes = disks.into_iter().map(|disk| disk.name).collect();
-    api::Attachment { name, generation, host, volumes, slots, exports, migration, connections }
+    api::Attachment {
+        name,
+        generation,
+        host,
+        volumes,
+        slots,
+        exports,
+        migration,
+        connections,
+        unconfirmed: false,
+    }
 }

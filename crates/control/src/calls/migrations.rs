@@ -94,12 +94,30 @@ impl Controller {
         self.wish(id, Wish::Look).await
     }
 
-    /// One whose lead volume can't be asked just now is shown as the catalog has it.
     pub async fn migrations(&self, paging: &Paging) -> Result<Page<api::Migration>> {
         self.page(paging, |migration: Migration| async move {
-            repeat(|| self.migration(&migration.id)).await.unwrap_or_else(|_| shown(migration))
+            let look = repeat(|| self.migration(&migration.id));
+            let (looked, glanced) = tokio::join!(look, self.glance_at(migration.clone()));
+            looked.unwrap_or(glanced)
         })
         .await
+    }
+
+    /// By its lead volume alone, so that one which can't be looked into does not hide a whole list.
+    pub(super) async fn glance_at(&self, migration: Migration) -> api::Migration {
+        if migration.state != State::Open {
+            return shown(migration);
+        }
+        let has_switched = async {
+            let lead = migration.disks.first()?;
+            let volume = self.catalog.get::<Volume>(&lead.name).await.ok()??;
+            let described = self.targets.describe(&volume).await.ok()?;
+            Some(described.description.state.ownership.has_owned(migration.generation))
+        };
+        match has_switched.await {
+            Some(true) => api::Migration { state: State::Switched, ..shown(migration) },
+            known => api::Migration { unconfirmed: known.is_none(), ..shown(migration) },
+        }
     }
 
     pub async fn switch_migration(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
@@ -490,5 +508,14 @@ fn unless_aborted(migration: api::Migration) -> Result<api::Migration> {
 pub fn shown(migration: Migration) -> api::Migration {
     let exports = uris(&migration.disks, |_| migration.socket.as_ref());
     let Migration { id, attachment, from, to, generation, state, .. } = migration;
-    api::Migration { id, attachment, from, to, generation: generation.0, state, exports }
+    api::Migration {
+        id,
+        attachment,
+        from,
+        to,
+        generation: generation.0,
+        state,
+        exports,
+        unconfirmed: false,
+    }
 }
