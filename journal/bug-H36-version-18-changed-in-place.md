@@ -22,4 +22,5 @@ One more line in `baton.toml`. Until the release, whoever changes a format on di
 
 ## Review
 
-Not yet reviewed.
+A tester started this build on a cluster of 682cfb3. All six members refused by name, no file's size or time changed, and the old build then read everything back.
+The other way is not refused, since the old build ignores the edition: it takes the new drives for damaged, and advises a write-off. Going forward again lost nothing. Only a new `format` would stop that build.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester damaged a real drive's labels in six ways. With one label left the node started. With differing damage in both it refused the drive as someone else's. The same flipped bit in both still gives "version 50", and two flipped bits that make 17 give that version's advice, as the rule implies. The node refused to start in each of those cases.

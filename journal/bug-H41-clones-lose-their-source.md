@@ -23,4 +23,4 @@ Each step of such a move asks every filling clone. The removal of a running node
 
 ## Review
 
-Not yet reviewed.
+A tester reran both first cases: all 16 clones were read at once with no controller. With a clone that had no majority, the removal of a running node waited, as the cost says, and ended within about a second of the clone's return. Neither the command nor `status` says that the removal waits for that clone.

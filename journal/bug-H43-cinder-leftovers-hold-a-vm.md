@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case of the failed hot-plug, and the new tests, with the real Cinder. They added an evacuation of two disks beside a leftover, one with a second leftover on a third host, and reimages of one disk and beside a leftover. Each VM got its disks, and no old host could write. Cinder 29's reimage does set the status that the fix relies on.

@@ -33,3 +33,5 @@ Both were then run, and showed:
   `a_busy_target_hands_over_though_every_disk_is_slow`.
 
 Those two changes are not yet reviewed.
+
+A tester read both changes and found nothing unsafe. With six busy volumes, a killed target cost up to 9.0 s on drives late by 900 ms, and a drain 8.1 s. At 700 ms an orderly stop cost 5.6 s. No lost vote was staged. **Left (T26):** a drain during which another node dies waits up to 11.7 s at 900 ms, and 7.7 s at 700 ms. An earlier build passed 10 s there too.

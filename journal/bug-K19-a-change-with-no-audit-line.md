@@ -22,4 +22,4 @@ Two lines for each change.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case: the deletion has its `begun` line.

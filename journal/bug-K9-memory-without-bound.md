@@ -29,3 +29,5 @@ Now a client is closed only while *another* connection waits for the memory (`a_
 
 A tester stalled NBD clients on a real agent. Beside 24 with long replies unread, the agent held 146 MiB, another VM was not slowed, and the same VM's other disk was served within 4 s. Beside two half-sent writes it waited 3 s.
 Nothing was found. The lone client that they stalled was not closed, but may not have filled the memory, so that case rests on reading and on the repo's test.
+
+A tester stalled a lone client for 8 s with eight reads of 32 MiB unread. It was not closed, the agent held 90 MiB, and the VM's other disk was served at once, so the memory may again not have been full. Beside twelve more such clients that disk waited 2.7 s, and three clients were closed. Nothing was found.

@@ -42,4 +42,10 @@ A tester reran the first cases, with `-S` for QEMU: 5 runs of QEMU's recipe and 
 If the source goes on, and its guest then ends while the script can't reach it, the script resumes the stale copy and exits with 0: synced writes were overwritten in 3 of 3 (L42).
 And one lost Confirm now leaves the guest paused at both ends, with exit 3, where it used to run on (T14). Post-copy and Nova were not tried.
 
-The fix for `--postcopy`: Not yet reviewed.
+The fix for `--postcopy`: For `--postcopy`, a tester ran the script with a real guest in 15 cases, among them a lost last word, with and without `--p2p`, resets at five points of libvirt's protocol, and a destination that was cut off or died before post-copy or as it began. None lost a synced write, and no source went on after a switch.
+Writes, part-block writes, TRIM and zeroing were all held, and the hold outlasted a snapshot, a catalog rebuild and the agent's restart.
+But if the controller can't reach the destination's agent, `switch` and `finish` answer 200 and the writes still wait (H51).
+Three lesser things. If the answer to a transient domain's move is lost, and post-copy never began, the script exits with 3 and the running guest's writes wait for an operator. `status` then blames the host's links or limits, and no answer shows the hold. After a catalog rebuild, a repeat of a `begin` with `hold_writes` gets 409.
+
+On Nova, the tester agrees that requests and Cinder's calls alone can't tell the two cases apart within 10 s. They do not agree that no fix is possible. The cure for `--postcopy` needs nothing of Nova: Cinder's migrations could hold their writes, and a watcher of libvirt on the source could call `switch` once the guest has left or post-copy has begun, with the end of the source's connections to fall back on.
+The hold alone would already end the loss, at the price of a stall in each migration. That is a cost in availability, not an impossibility. Neither was tried.

@@ -27,4 +27,4 @@ A page, or a block in the log, that gives the very same wrong bytes eight times 
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and it passed. So did drives that flipped a different bit in every block, gave zeros or noise in half of their reads (also under writes), or had a stuck bit for blocks at home. No wrong byte was ever served. **Broken (L50):** after the same wrong bit on all three drives for 5 s, blocks that were in the log stay lost. A start is not covered either: one that meets garbled reads waits for a write-off until it is restarted (H52), and one that reads only zeros overwrites its drive's labels (L49).

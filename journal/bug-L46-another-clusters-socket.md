@@ -22,4 +22,4 @@ Sockets are called `g7.1a2b3c4d.sock`, and their folder's path may be 9 bytes sh
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case: the import exits with 2, and the other cluster's disk is unchanged. They found nothing outside the tests that reads a socket's name.

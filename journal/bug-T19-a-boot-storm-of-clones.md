@@ -22,4 +22,5 @@ Two new messages in version 18. A short read's blocks may be fetched twice. In a
 
 ## Review
 
-Not yet reviewed.
+A tester read the new path, and found no way to wrong data or a hang. They compared 49,000 short reads of filling clones, clones of those, reverted volumes and their snapshots with a model, amid writes and zeroing, over 73 clones, 66 reverts and 31 kills, pauses and cuts. All were right, and none waited over 0.6 s. A run on nearly full nodes with rotting blocks passed too.
+The first case now waits 0.3 s. Storms of up to 210 MB, in reads of 8 to 128 KiB, waited at most 6.5 s. One of 420 MB waited 19 s, while the lenders' drives moved over four times what was asked; but the same reads of the image itself waited 18 s.

@@ -22,4 +22,4 @@ Such a read still takes over half a second.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case: 0.1 s. With more reads in flight, each in another extent, it still stalls: 10 s for 32, and 26 s for 64 (T23).

@@ -67,4 +67,4 @@ These failed without the fix:
 
 ## Review
 
-Not yet reviewed.
+**Broken (T25):** a tester put one VM's disk on slow drives, and stopped the agent for 0.5 s in every 2.5 s. Another VM's disk, on nodes that were well, then waited 12 to 19 s for a write of 32 MiB or 128 small reads. It had waited 0.7 s before the fix. On a host 120 ms away with room on its link, it waited up to 6.9 s. The narrow links were not run again, and the patience for detours was only read.

@@ -29,3 +29,5 @@ By reading only. A look, a claim and a withdrawal all come to the same check, an
 After the lead's salvage, a hostile destination that has claimed another disk is taken to have switched.
 
 A tester salvaged a VM's only disk during its migration, before and after the switch. Both ended as `unknown`, `abort` got 409, the source was fenced, and the volume could be attached again with its last write. A salvage before the attachment does not make later aborts `unknown`.
+
+A tester switched a VM with two disks while no controller ran, and salvaged both, in either order. Between the salvages `abort` or `finish` got 503. Afterwards the state was `unknown`, all three calls got 409, neither host could write, and both disks had the destination's data. By reading, the script for libvirt resumes no guest when its abort is refused. The rebuild's rule was only read. Nothing was found.

@@ -23,4 +23,4 @@ A field in an export's volume, on the wire and in the agent's file.
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and the restarted agent's requests waited. They also did when it was killed at once, or had been down for the salvage, so long as a controller answered. **Broken (W64):** an agent that is killed just as the salvage returns, and restarts while the controller is away for 4 s, has a write acknowledged and lost. Killed a second later, it does not.

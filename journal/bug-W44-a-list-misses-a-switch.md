@@ -23,4 +23,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester asked for six lists at once after each of 150 switches, most beside a `finish`. All were right, where the earlier build failed in the first round. **Broken (W63):** if the controller can't reach one of the VM's disks, the lists still answer 200 with the source and `open`.

@@ -22,4 +22,4 @@ To restart such a node with no stall, end its removal first, and begin that agai
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case with a node down: the drain is refused. The other order still passes: a drained node that is then removed counts again, so a second drain is allowed, and I/O is held once both are stopped (W60).

@@ -22,4 +22,4 @@ The node's problems, which the command prints, and `status` name the volumes tha
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case. The command and `status` name the volume and the remedy.

@@ -23,4 +23,4 @@ A drain takes about a second longer, and more are refused.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the three cases, and added a hung drive and a follower that was cut from its target. Each drain was refused. It was allowed with no fault, and after an emptied node had caught up, and writes then went on.

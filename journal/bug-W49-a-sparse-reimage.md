@@ -22,4 +22,4 @@ A volume that Cinder migrates to Baton from another backend is thick.
 
 ## Review
 
-Not yet reviewed.
+A tester read Cinder 29. Its one use of `sparse_copy_volume` is that copy, and the other reimage turns sparse writing off by itself. The test passes. No reimage was run, since that needs Glance and a device.

@@ -22,4 +22,4 @@ A domain whose name is a number must be renamed before the script moves it.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the three cases and their control, with two real libvirt daemons. They exit with 3, 1 and 2, and the guest and its definition stay where they were.

@@ -25,3 +25,5 @@ If both are in use, one's URI changes with its name. Connections that are open s
 By reading. No VM that may be running loses its disk. A deleted volume that comes back (W17) while its last host is silent now takes the name from a namesake that is detached. The report names both, and no data goes.
 That has since been mended for a leftover: a silent host counts only for a volume that has a majority (`a_leftover_whose_host_is_silent…`, not yet reviewed).
 One with a majority can't be told from a volume whose VM runs on that host.
+
+A tester read the change for leftovers, and did not run it. It changes only which of two namesakes keeps the name. A live volume with no majority and a silent host now loses its name to a namesake with a higher id, but keeps its attachment and data. Nothing else was found.

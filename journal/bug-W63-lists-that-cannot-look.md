@@ -14,7 +14,7 @@ The lead volume alone decides a switch, so its word is shown if it can be had. O
 
 ## Tests
 
-`a_list_does_not_vouch_for_a_vm_whose_switch_it_cannot_look_into`. The tester's script showed the case in which only the lead answers.
+`a_list_does_not_vouch_for_a_vm_whose_switch_it_cannot_look_into`. The tester's script passes where only the lead answers. Where that does not, it still fails, since it ignores the new field.
 
 ## Cost
 
