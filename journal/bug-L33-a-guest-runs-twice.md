@@ -23,6 +23,7 @@ It calls `switch` once post-copy has begun, after which the source never resumes
 Nova calls libvirt itself, lets the destination start, and tells Cinder nothing until it has cleared up. **No fix in Baton is possible there, within the promises.**
 Baton sees writes from the source, and then one from the destination. It sees just the same in a good migration, in which the source's came before the guest was paused. It must let that one switch, and answer it within 10 s (O12 and P4).
 To hold it until Nova deletes the source's connections would stall every migration for as long as Nova takes, or post-copy lasts, and for good if Nova's source service dies.
+We tried that all the same, by giving connections' migrations `hold_writes`. Nine of the 17 tests of connections then failed, as their destinations' writes waited. It takes back what O12 promises for every migration, so it was undone.
 What could tell the two apart is outside Baton: Nova could start the destination paused.
 
 ## Tests
