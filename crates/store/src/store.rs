@@ -511,6 +511,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
         engine.takes_data()
             || (engine.space() == Space::Exhausted
                 && engine.has_stock(1, 1)
+                && engine.has_placed_its_records()
                 && (engine.has_spare_slabs(0) || !engine.has_debt()))
     }
 

@@ -28,7 +28,7 @@ use crate::layout::{
 };
 use crate::layout::{COLD_START, EXTENT_UNITS, Geometry, blocks, bytes};
 use crate::log::{ColdLog, DirectWrite, Log, Segments};
-use crate::space::{ADMISSION_SLABS, Demand, LOG_FLOOR_SLABS, Lease};
+use crate::space::{ADMISSION_SLABS, Demand, LEAP_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
 use crate::sums::SumKey;
 use crate::{Config, Stats};
 
@@ -439,7 +439,7 @@ impl<Q: Queue> Engine<Q> {
 
     /// Whether the log can take a write, a patch or a unit's blocks right now.
     pub fn takes_data(&self) -> bool {
-        self.has_log_room() && self.has_stock(1, 2)
+        self.has_log_room() && self.has_stock(1, 2) && self.has_placed_its_records()
     }
 
     /// Whether some data may move to the log's head, so that an older segment can go. That may take
@@ -465,6 +465,13 @@ impl<Q: Queue> Engine<Q> {
         let empty = held.saturating_sub(referred).saturating_sub(1).min(outlook.leap_slabs);
         outlook.free_slabs + empty > slabs + self.unpromised_slabs() + 2 * outlook.leap_slabs
             && self.has_stock(slabs + 1, 1)
+            && self.has_placed_its_records()
+    }
+
+    /// No leap can skip the frames before one with data, so that commits the pool to them all. The
+    /// outlook may be stale, and another shard be counting on the same slabs, so they must be few.
+    pub fn has_placed_its_records(&self) -> bool {
+        self.unpromised_slabs() <= LEAP_SLABS_MIN
     }
 
     /// Whether a segment is waiting for write-back, which would make room.

@@ -28,6 +28,8 @@ pub struct Allocator {
     /// The most slabs that may be backed, by the configuration; and by the device's free space.
     quota: u64,
     device_limit: u64,
+    /// The device has refused room, whatever it reports as free, and has given none since.
+    is_refused: bool,
     /// The quota, or more while the node could not otherwise commit.
     allowance: u64,
     backed: u64,
@@ -71,6 +73,7 @@ impl Allocator {
             halves: [first..middle, middle..end],
             quota,
             device_limit: 0,
+            is_refused: false,
             allowance: quota,
             backed: 0,
             backing: 0,
@@ -103,16 +106,28 @@ impl Allocator {
         };
     }
 
+    pub fn set_refused(&mut self, is_refused: bool) {
+        self.is_refused = is_refused;
+    }
+
+    fn limit(&self) -> u64 {
+        if self.is_refused { self.backed - self.backing } else { self.device_limit }
+    }
+
     pub fn is_thin(&self) -> bool {
         self.is_thin
     }
 
     pub fn is_bound_by_free_space(&self) -> bool {
-        self.is_thin && self.device_limit < self.quota
+        self.is_thin && self.limit() < self.quota
     }
 
     pub fn capacity_slabs(&self) -> u64 {
-        self.quota.min(self.device_limit.max(self.backed))
+        self.quota.min(if self.is_refused {
+            self.limit()
+        } else {
+            self.device_limit.max(self.backed)
+        })
     }
 
     pub fn backed_slabs(&self) -> u64 {
@@ -138,12 +153,13 @@ impl Allocator {
 
     /// How many more slabs could be backed.
     pub fn obtainable_slabs(&self) -> u64 {
-        self.allowance.min(self.device_limit).saturating_sub(self.backed)
+        self.allowance.min(self.limit()).saturating_sub(self.backed)
     }
 
     /// Whole slabs that can be handed out now, or once they are backed.
     pub fn unclaimed_slabs(&self) -> u64 {
-        self.free_slabs() + self.backing + self.obtainable_slabs()
+        let backing = if self.is_refused { 0 } else { self.backing };
+        self.free_slabs() + backing + self.obtainable_slabs()
     }
 
     /// The free units in slabs that have used ones too.
@@ -235,16 +251,30 @@ impl Allocator {
         let unknown = unknown.or(self.unknown.min().filter(|_| !has_room));
         let slab = match unknown.filter(|_| self.backed < self.allowance) {
             Some(slab) => slab,
-            None if has_room => {
-                self.holes.range(range).next().unwrap_or(self.frontiers[half as usize])
-            }
+            None if has_room => self.next_unbacked(half),
             None => return None,
         };
+        Some(self.begin(slab))
+    }
+
+    /// A slab to back in order to learn whether a device that has refused room has some again.
+    pub fn begin_retry(&mut self) -> Option<u32> {
+        let has_room = self.allowance.min(self.device_limit) > self.backed;
+        (self.is_refused && has_room && self.backing == 0)
+            .then(|| self.begin(self.next_unbacked(Half::Logs)))
+    }
+
+    fn next_unbacked(&self, half: Half) -> u32 {
+        let hole = self.holes.range(self.halves[half as usize].clone()).next();
+        hole.unwrap_or(self.frontiers[half as usize])
+    }
+
+    fn begin(&mut self, slab: u32) -> u32 {
         self.reach(slab);
         self.unknown.remove(slab);
         self.holes.remove(slab);
         (self.backed, self.backing) = (self.backed + 1, self.backing + 1);
-        Some(slab)
+        slab
     }
 
     pub fn finish_backing(&mut self, slab: u32, is_backed: bool) {

@@ -1,5 +1,6 @@
 //! The pool as one shard sees it.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
@@ -208,7 +209,7 @@ impl<D: Device> Lease<D> {
         self.is_stocking &= done.result.is_ok();
         // A discard that may yet happen must not meet new data, so its slab stays out of use.
         if !(done.is_abandoned() && provision.is_discard()) {
-            self.change(|ledger, _| ledger.finish_provision(provision, done.result.is_ok()));
+            self.change(|ledger, _| ledger.finish_provision(provision, done.result));
         }
     }
 
@@ -228,9 +229,9 @@ impl<D: Device> Lease<D> {
         ledger.set_demand(self.shard, demand);
         while let Some(provision) = ledger.next_provision(false) {
             let mut operation = provision.operation(self.geometry);
-            let is_done =
-                self.device_of(provision.slab).is_some_and(|it| it.run(&mut operation).is_ok());
-            ledger.finish_provision(provision, is_done);
+            let device = self.device_of(provision.slab).ok_or(ErrorKind::NotFound);
+            let result = device.and_then(|it| it.run(&mut operation).map_err(|it| it.kind()));
+            ledger.finish_provision(provision, result);
         }
         self.outlook = ledger.outlook();
     }

@@ -25,6 +25,7 @@
 //! data only against the *stock*: the slabs that have been backed already. Those too must leave the leaps theirs.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,10 @@ const AFFINITY: f64 = 0.1;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(20);
 /// A thin device gets back the stock that has not been needed for this long.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
+/// A drive is failing once this many allocations in a row have, other than for want of room,
+const FAILED_ALLOCATIONS: u32 = 10;
+/// and until one succeeds, or none has been tried for this long.
+const FAILED_ALLOCATION_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DriveState {
@@ -91,6 +96,8 @@ pub struct Drive<D> {
     joined: u64,
     stock: [Stock; 2],
     is_paused: bool,
+    /// How many in a row, and when the last was.
+    failed_allocations: (u32, Time),
 }
 
 /// One half's free slabs beyond those wanted: the fewest in this period, and in the last.
@@ -172,18 +179,26 @@ pub struct Outlook {
 #[derive(Clone, Copy, Debug)]
 pub struct Provision {
     pub slab: Slab,
-    is_discard: bool,
+    errand: Errand,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Errand {
+    Back,
+    /// The same, on a device that has refused room.
+    Retry,
+    Discard,
 }
 
 impl Provision {
     pub fn is_discard(self) -> bool {
-        self.is_discard
+        self.errand == Errand::Discard
     }
 
     pub fn operation(self, geometry: Geometry) -> Operation {
         let bytes = geometry.slab_bytes();
         let offset = u64::from(self.slab.number) * bytes;
-        if self.is_discard {
+        if self.is_discard() {
             Operation::Discard { offset, bytes }
         } else {
             Operation::Allocate { offset, bytes }
@@ -220,6 +235,10 @@ impl<D> Drive<D> {
 
     fn is_active(&self) -> bool {
         self.state() == DriveState::Active
+    }
+
+    fn fails_to_allocate(&self) -> bool {
+        self.failed_allocations.0 >= FAILED_ALLOCATIONS
     }
 
     fn slab(&self, number: u32) -> Slab {
@@ -304,6 +323,7 @@ impl<D: Device> Ledger<D> {
             joined,
             stock,
             is_paused,
+            failed_allocations: Default::default(),
         };
         assert!(self.drives.insert(label.number, drive).is_none(), "two drives have one number");
     }
@@ -379,6 +399,8 @@ impl<D: Device> Ledger<D> {
                 drive.is_lapsed = false;
                 self.lapses += 1;
             }
+            // That is no reason to give up what it holds.
+            drive.is_suspect |= drive.fails_to_allocate();
         }
     }
 
@@ -592,6 +614,9 @@ impl<D: Device> Ledger<D> {
             for drive in self.drives.values_mut().filter(|drive| !drive.has_failed) {
                 drive.allocator.measure(drive.device.provisioning());
                 drive.is_paused = false;
+                if now - drive.failed_allocations.1 >= FAILED_ALLOCATION_MEMORY {
+                    drive.failed_allocations.0 = 0;
+                }
             }
             self.stand_in();
             self.shrink();
@@ -640,7 +665,7 @@ impl<D: Device> Ledger<D> {
                 if free < wanted
                     && let Some(number) = drive.allocator.begin_backing(half)
                 {
-                    return Some(Provision { slab: drive.slab(number), is_discard: false });
+                    return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
                 }
             }
         }
@@ -652,30 +677,51 @@ impl<D: Device> Ledger<D> {
                 && !drive.is_suspect
                 && let Some(number) = drive.allocator.begin_backing(Half::Logs)
             {
-                return Some(Provision { slab: drive.slab(number), is_discard: false });
+                return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
             }
         }
         for drive in self.drives.values_mut().filter(is_usable).filter(|_| may_discard) {
             if drive.allocator.is_thin()
                 && let Some(number) = drive.allocator.begin_discard(None)
             {
-                return Some(Provision { slab: drive.slab(number), is_discard: true });
+                return Some(Provision { slab: drive.slab(number), errand: Errand::Discard });
             }
         }
-        let (number, half) = discardable.filter(|_| may_discard)?;
+        let Some((number, half)) = discardable.filter(|_| may_discard) else {
+            return self.drives.values_mut().filter(is_usable).find_map(|drive| {
+                let number = drive.allocator.begin_retry()?;
+                Some(Provision { slab: drive.slab(number), errand: Errand::Retry })
+            });
+        };
         let drive = self.drives.get_mut(&number)?;
         drive.stock[half as usize].to_discard -= 1;
         let number = drive.allocator.begin_discard(Some(half))?;
-        Some(Provision { slab: drive.slab(number), is_discard: true })
+        Some(Provision { slab: drive.slab(number), errand: Errand::Discard })
     }
 
-    pub fn finish_provision(&mut self, Provision { slab, is_discard }: Provision, is_done: bool) {
-        let Some(allocator) = self.allocator_of(slab) else { return };
-        match is_discard {
-            true => allocator.finish_discard(slab.number),
-            false => allocator.finish_backing(slab.number, is_done),
+    pub fn finish_provision(&mut self, provision: Provision, result: Result<(), ErrorKind>) {
+        let Provision { slab, errand } = provision;
+        let is_its = |it: &&mut Drive<D>| it.label.id == slab.drive_id && !it.has_failed;
+        let Some(drive) = self.drives.get_mut(&slab.drive).filter(is_its) else { return };
+        drive.is_paused |= result.is_err();
+        if errand == Errand::Discard {
+            return drive.allocator.finish_discard(slab.number);
         }
-        self.drives.entry(slab.drive).and_modify(|drive| drive.is_paused |= !is_done);
+        drive.allocator.finish_backing(slab.number, result.is_ok());
+        let (failures, _) = std::mem::take(&mut drive.failed_allocations);
+        match result {
+            // Any other may have had its room already.
+            Ok(()) if errand == Errand::Retry => drive.allocator.set_refused(false),
+            // A drive that hangs is failing only until it answers.
+            Ok(()) | Err(ErrorKind::TimedOut | ErrorKind::NotFound) => {}
+            Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                drive.allocator.set_refused(true)
+            }
+            Err(_) => {
+                drive.failed_allocations = (failures.saturating_add(1), self.measured_at);
+                drive.is_suspect |= drive.fails_to_allocate();
+            }
+        }
     }
 
     /// The best of the drives that the shard knows of and that `can_give`: a sound one first, then one

@@ -47,6 +47,8 @@ pub struct MemoryQueue {
 pub struct Drive {
     pub platter: Platter,
     pub size_bytes: u64,
+    /// So much of what it reports as free can't be had, as under a quota.
+    pub withheld_bytes: u64,
     /// The chance that a poll finishes an operation.
     pub eagerness: f64,
     /// The chance that a write or a flush fails.
@@ -107,6 +109,7 @@ impl Drive {
         Self {
             platter: Platter::default(),
             size_bytes: 1 << 40,
+            withheld_bytes: 0,
             eagerness: 1.0,
             failures: 0.0,
             holds: None,
@@ -222,7 +225,8 @@ impl Drive {
         let Platter { blocks, blank, .. } = &self.platter;
         let new = covered(operation).filter(|n| !blocks.contains_key(n) && !blank.contains(n));
         matches!(operation, Operation::Read { .. } | Operation::Discard { .. })
-            || (new.count() * BLOCK_BYTES) as u64 <= self.free_bytes()
+            || (new.count() * BLOCK_BYTES) as u64
+                <= self.free_bytes().saturating_sub(self.withheld_bytes)
     }
 
     fn perform(&mut self, operation: &mut Operation, may_be_durable: bool) {
