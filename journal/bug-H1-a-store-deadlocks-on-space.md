@@ -58,7 +58,7 @@ On the commit "A drive that takes only roots and marks is failing", on four to s
 That workload keeps writing fresh blocks, so only a small share of its load stays between 85% and 92% for that long. It has not been run so at its full load.
 
 In `baton status`, `a_node_that_cannot_commit_is_critical` checks a drive as the reason, and `a_volume_that_no_drive_can_read_is_critical` a volume, which is named after 30 s.
-No test has space as the reason why a node can't commit.
+[W61](bug-W61-a-full-nodes-reason.md) has the test with space as the reason.
 
 ## Cost
 

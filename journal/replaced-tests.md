@@ -834,3 +834,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | The simulator's excuse for two pools | It held for ever, once a node had lost its roster. | It ends at a start that leaves no drive out. | Not yet reviewed |
 | `a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity` | It was one seed, which T15's fix led elsewhere. | [A test](bug-H39-sinking-waits-for-room.md) stages that state, and demands the same. | Not yet reviewed |
+
+## Trims that need room, and a planted bug that seeds rarely met
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| H28's marked test of scattered trims | It gave the store trims that a shard now asks it about first. | It asks, and is still marked, since some are refused. Two new tests demand that the shard goes on committing. | Not yet reviewed |
+| `a_patch_that_reaches_a_frozen_layer_is_caught` | It searched 2,000 random runs, of which 2 in 1,200 catch that bug. So it took minutes, and any change could leave it with none. By reading, only a patch for a *damaged* block has versions from beyond a snapshot, and the runs' act for this race damages nothing. | A scenario stages that, and the same judge must catch it, in under a second. Its twin runs without the bug. It no longer shows that random runs find this bug. | Not yet reviewed |

@@ -221,6 +221,8 @@ pub struct Report {
     pub verdict: Verdict,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
+    /// A drive has had one of its operations for over a second.
+    pub waits_for_drive: bool,
     pub replicas: u32,
     pub targets: u32,
     /// The snapshots that those targets have, and how many of them are being filled from one.

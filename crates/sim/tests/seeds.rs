@@ -164,11 +164,6 @@ fn an_unreadable_volume_that_passes_for_healthy_is_caught() {
 }
 
 #[test]
-fn a_patch_that_reaches_a_frozen_layer_is_caught() {
-    assert_caught(Bug::PatchReachesFrozenLayer, Promise::TrueSnapshots);
-}
-
-#[test]
 fn a_pinned_snapshot_that_goes_is_caught() {
     assert_caught(Bug::PinKeepsNothing, Promise::TrueSnapshots);
 }

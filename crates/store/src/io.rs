@@ -27,6 +27,9 @@ pub const OPERATION_BLOCKS_MAX: u64 = 64;
 /// clock, makes no drive look hung.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// An operation that has taken this long is the reason why a shard commits nothing, if it does not.
+const LATE: Duration = Duration::from_secs(1);
+
 /// A flush that takes this long is worth avoiding, and is remembered for this long.
 const SLOW_FLUSH: Duration = Duration::from_millis(200);
 const SLOW_FLUSH_MEMORY: Duration = Duration::from_secs(30);
@@ -105,6 +108,7 @@ struct Watchdog {
     /// The time that the shard has been taking turns, and as of when it last looked for a hung drive.
     uptime: Duration,
     watched: Duration,
+    is_any_late: bool,
 }
 
 pub struct Io<Q: Queue> {
@@ -215,6 +219,8 @@ impl<Q: Queue> Io<Q> {
         if self.watchdog.uptime - self.watchdog.watched >= WATCH_INTERVAL {
             self.watchdog.watched = self.watchdog.uptime;
             self.abandon_overdue(patience);
+            let mut starts = self.pending.iter().filter_map(|(_, it)| it.started);
+            self.watchdog.is_any_late = starts.any(|started| self.now - started >= LATE);
         }
         let is_awaiting = self.pending.len() > self.watchdog.hung.values().sum();
         (is_awaiting && self.devices.len() > 1).then_some(self.now + WATCH_INTERVAL)
@@ -339,6 +345,11 @@ impl<Q: Queue> Io<Q> {
                 && pending.blocks.start < first.block + blocks
                 && first.block < pending.blocks.end
         })
+    }
+
+    /// As of the last look for a hung drive.
+    pub fn is_any_late(&self) -> bool {
+        self.watchdog.is_any_late
     }
 
     pub fn totals(&self) -> DriveCounts {

@@ -103,6 +103,14 @@ impl<Q: Queue> ShardStore<Q> {
         self.engine.index().volume(volume)
     }
 
+    /// The part of a trim that the index has room for.
+    fn trimmable(&self, volume: VolumeId, blocks: Blocks) -> Blocks {
+        match self.engine.lease().outlook().is_outgrown {
+            true => self.volume(volume).without_ends_in_gaps(blocks),
+            false => blocks,
+        }
+    }
+
     fn record_and_sync(&mut self, change: Change) -> Position {
         self.engine.record(change);
         self.sync()
@@ -448,7 +456,8 @@ impl<Q: Queue> Store for ShardStore<Q> {
 
     /// One that is not ahead has been applied, or lies in a gap that repair will fill.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index) {
-        if version > self.volume(volume).applied() {
+        let blocks = self.trimmable(volume, blocks);
+        if version > self.volume(volume).applied() && blocks.count > 0 {
             self.engine.record(Change::Trim { volume, blocks, version });
         }
     }
@@ -522,6 +531,10 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.engine.has_spare_slabs(slabs(most)) && self.engine.has_stock(slabs(writes + blocks), 2)
     }
 
+    fn has_room_to_trim(&self, volume: VolumeId, blocks: Blocks) -> bool {
+        self.trimmable(volume, blocks) == blocks
+    }
+
     fn usage(&self) -> Usage {
         let outlook = self.engine.lease().outlook();
         let share = |units: u64| units * UNIT_BYTES as u64 / outlook.shards;
@@ -529,6 +542,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
             used_bytes: share(outlook.charged_units),
             capacity_bytes: share(outlook.capacity_units),
             backlog_bytes: bytes(self.engine.log().backlog_blocks()) as usize,
+            waits_for_drive: self.engine.io().is_any_late(),
         }
     }
 }

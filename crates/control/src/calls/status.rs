@@ -321,7 +321,10 @@ impl Controller {
             problems.extend(node.drives.iter().filter_map(|drive| drive_problem(name, drive)));
             if node.flush_us > STUCK_FLUSH_US {
                 let is_failing = node.drives.iter().any(|it| it.state == DriveState::Failing);
-                let (reason, advice) = match cramped.contains(name) && !is_failing {
+                let is_late = self.fleet.sightings().into_iter().any(|(shard, sighting)| {
+                    sighting.report.waits_for_drive && roster.node_name(shard) == *name
+                });
+                let (reason, advice) = match cramped.contains(name) && !is_failing && !is_late {
                     true => ("it is out of space", more_room),
                     false => {
                         ("a drive fails its writes, or does not finish them", "Check its drives.")

@@ -60,6 +60,7 @@ impl<S: Store + 'static> Shard<S> {
             verdict: cx.peers.standing(cx.now),
             used_bytes: usage.used_bytes,
             capacity_bytes: usage.capacity_bytes,
+            waits_for_drive: usage.waits_for_drive,
             last_volume: held.fold(draft.last_volume, Ord::max),
             last_generation: cx.last_generation(),
             repairs_per_s: cx.repairs_mut().take_pace() / REPORT_INTERVAL.as_secs() as u32,

@@ -3,6 +3,7 @@
 use baton_core::store::Store;
 use baton_proto::limits::SNAPSHOTS_MAX;
 use baton_proto::peer::Space;
+use baton_proto::planted::Bug;
 use baton_proto::{Snapshot, VolumeId};
 use baton_sim::check::Verdict;
 use baton_sim::{Ailments, Fault, Kind, Load, Pid, Plan, Verb, World, ms, us};
@@ -243,6 +244,34 @@ fn a_block_that_only_a_snapshot_has_is_repaired_from_its_last_good_copy() {
         assert!((0..2).all(|pid| world.shard(pid).unwrap().stats().repaired_blocks > 0));
         Ok(())
     });
+}
+
+/// A follower finds a block damaged while its source has snapshots that it has yet to hear of. The
+/// patch has that block's later versions too.
+fn repair_behind_snapshots(world: &mut World) -> Verdict {
+    let laggard = 1;
+    world.set_load(Load::IDLE);
+    take_before_an_overwrite(world, &[laggard])?;
+    world.partition(&[laggard], &[TARGET], ms(8000));
+    for _ in 0..4 {
+        world.take_snapshot(LEAD, false);
+        world.run_for(ms(50))?;
+        world.request(Verb::Write, LEAD, 800..808);
+        world.run_for(ms(50))?;
+    }
+    world.run_for(ms(8000))
+}
+
+#[test]
+fn a_patch_waits_until_its_receiver_has_the_same_snapshots() {
+    tell(repair_behind_snapshots);
+}
+
+#[test]
+#[should_panic(expected = "TrueSnapshots")]
+fn a_patch_that_reaches_a_frozen_layer_is_caught() {
+    Bug::plant_in_thread(Some(Bug::PatchReachesFrozenLayer));
+    tell(repair_behind_snapshots);
 }
 
 #[test]
