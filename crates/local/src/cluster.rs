@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
-use baton_api::{CatalogState, NodeMode, Status};
+use baton_api::{CatalogState, NodeMode, Page, Revocation, Status};
 use parking_lot::Mutex;
 
 use crate::error::{At, Error};
@@ -16,6 +16,8 @@ use crate::{Manifest, Process, Program, Role, Shape, Signal, config, http};
 
 /// For each process in turn, so that a large cluster fails only once it makes no progress.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A member that takes longer than this may have been revoked.
+const USUALLY_READY: Duration = Duration::from_secs(1);
 
 /// A running cluster. Dropping it kills every process, and leaves the folder.
 pub struct Cluster {
@@ -23,6 +25,8 @@ pub struct Cluster {
     processes: Vec<Process>,
     /// Keeps a launch on another thread from starting anything after a stop.
     stopped: Mutex<bool>,
+    /// As far as a launch has had to find out.
+    revoked: Mutex<Vec<Revocation>>,
     _reservation: Reservation,
     _lock: File,
 }
@@ -54,6 +58,7 @@ impl Cluster {
             layout,
             processes,
             stopped: Mutex::new(false),
+            revoked: Mutex::default(),
             _reservation: reservation,
             _lock: lock,
         })
@@ -71,12 +76,51 @@ impl Cluster {
                 }
                 process.start()?;
             }
-            wave().try_for_each(|process| process.wait_ready(READY_TIMEOUT))?;
+            for process in wave() {
+                let ready = self.wait_unless_revoked(process, || process.is_ready());
+                // A revoked controller ends, and the others can't say why until the nodes are up.
+                let is_excused = process.role() == Role::Control
+                    && !process.is_running()
+                    && wave().any(|it| it.name() != process.name() && it.is_running());
+                ready.or_else(|error| if is_excused { Ok(()) } else { Err(error) })?;
+            }
         }
         for controller in self.with_role(Role::Control) {
-            controller.wait_until(READY_TIMEOUT, || self.is_all_known_to(controller))?;
+            self.wait_unless_revoked(controller, || self.is_all_known_to(controller))?;
         }
         write_json(&Manifest::path(self.dir()), &self.manifest())
+    }
+
+    fn wait_unless_revoked(
+        &self,
+        process: &Process,
+        ready: impl Fn() -> bool,
+    ) -> Result<(), Error> {
+        let (began, is_revoked) =
+            (Instant::now(), || self.is_revoked(process.role(), process.name()));
+        let is_found_revoked = || {
+            self.read_revocations();
+            is_revoked()
+        };
+        let is_over =
+            || is_revoked() || ready() || (began.elapsed() > USUALLY_READY && is_found_revoked());
+        let waited = process.wait_until(READY_TIMEOUT, is_over);
+        waited.or_else(|error| if is_found_revoked() { Ok(()) } else { Err(error) })
+    }
+
+    fn read_revocations(&self) {
+        let ask = |controller: &Process| {
+            let api = self.layout.api(controller.entry().address);
+            let body = http::get(&format!("{api}/v1/revocations?limit=1000"), Some(self.token()))?;
+            serde_json::from_str::<Page<Revocation>>(&body).ok()
+        };
+        if let Some(page) = self.with_role(Role::Control).find_map(ask) {
+            *self.revoked.lock() = page.items;
+        }
+    }
+
+    fn is_revoked(&self, role: Role, name: &str) -> bool {
+        self.revoked.lock().iter().any(|it| Role::from(it.role) == role && it.name == name)
     }
 
     /// A member is ready once it has connected, which is a moment before the controller can use it.
@@ -84,8 +128,11 @@ impl Cluster {
         let url = format!("{}/v1/status", self.layout.api(controller.entry().address));
         let status = http::get(&url, Some(self.token()));
         status.and_then(|body| serde_json::from_str::<Status>(&body).ok()).is_some_and(|status| {
-            let Shape { nodes, hosts, .. } = self.layout.shape;
+            let due =
+                |role| self.with_role(role).filter(move |it| !self.is_revoked(role, it.name()));
+            let (nodes, hosts) = (due(Role::Node).count(), due(Role::Host).count());
             let up = status.nodes.iter().filter(|it| it.up || it.mode == NodeMode::Removed);
+            let up = up.filter(|it| !self.is_revoked(Role::Node, &it.name));
             // An old catalog knows of no more members until the operator has rebuilt it.
             let is_all_known = up.count() >= nodes && status.hosts_up >= hosts as u64;
             status.catalog == CatalogState::Old
@@ -118,7 +165,9 @@ impl Cluster {
     }
 
     pub fn api(&self) -> String {
-        self.layout.api(self.layout.subnet.address(Role::Control, 0))
+        let mut controllers = self.with_role(Role::Control);
+        let first = controllers.position(|it| !self.is_revoked(Role::Control, it.name()));
+        self.layout.api(self.layout.subnet.address(Role::Control, first.unwrap_or(0)))
     }
 
     pub fn token(&self) -> &str {

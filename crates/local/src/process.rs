@@ -160,7 +160,11 @@ impl Process {
     }
 
     pub fn wait_ready(&self, timeout: Duration) -> Result<(), Error> {
-        self.wait_until(timeout, || http::get(&self.url("/ready"), None).is_some())
+        self.wait_until(timeout, || self.is_ready())
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        http::get(&self.url("/ready"), None).is_some()
     }
 
     /// Gives up at once if the process ends.

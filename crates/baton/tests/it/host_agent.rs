@@ -173,3 +173,30 @@ fn a_write_left_unread_in_a_closed_connection_never_lands() {
     next.write(4096, &noise(2, 4096)).unwrap();
     assert_eq!(next.read(0, 4096).unwrap(), [0; 4096]);
 }
+
+#[test]
+fn the_api_follows_an_agent_whose_sockets_have_moved() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.api.snapshot("then", &["disk"]);
+    cluster.api.export("then", "h1", None);
+    let host = cluster.process("h1");
+    // The second time, it has lost its exports too.
+    for (folder, is_emptied) in [("first", false), ("second", true)] {
+        host.kill().unwrap();
+        if is_emptied {
+            host.empty_data().unwrap();
+        }
+        let (path, sockets) = (cluster.dir().join("config/h1.toml"), cluster.dir().join(folder));
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config.insert("sockets".into(), sockets.to_str().unwrap().into());
+        fs::write(path, config.to_string()).unwrap();
+        cluster.revive("h1");
+        let uri = || cluster.api.get("attachments/vm").ok::<Attachment>().exports["disk"].clone();
+        wait_until("the attachment had the new path", || uri().contains(folder));
+        Client::connect(&uri()).unwrap().write(0, &[1; 4096]).unwrap();
+        wait_until("the snapshot's export had it", || {
+            cluster.api.get("snapshots/then").body.to_string().contains(folder)
+        });
+    }
+}

@@ -148,3 +148,31 @@ fn a_shape_that_cannot_work_is_refused_before_anything_is_laid_out() {
         assert!(!parent.path().join("c/layout.json").exists());
     }
 }
+
+#[test]
+fn a_cluster_comes_up_again_without_the_members_that_have_been_revoked() {
+    let parent = temporary_folder();
+    let (first, _, api) = up(parent.path(), "--nodes 4 --hosts 3");
+    let uri = &api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let written = Load::start(uri).stop();
+    for (role, name) in [("host", "h2"), ("node", "n4"), ("host", "n1")] {
+        api.post("revocations", json!({ "role": role, "name": name })).ok::<Value>();
+    }
+    first.end_with(Signal::TERM);
+    let (_up, _, api) = up(parent.path(), "");
+    assert_eq!(api.get("hosts/h3").ok::<Value>()["up"], true);
+    written.assert_on(uri);
+}
+
+#[test]
+fn a_cluster_comes_up_again_without_a_controller_that_has_been_revoked() {
+    let (parent, etcd) = (temporary_folder(), crate::etcd::Etcd::start());
+    let options = format!("--controllers 3 --etcd {}", etcd.urls().join(","));
+    let (first, manifest, _) = up(parent.path(), &options);
+    let c2 = manifest.processes.iter().find(|it| it.name == "c2").unwrap();
+    let c2 = Api::new(c2.api.as_ref().unwrap(), &manifest.token);
+    c2.post("revocations", json!({ "role": "control", "name": "c1" })).ok::<Value>();
+    first.end_with(Signal::TERM);
+    let (_up, _, api) = up(parent.path(), "");
+    api.vm("vm", "h1", &["disk"], GIB);
+}

@@ -175,7 +175,12 @@ impl Controller {
             let attachment = transaction.get::<Attachment>(&lost.attachment).await?;
             let is_whole = attachment.is_some_and(|it| !it.is_partial);
             exports.retain(|export| export.grant == lost.grant && (is_whole || export.claimed));
-            self.export_unless_fenced(exports).await.map(drop)
+            let sockets = self.export_unless_fenced(exports).await?;
+            record_sockets(&mut transaction, &lost.attachment, &sockets).await?;
+            if transaction.has_writes() {
+                transaction.commit().await?;
+            }
+            Ok(())
         };
         let restorations: Vec<_> = wanted.into_values().map(restore).collect();
         let resends: Vec<_> = pinned.iter().map(|pinned| snapshots.resend(pinned)).collect();
@@ -288,7 +293,7 @@ impl Controller {
     }
 }
 
-/// Fills in the paths that a rebuild could not learn.
+/// Records the paths that a rebuild could not learn, or that have changed with the host's config.
 async fn record_sockets(
     transaction: &mut Transaction,
     name: &str,
@@ -296,7 +301,7 @@ async fn record_sockets(
 ) -> Result<()> {
     let Some(mut attachment) = transaction.get::<Attachment>(name).await? else { return Ok(()) };
     let learn = |path: &mut String, generation| {
-        let found = sockets.get(&generation).filter(|_| path.is_empty());
+        let found = sockets.get(&generation).filter(|found| *found != path);
         found.map(|found| path.clone_from(found)).is_some()
     };
     let learnt = attachment.disks.iter_mut().filter_map(|disk| match &mut disk.stage {

@@ -90,13 +90,21 @@ impl Exports<'_> {
 
     /// Tells a host of an export again, and so where its volumes are now.
     pub async fn resend(&self, Pinned { grant, snapshot }: &Pinned) -> Result<()> {
-        let Some(snapshot) = self.0.catalog.get::<Snapshot>(snapshot).await? else { return Ok(()) };
-        match snapshot.exports.iter().find(|it| it.grant() == *grant && it.socket.is_some()) {
-            Some(export) => {
-                self.send(&snapshot, export, &self.0.volumes_of(&snapshot).await?).await.map(drop)
-            }
-            None => Ok(()),
+        let mut transaction = self.0.catalog.transaction();
+        let Some(mut snapshot) = transaction.get::<Snapshot>(snapshot).await? else {
+            return Ok(());
+        };
+        let is_it = |it: &SnapshotExport| it.grant() == *grant && it.socket.is_some();
+        let Some(index) = snapshot.exports.iter().position(is_it) else { return Ok(()) };
+        let (export, volumes) = (&snapshot.exports[index], self.0.volumes_of(&snapshot).await?);
+        let socket = Some(self.send(&snapshot, export, &volumes).await?);
+        // The path changes with the host's config.
+        if export.socket != socket {
+            snapshot.exports[index].socket = socket;
+            transaction.put(&snapshot);
+            transaction.commit().await?;
         }
+        Ok(())
     }
 
     /// Opens those that are recorded and have no socket yet.

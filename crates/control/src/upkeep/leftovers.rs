@@ -44,7 +44,7 @@ async fn try_to_clear(controller: &Controller, shard: ShardId) -> Result<bool> {
 /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
 /// returns the history and the version of the placement that show it. A placement that is newer
 /// than the catalog's, as after a restore, is recorded on the way.
-async fn leftover_as_of(
+pub async fn leftover_as_of(
     controller: &Controller,
     id: VolumeId,
     shard: ShardId,

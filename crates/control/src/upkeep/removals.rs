@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_plan::moves as plan;
-use baton_proto::{Identity, Role};
+use baton_proto::{Identity, Role, ShardId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::leftovers;
-use crate::catalog::rows::{Move, Node, Placed, VolumeName};
+use crate::catalog::rows::{Left, Move, Node, Placed, Superseded, VolumeName};
 use crate::controller::Controller;
 use crate::failure::Result;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 const HELD_UP_INTERVAL: Duration = Duration::from_secs(1);
 const NEEDED_BY_MAX: usize = 16;
+/// A shard whose flush has taken this long is no longer waited for.
+const STUCK_FLUSH_US: u32 = 10_000_000;
 
 pub async fn run(controller: &Controller) {
     loop {
@@ -68,7 +70,16 @@ async fn volumes_that_need(controller: &Controller, node: &Node) -> Result<BTree
             names.extend(node.needed_by.iter().cloned());
             continue;
         }
-        for id in leftovers::list(controller, shard).await? {
+        let held =
+            match (leftovers::list(controller, shard).await, controller.fleet.sighting(shard)) {
+                (Err(_), Some(seen)) if seen.report.health.flush_us >= STUCK_FLUSH_US => {
+                    let mut held = seen.report.set_aside.first.clone();
+                    held.extend(needed_by_the_catalog(controller, shard).await?);
+                    held
+                }
+                (listed, _) => listed?,
+            };
+        for id in held {
             if names.len() >= NEEDED_BY_MAX {
                 break;
             }
@@ -77,6 +88,21 @@ async fn volumes_that_need(controller: &Controller, node: &Node) -> Result<BTree
         }
     }
     Ok(names)
+}
+
+/// For a shard that can't commit, and so neither lists nor erases anything.
+async fn needed_by_the_catalog(controller: &Controller, shard: ShardId) -> Result<Vec<VolumeId>> {
+    let (catalog, prefix) = (&controller.catalog, format!("{}/", shard.node));
+    let mut ids = Vec::from_iter(catalog.all::<Superseded>(&prefix).await?.iter().map(|it| it.id));
+    for Left { id, .. } in catalog.all(&prefix).await? {
+        if ids.len() >= NEEDED_BY_MAX {
+            break;
+        }
+        if !matches!(leftovers::leftover_as_of(controller, id, shard).await, Ok(Some(_))) {
+            ids.push(id);
+        }
+    }
+    Ok(ids)
 }
 
 async fn is_vacated(controller: &Controller, node: &Node) -> Result<bool> {
