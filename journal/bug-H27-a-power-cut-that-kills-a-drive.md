@@ -18,8 +18,8 @@ voters answer, and one is whole and as far on as all three. The node then starts
 The node can list its replicas if it has read each log to its end, or if every drive is in its place and has failed no read. What is missing then is destroyed. An empty folder under a file system that is not mounted
 is not in its place: the node remembers in `mounts` where each was mounted.
 
-No repair runs while a volume waits, so at first a voter that was catching up stood in for nothing. It now does if it lacks only writes that the other, which is whole, has applied. Those are committed, so both logs agree on them,
-and the repair that follows needs nothing from the node. And a replica counts as a voter if the other has applied its promotion. The simulator's seed 1300000893 showed that one which had not heard of it blocked the write-off for good.
+No repair runs while a volume waits, so at first a voter that was catching up stood in for nothing. It now does if it lacks only writes that the other, which is whole, has applied. Or has logged, if both logs end in one epoch. Either way the logs agree on them,
+and the repair that follows needs nothing from the node. That holds for a node that runs too (seed 1400001958). And a replica counts as a voter if the other has applied its promotion. The simulator's seed 1300000893 showed that one which had not heard of it blocked the write-off for good.
 
 A node that runs, can't flush, and answers that it has no copy of a volume gets the same rule. New seeds 920007938 and 920008636 showed the need.
 
@@ -29,7 +29,7 @@ A node that runs, can't flush, and answers that it has no copy of a volume gets 
   That is L1's argument, and the node counts as away. `a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk` shows the run in which going on would lose the write.
 - **The lost drive has the data of an entry that neither other voter has.** By the same argument, that may have been acknowledged.
 - **The other voter with the longest log has damage, or lacks writes that the third has not applied,** or neither is whole. The lost drive may then have the only good copy, and an empty drive may only stand in for it ([L44](bug-L44-a-partial-list.md)).
-  **Still open:** the rule compares copies, and not blocks or entries. So it also waits where two flawed copies would mend each other, or the third has logged those writes and not applied them. `two_replicas_stand_in_together_if_one_has_logged…` is expected to fail.
+  **Still open:** the rule compares copies, and not blocks or entries. So it also waits where two flawed copies would mend each other, or the third has logged those writes in an earlier epoch, and not applied them. `two_replicas_stand_in_together_if_one_has_logged…` is expected to fail.
 
 `baton status` names `baton node trust-disks`, after which the write-off follows by itself.
 

@@ -45,10 +45,9 @@ Once a catalog has been rebuilt, a round of audits that finds tombstones of earl
 
 A new label, and new fields in the state and in two rows. Those calls cost one more commit for what is from before a rebuild, so a repeated creation of that needs a majority.
 A deletion made while its volume's nodes were away from an incomplete rebuild is undone, with a note, if they show a use after an earlier rebuild that no catalog or copy in reach had shown.
-A snapshot of several disks that was used only through one of them can still lose its other parts, if an incomplete rebuild finds its deletion and misses that disk.
 
 ## Review
 
-What was left: not yet reviewed.
+What was left: a tester found [L48](bug-L48-a-use-under-an-earlier-grant.md) and [W62](bug-W62-a-confirmed-deletion-came-back.md).
 
 The first fix: by reading only. The era is kept and compared as described, and a repeated deletion can only raise it. Two narrow cases are not in the known issue, and neither was tried. A snapshot that came back, and is not exported at the moment, is still erased if the node with its tombstone first returns for a second rebuild. And two rebuilds that share no node may choose about the same era, so that a use after one does not outweigh a deletion after the other.

@@ -36,7 +36,7 @@ A deletion without a majority leaves 12 bytes on every node for good. With two o
 
 ## Review
 
-The rule of two racks: not yet reviewed.
+The rule of two racks: a tester found [W62](bug-W62-a-confirmed-deletion-came-back.md).
 
 A reviewer found [W36](bug-W36-answers-without-exports.md).
 

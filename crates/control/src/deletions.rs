@@ -16,7 +16,9 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{Label, Party, ShardId, SnapshotId, State, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
-use crate::catalog::rows::{Node, Rebuilt, Unfinished, Volume, VolumeName, Work};
+use crate::catalog::rows::{
+    Erased, Node, Rebuilt, Unfinished, Volume, VolumeName, Work, is_nameless,
+};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::members::{Fleet, Links, Targets};
@@ -74,6 +76,32 @@ impl Deletions<'_> {
         try_join_all(labels).await.map(drop)
     }
 
+    /// For a rebuild that has found it attached or exported, and could not tell its log.
+    pub fn use_work(volume: VolumeId, snapshot: Option<SnapshotId>) -> Unfinished {
+        Work::Use.on(&format!("{}/{}", volume.0, snapshot.map_or(0, |id| id.0)))
+    }
+
+    pub async fn finish_use(&self, name: &str) -> Result<()> {
+        let numbers = name.split_once('/').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
+        let (id, snapshot) = numbers.ok_or_else(|| Failure::BadName(name.to_owned()))?;
+        let snapshot = (snapshot > 0).then_some(SnapshotId(snapshot));
+        let row = self.catalog.get::<VolumeName>(&VolumeId(id).to_string()).await?;
+        if let Some(row) = row.filter(|row| !row.deleted) {
+            let is_deleted = match snapshot {
+                Some(id) => self.catalog.get::<Erased>(&id.to_string()).await?.is_some(),
+                None => is_nameless(&row.name),
+            };
+            let volume = self.catalog.get::<Volume>(&row.name).await?;
+            let volume = volume.filter(|it| it.id == row.id).ok_or(CONTENDED)?;
+            if !is_deleted {
+                self.note_use(&[volume], snapshot).await?;
+            }
+        }
+        let mut transaction = self.catalog.transaction();
+        transaction.delete(&Work::Use.on(name));
+        Ok(transaction.commit().await?)
+    }
+
     /// Comes before a deletion of this era goes into the volume's log, where it is final.
     pub async fn check(&self, volume: &Volume, deletion: Deletion, era: u64) -> Result<()> {
         if era >= self.catalog.era().await? {
@@ -123,6 +151,17 @@ impl Deletions<'_> {
         let prefix = Work::Deletion.on(&format!("{kind}/{name}/")).key();
         for work in self.catalog.all::<Unfinished>(&prefix).await? {
             self.confirm(&work, false).await?;
+        }
+        // That row may have gone with a catalog, and the tombstone that was found has no name.
+        if let Some(Rebuilt { report, unlisted, .. }) = self.catalog.get("").await?
+            && !report.missing.is_empty()
+        {
+            let roster = self.fleet.roster();
+            if !roster.would_rebuild_hear(
+                roster.nodes.keys().copied().filter(|it| !unlisted.contains(it)),
+            ) {
+                return Err(Failure::Unrecorded("deleted"));
+            }
         }
         Ok(())
     }

@@ -47,13 +47,13 @@ impl Bar {
         own.chain(voters().map(|(_, it)| Self::of_copy(it))).max()
     }
 
-    /// For [`of_doubted`](Self::of_doubted). No repair runs while the volume waits, so it is enough
-    /// that one member could make another whole.
+    /// No repair runs while a member is in doubt, so it is then enough that one could make another whole.
     pub fn is_met_between(self, others: &[Found]) -> bool {
         let members = || others.iter().map(|(_, copy)| copy).filter(|it| it.is_member);
         let is_mendable = |copy: &VolumeCopy| members().any(|it| copy.can_be_made_whole_by(it));
-        others.iter().any(|(_, copy)| self.is_met_by(copy))
-            || members().any(|copy| Self::of_copy(copy) >= self && is_mendable(copy))
+        let is_met_together = members().any(|it| it.is_in_doubt)
+            && members().any(|copy| Self::of_copy(copy) >= self && is_mendable(copy));
+        is_met_together || others.iter().any(|(_, copy)| self.is_met_by(copy))
     }
 
     pub fn is_met_by(self, copy: &VolumeCopy) -> bool {
@@ -104,6 +104,7 @@ mod tests {
             VolumeCopy { has_gaps: true, flawed_extents: 1, gaps_end: Some(8), ..copy(1, 10) };
         let short = VolumeCopy { applied: 7, ..copy(1, 9) };
         assert!(is_met([long.clone(), short.clone()]));
+        assert!(is_met([long.clone(), VolumeCopy { applied: 6, ..copy(1, 7) }]));
         assert!(!is_met([long.clone(), VolumeCopy { applied: 6, ..copy(1, 6) }]));
         assert!(!is_met([long.clone(), VolumeCopy { flawed_extents: 1, ..short.clone() }]));
         assert!(!is_met([VolumeCopy { gaps_end: None, ..long.clone() }, short.clone()]));
@@ -115,9 +116,10 @@ mod tests {
     fn two_replicas_stand_in_together_if_one_has_logged_all_that_the_other_lacks() {
         baton_known_bug::known_bug!("H27" fails with "the write-off waits");
         let long =
-            VolumeCopy { has_gaps: true, flawed_extents: 1, gaps_end: Some(8), ..copy(1, 10) };
+            VolumeCopy { has_gaps: true, flawed_extents: 1, gaps_end: Some(8), ..copy(2, 10) };
+        // The later epoch began with entry 10.
         let others = found([long, VolumeCopy { applied: 6, ..copy(1, 7) }]);
-        assert!(Bar::of_copy(&copy(1, 10)).is_met_between(&others), "the write-off waits");
+        assert!(Bar::of_copy(&copy(2, 10)).is_met_between(&others), "the write-off waits");
     }
 
     #[test]

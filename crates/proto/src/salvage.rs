@@ -108,7 +108,10 @@ impl VolumeCopy {
 
     /// Whether a repair from that copy alone would make it whole.
     pub fn can_be_made_whole_by(&self, other: &Self) -> bool {
-        let has_gaps_filled = self.gaps_end.is_some_and(|end| end <= other.applied + 1);
+        // Of two logs that end in one epoch, the shorter is the beginning of the longer.
+        let agreed =
+            if other.last.epoch == self.last.epoch { other.last.index } else { other.applied };
+        let has_gaps_filled = self.gaps_end.is_some_and(|end| end <= agreed + 1);
         let mended = Self { has_gaps: false, flawed_extents: 0, ..self.clone() };
         let is_one_history = self.id.salvages() == other.id.salvages();
         is_one_history && other.is_whole() && has_gaps_filled && mended.is_whole()

@@ -466,6 +466,7 @@ fn describe(work: Work) -> &'static str {
         Work::Growth => "the growth of volume",
         Work::Deletion => "the deletion of",
         Work::Salvage => "the salvage of the volume with id",
+        Work::Use => "the note of a use of the volume and snapshot with ids",
     }
 }
 

@@ -515,6 +515,8 @@ pub enum Work {
     Growth,
     /// Of a volume or a snapshot, which only the catalog may know of.
     Deletion,
+    /// A rebuild has found a volume or a snapshot in use, and its log has yet to say so.
+    Use,
 }
 
 impl Work {

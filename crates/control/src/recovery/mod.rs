@@ -118,8 +118,9 @@ impl Parts {
             return Err(Failure::Incomplete(report.missing.remove(0), absent));
         }
         report.outcome = RebuildOutcome::Rebuilt;
+        let unfinished = surveyed.note_uses(&self.targets).await;
         rewrite.claim().await?;
-        rows::write(&mut rewrite, &self.targets, &surveyed, &report).await?;
+        rows::write(&mut rewrite, &self.targets, &surveyed, &report, unfinished).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");
         self.last_rebuild().await

@@ -43,8 +43,9 @@ pub async fn write(
     targets: &Targets,
     surveyed: &Surveyed,
     report: &api::Rebuild,
+    unfinished: Vec<Unfinished>,
 ) -> Result<()> {
-    let (contents, mut tables) = (&surveyed.contents, Tables::default());
+    let (contents, mut tables) = (&surveyed.contents, Tables { unfinished, ..Tables::default() });
     let old = rewrite.catalog().all::<Attachment>("").await?;
     let lead = |it: &Attachment| Some(((it.disks.first()?.id, it.disks[0].generation), it.id));
     let ids: HashMap<_, _> = old.iter().filter_map(lead).collect();

@@ -7,14 +7,15 @@ use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
 use baton_proto::admin::{Command, Deletion, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
-use baton_proto::{Generation, Record, Salvaged};
+use baton_proto::{Generation, Label, Record, Salvaged, SnapshotId};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Node, Volume, VolumeName, is_nameless, name_before_deletion};
-use crate::catalog::rows::{Erased, Release};
+use crate::catalog::rows::{Erased, Release, Unfinished};
+use crate::deletions::Deletions;
 use crate::failure::Result;
 use crate::members::{Links, Targets};
 
@@ -103,6 +104,28 @@ impl Surveyed {
         let mut silent_hosts = contents.hosts();
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
         Ok(Self { roster, contents, unheard, reached, growing, has_stale_tombstones, silent_hosts })
+    }
+
+    /// A guest may go on under a grant from before a deletion that this rebuild has missed, and no call
+    /// would tell of that. Returns the work that is left for the volumes that did not answer.
+    pub async fn note_uses(&self, targets: &Targets) -> Vec<Unfinished> {
+        let Contents { attachments, snapshots, volumes, era, .. } = &self.contents;
+        let disks = attachments.iter().flat_map(|it| &it.disks);
+        let mut uses = BTreeSet::from_iter(disks.map(|disk| (disk.volume, None)));
+        for snapshot in &snapshots.taken {
+            for export in &snapshot.exports {
+                for id in export.since.iter().map(|it| it.1).chain([snapshot.id]) {
+                    uses.extend(snapshot.disks.iter().map(|&(volume, _)| (volume, Some(id))));
+                }
+            }
+        }
+        let note = async |(id, snapshot): (VolumeId, Option<SnapshotId>)| {
+            let (found, label) = (&volumes[&id], Label::Used { snapshot, era: *era });
+            let shards = found.state.members.iter().map(|it| it.shard).collect();
+            let is_noted = found.is_confirmed && targets.try_to_label(id, shards, label).await;
+            (!is_noted).then(|| Deletions::use_work(id, snapshot))
+        };
+        in_turn(uses.into_iter().map(note).collect()).await.into_iter().flatten().collect()
     }
 
     pub fn report(&self) -> api::Rebuild {

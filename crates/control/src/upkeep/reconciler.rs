@@ -102,6 +102,7 @@ impl Reconciler {
             Work::Erasure => controller.erase_unless_held(name).await.map(drop),
             Work::Growth => controller.finish_growth(name).await,
             Work::Deletion => controller.deletions().confirm(&work.on(name), false).await,
+            Work::Use => controller.deletions().finish_use(name).await,
             Work::Salvage => controller.finish_salvage(name).await,
         }
     }

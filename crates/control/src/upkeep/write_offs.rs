@@ -112,9 +112,11 @@ async fn is_whole_elsewhere(
             Bar::of_served(&controller.targets.describe(&volume).await?.description.state)
         }
     };
+    let mut others = Vec::new();
     for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
         let copies = controller.copies_on(shard, stake.id).await;
-        if copies.iter().flatten().any(|copy| bar.is_met_by(copy)) {
+        others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
+        if bar.is_met_between(&others) {
             return Ok(true);
         }
     }

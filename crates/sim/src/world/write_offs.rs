@@ -109,6 +109,6 @@ impl World {
             return bar.is_met_between(&others);
         }
         let bar = own.or_else(|| self.served_state(volume).map(Bar::of_served));
-        bar.is_some_and(|bar| others.iter().any(|(_, copy)| bar.is_met_by(copy)))
+        bar.is_some_and(|bar| bar.is_met_between(&others))
     }
 }
