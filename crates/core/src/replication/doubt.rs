@@ -220,6 +220,8 @@ impl Doubt {
         if !self.is_informed() {
             group.abstain(cx, survey.epoch);
         }
+        // Any bar would have done, had the log reached it at once. One that rose might never be reached.
+        let bar = self.bar.map_or(bar, |earlier| earlier.min(bar));
         (self.bar, group.bar) = (Some(bar), bar);
     }
 

@@ -220,3 +220,22 @@ fn a_full_disks_doubt_ends_so_that_a_later_restart_beside_a_dead_node_holds_noth
         drain(world, ms(10_000))
     });
 }
+
+#[test]
+fn a_full_disks_doubt_ends_though_writes_are_always_under_way() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    let slow = Ailments { delay: ms(30), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(2, full), FOREVER);
+        [TARGET, 1].into_iter().for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
+        world.run_for(ms(3000))?;
+        world.inflict(Fault::PowerOff(2), ms(100));
+        for _ in 0..600 {
+            world.request(Verb::Write, LEAD, 0..8);
+            world.run_for(ms(10))?;
+        }
+        let snapshots = world.shard(2).expect("it has restarted").stats().snapshots_installed;
+        assert!(snapshots < 20, "it is still asking, and has had {snapshots} snapshots");
+        Ok(())
+    });
+}
