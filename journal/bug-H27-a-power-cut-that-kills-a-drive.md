@@ -48,3 +48,5 @@ The rules for a catch-up and a promotion: not yet reviewed.
 
 A tester cut the power of all three nodes 82 times under load, with one to three drives each, and mostly with a laggard. Some or all of one node's drives came back empty or old. All was whole within 5 s each time, with no operator and no wrong byte. With real mounts, a drive that was not mounted made the volume wait, also through a second start, and a new empty file system was written off at once.
 The list of what is left undid L39's fix: that is L44. `mounts` can't tell a missing bind mount from the same file system, nor, by reading, a container's view of a disk that is not mounted.
+
+A tester cut the power of all three nodes 67 times during a catch-up, and took a drive of the target. In 28 runs under a plain load, the write-off followed at once each time, also in the 6 in which the copy with gaps had the longest log. In 39 staged runs, with trims and snapshots, 13 were written off and 26 waited, among them all 8 in which the whole copy was on an old disk that lacked writes. No byte was wrong. What is left is wider than "only just logged": if the whole copy's node stopped within 1.3 s of its last write, and the other's gap ends with that write, the write-off mostly waits. After 4 s of rest it never did for an empty drive. Presumably the record that an entry is applied is flushed late. The rule for a promotion was only read, and seems sound.

@@ -25,4 +25,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester only read the fix, and found nothing. Snapshots deleted on full nodes were freed in K17's runs, but those nodes had lost no drive.

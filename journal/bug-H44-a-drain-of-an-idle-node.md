@@ -22,4 +22,4 @@ A pass over the log's segments in each turn, while a drive is draining or draine
 
 ## Review
 
-Not yet reviewed.
+A tester drained a drive on each of six idle nodes, after a load with restarts. Each drain ended within 2.1 s. It was not shown that any had the log that first showed the bug.

@@ -22,4 +22,4 @@ That copy then has gaps until its node has room, as it has when the others need 
 
 ## Review
 
-Not yet reviewed.
+A tester's rerun of the first case passed. But the fix works only on an idle volume: that is H53. While the guest writes, each answer puts the bar beyond the snapshot that comes with it, so the doubt never ends. The full node then also installs about 11 snapshots a second, which it did not before.

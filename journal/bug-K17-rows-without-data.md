@@ -29,4 +29,4 @@ A node can be full of such rows, and its `used` bytes then show them. The same w
 
 ## Review
 
-Not yet reviewed.
+A tester ran 237 rounds of writes and trims between snapshots, with reverts, deletions and nodes killed. The nodes became full and refused writes, deleting snapshots cured that, and every read was right. With the volume deleted, `used` came back to zero.

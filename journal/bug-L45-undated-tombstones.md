@@ -51,3 +51,5 @@ A deletion made while its volume's nodes were away from an incomplete rebuild is
 What was left: a tester found [L48](bug-L48-a-use-under-an-earlier-grant.md) and [W62](bug-W62-a-confirmed-deletion-came-back.md).
 
 The first fix: by reading only. The era is kept and compared as described, and a repeated deletion can only raise it. Two narrow cases are not in the known issue, and neither was tried. A snapshot that came back, and is not exported at the moment, is still erased if the node with its tombstone first returns for a second rebuild. And two rebuilds that share no node may choose about the same era, so that a use after one does not outweigh a deletion after the other.
+
+A tester reran the three scripts that first showed it, with the deletion's 503 allowed: all pass. A deletion after an incomplete rebuild erased nothing that was used after another which shared no node, also if a failed attachment or a detachment came before it. The tester found L48: an attachment or an export that a rebuild recovers keeps its old generation, so its use leaves no trace, and a later rebuild erases its volume or snapshot. The gap that the cost admits, for a snapshot of several disks, shows on real processes too.

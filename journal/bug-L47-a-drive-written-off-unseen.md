@@ -27,4 +27,4 @@ A crash between the new store's first root and the roster's save leaves that ope
 
 ## Review
 
-Not yet reviewed.
+A tester ran the case on real processes, and added drives afterwards. The unseen drive was left out, and no byte was wrong. Two things go beyond the record, and each went through an approved write-off. If the unseen drive returns alone, it is taken as the pool, and the newer one is written off. And if a closed roster can't be saved during `drive add`, the call does not succeed but the drive is active, and the next start leaves it out as written off.

@@ -25,4 +25,4 @@ A start holds those writes in memory twice for a moment.
 
 ## Review
 
-Not yet reviewed.
+A tester's reruns waited 2.5 and 1.8 s, where they had waited 12 to 25 s. In T6's 24 power cuts, no start found a damaged entry, and no byte was wrong. Bad sectors in a run were only read in the code.

@@ -41,3 +41,5 @@ The rule of two racks: a tester found [W62](bug-W62-a-confirmed-deletion-came-ba
 A reviewer found [W36](bug-W36-answers-without-exports.md).
 
 A tester deleted a snapshot and its volume with all of their nodes down, and then lost the catalog, in four ways. Both stayed deleted, a filling clone kept its data, and the space was freed afterwards. By reading, the new tombstones can't be taken for copies that are set aside. Nothing was found.
+
+A tester found that one node of three no longer confirms a deletion, also after a rebuild that keeps its catalog. By reading, no deletion hangs once two racks are up, and no use makes the catalog old again and again. The tester found W62, three ways in which a deletion that got 204 comes back: it was repeated after a lost catalog's incomplete rebuild; its nodes were all removed, and one that was removed earlier returns; or an earlier use passes for a later one.

@@ -778,10 +778,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | As strict. The faults are the same, and the old code fails it as before: 204, and then the volume is back. It no longer demands a 204 that no node could keep. Its branch for 503 deletes with all nodes up, so the tombstone on a lone node is left to other tests. |
-| The tests that bring back what only one node of three knew to be deleted: those of L40 and L45, and `a_new_snapshot_is_not_answered_with_a_deleted_one…` | They demanded 204 for those deletions, which was [W17](bug-W17-rebuild-answers.md). | They demand the 503 that says so. Their faults and other demands are the same. | Not yet reviewed. |
-| `deletions_that_their_own_nodes_missed…` | Likewise, with one spare node. | It has three spare nodes, and one of them is down for the rebuild. | Not yet reviewed. |
-| `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | Likewise, once one node was back. | It demands 503 then, and 204 with two. | Not yet reviewed. |
-| `a_leftover_makes_no_tombstone_final…` | It demanded that no row be written, but a leftover with no row makes the catalog old for good. | The same survey's rows go into the next rebuild, which must keep the volume. [Real processes](bug-L45-undated-tombstones.md) show that nothing is erased in between. | Not yet reviewed. |
+| The tests that bring back what only one node of three knew to be deleted: those of L40 and L45, and `a_new_snapshot_is_not_answered_with_a_deleted_one…` | They demanded 204 for those deletions, which was [W17](bug-W17-rebuild-answers.md). | They demand the 503 that says so. Their faults and other demands are the same. | As strict, by the diff. The faults and later demands are the same. Every answer must be 503, and the last must name the missing confirmation, so the old code fails them. |
+| `deletions_that_their_own_nodes_missed…` | Likewise, with one spare node. | It has three spare nodes, and one of them is down for the rebuild. | As strict, by the diff. It still demands 204 with all of the volumes' nodes down, and the same outcome. A node that heard is now down for the rebuild, which is harder. It no longer covers a lone tombstone, which now confirms nothing. |
+| `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | Likewise, once one node was back. | It demands 503 then, and 204 with two. | As strict, by the diff, and it adds the 503 with one node. Two nodes now hear, and both are up for the rebuild, so it does not show that either would do. |
+| `a_leftover_makes_no_tombstone_final…` | It demanded that no row be written, but a leftover with no row makes the catalog old for good. | The same survey's rows go into the next rebuild, which must keep the volume. [Real processes](bug-L45-undated-tombstones.md) show that nothing is erased in between. | Sound, but narrower by itself: it shows that the next rebuild keeps the volume, and no longer that nothing can be erased before. By reading, the two tests on real processes with a backup and with empty folders cover that, though neither has an old copy in sight. |
 
 ## Write-offs after a reboot
 
@@ -792,7 +792,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Sound, but a little wider than its row says. It acts only on the refusal of two pools, and takes out only drives that were written off. But `has_lost_roster` is never cleared, so that refusal is excused for the rest of the run, and the judge of a power loss leaves those drives out too. The judges of data are unchanged. |
 | The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. A second tester found the narrower form sound, by the diff. |
 | The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Stricter, by the diff: each case that it excuses was excused before. It takes the node's own word that it can't list its replicas, so only the stories would catch a node that wrongly says so. |
-| The simulator's progress at the end, once more | It excused any volume whose other voter with the longest log was not whole. | Only one that the third can't make whole. Its leader calls the real rule for that. | Not yet reviewed. |
+| The simulator's progress at the end, once more | It excused any volume whose other voter with the longest log was not whole. | Only one that the third can't make whole. Its leader calls the real rule for that. | Stricter, by the diff: each case that it excuses was excused before. It asks the real `can_be_made_whole_by`, so it would excuse a wait that came from that being too strict. The story and the tests in `plan` cover that. |
 | The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | As strict, by the diff: it calls the real rule, and no judge has changed. A drive that is away is always unplugged there, and never an empty one in its place, and there is no rebuild's list. So it can't show L44. |
 | `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Stricter: it also demands the wait. Its former fault is now that of `a_power_cut_that_kills_a_drive_needs_no_operator`, which demands more. |
 | The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Sound, by the diff. It drops only the end of an ended connection's packets, as TCP may, and only those due over 1.2 s later. No limit has changed. Messages that arrive that late on an old connection are now a little rarer. |
@@ -820,20 +820,20 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `nodes_that_are_all_suddenly_far_apart…` | It was marked as one that may fail, while T18 was open. | It is word for word as it was before the mark. | Not yet reviewed. |
+| `nodes_that_are_all_suddenly_far_apart…` | It was marked as one that may fail, while T18 was open. | It is word for word as it was before the mark. | As strict: the file and its workload are the same as before the mark. Its workload passed with five seeds. |
 ## Larger volumes, and sockets' names
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's history, and its last reading of all that was written | They knew only the first three extents of a volume. | They cover a larger one too, and its clones. The random runs have none. | Not yet reviewed |
-| The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bug-T19-a-boot-storm-of-clones.md)). | Not yet reviewed |
-| `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bug-L46-another-clusters-socket.md)). | It reads the new name. | Not yet reviewed |
+| The simulator's history, and its last reading of all that was written | They knew only the first three extents of a volume. | They cover a larger one too, and its clones. The random runs have none. | As strict as before for volumes of up to three extents, and stricter for larger ones. Two judges still know only three extents: a revert's operation (`world/snapshots.rs`) and the one for refusals (`world/refusals.rs`). So a story must not yet revert a larger volume, or make its blocks unreadable. |
+| The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bug-T19-a-boot-storm-of-clones.md)). | As strict as before. Without the change, a read would get round the fault. |
+| `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bug-L46-another-clusters-socket.md)). | It reads the new name. | As strict as before: it reads the same number, and asserts the same. |
 ## A lost roster, and a seed of the wide model
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's excuse for two pools | It held for ever, once a node had lost its roster. | It ends at a start that leaves no drive out. | Not yet reviewed |
-| `a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity` | It was one seed, which T15's fix led elsewhere. | [A test](bug-H39-sinking-waits-for-room.md) stages that state, and demands the same. | Not yet reviewed |
+| The simulator's excuse for two pools | It held for ever, once a node had lost its roster. | It ends at a start that leaves no drive out. | Stricter, by the diff: the flag is only ever cleared sooner. The judge of a power loss reads the same flag, and so is stricter too. |
+| `a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity` | It was one seed, which T15's fix led elsewhere. | [A test](bug-H39-sinking-waits-for-room.md) stages that state, and demands the same. | As strict about the hang, by the diff, and no longer allowed to fail. It is weaker about data than the wide model was: it compares only the extents that could be read whole after the drive was lost, and does not demand that there are any. |
 
 ## Trims that need room, and a planted bug that seeds rarely met
 
