@@ -55,7 +55,17 @@ On the commit "A drive that takes only roots and marks is failing", on four to s
 | The same at 0.1, on 3.0 GiB | **Failed** likewise, with 567. |
 | The same at 0.05, on 3.03 GiB | No violation. The nodes went from 83–88% to 86–91%, and all were at 85% or more from about the first minute on. The longest request took 0.48 s. |
 
-That workload keeps writing fresh blocks, so only a small share of its load stays between 85% and 92% for that long. It has not been run so at its full load.
+That workload keeps writing fresh blocks, so only a small share of its load stays between 85% and 92% for that long. Those refusals are within the promises: a node has room until it is 92% full. At its full load the workload adds about 2.2 GB to each node in that time, by arithmetic,
+so to stay between those marks it needs nodes of over 30 GB. **That run has not been made.**
+
+Two later runs offered the full load on four cores, which carried about two thirds of it. They had no fresh writes, and half the working sets. Both **failed**:
+
+| Nodes | Fullness | Result |
+| --- | --- | --- |
+| 1.47 GiB | From 85–90% to 91–92% | 3,239 writes got ENOSPC, with two nodes at 92%. |
+| 1.52 GiB | From 81–88% to 86–90% | No error, but 1,930 violations. The five that were printed were stalls of 10.3 to 10.7 s, and some flushes took 3 to 5 s. That may be [T16](bug-T16-nearly-full-with-slow-flushes.md): there was no control on emptier nodes. |
+
+In both, fullness stopped rising when the moves ended. Each move writes a block to each disk, which takes a new unit on an idle one.
 
 In `baton status`, `a_node_that_cannot_commit_is_critical` checks a drive as the reason, and `a_volume_that_no_drive_can_read_is_critical` a volume, which is named after 30 s.
 [W61](bug-W61-a-full-nodes-reason.md) has the test with space as the reason.
