@@ -15,9 +15,12 @@ The direct writes of the last commits, which a start checks, are read side by si
 
 ## Tests
 
-`a_start_reads_the_writes_that_are_not_yet_applied_with_few_operations` counts the reads.
+`a_start_reads_the_writes_that_are_not_yet_applied_with_few_operations` counts the reads: 10,288 without the fix, and under 500 with it.
 
 The tester's cases now wait 2.0 s with all nodes restarted, where they had waited 19 to 25 s, and 0.8 s with one dead and one restarted, where they had waited 12 to 19 s.
+
+The outside check's `random-slow-6`, seed 46796232, once stalled for 10.4 s. Its logs show that 7.3 s of that was one node's start, and 6.0 s of that the reading of 65 MB of log, on saturated cores.
+Another node's start took as long just then. How much of it was this bug can't be told from the logs.
 
 ## Cost
 

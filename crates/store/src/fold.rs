@@ -167,7 +167,7 @@ impl Batch {
             .collect();
         drafts.sort_unstable_by_key(|draft| draft.pointer.location());
         let (mut operations, mut writes, mut rest) =
-            (Vec::new(), WriteBatch::new(engine.io(), drafts.len()), &drafts[..]);
+            (Vec::new(), WriteBatch::new(engine.io(), drafts.len(), BATCH_PAGES), &drafts[..]);
         while let Some(first) = rest.first() {
             let count = run_length(
                 rest.iter().map(|it| it.pointer.location()),

@@ -33,6 +33,8 @@ const LATE: Duration = Duration::from_secs(1);
 /// A flush that takes this long is worth avoiding, and is remembered for this long.
 const SLOW_FLUSH: Duration = Duration::from_millis(200);
 const SLOW_FLUSH_MEMORY: Duration = Duration::from_secs(30);
+/// How many durable writes a drive is taken to work on side by side.
+const DURABLE_WRITES_AT_ONCE: usize = 16;
 
 /// A drive refuses data once this many writes in a row have failed, not all near one bad sector,
 const REFUSALS: u32 = 6;
@@ -396,15 +398,21 @@ pub struct WriteBatch {
     drives: BTreeMap<DriveNumber, Option<u64>>,
     in_flight: usize,
     is_flushed: bool,
-    writes_through: bool,
+    /// Until then each write is made durable by itself.
+    writes_through_until: Time,
+    needs_flush: bool,
 }
 
 impl WriteBatch {
-    /// For about this many writes.
-    pub fn new<Q: Queue>(io: &Io<Q>, writes: usize) -> Self {
+    /// For about this many writes, of which `depth` are in flight at a time. A drive may take them one
+    /// by one all the same, so they go through for no longer than a flush would take.
+    pub fn new<Q: Queue>(io: &Io<Q>, writes: usize, depth: usize) -> Self {
         let (flush, ended) = io.slow_flush;
-        let is_quicker = io.durable_write.saturating_mul(writes as u32) < flush;
-        Self { writes_through: is_quicker && io.now - ended < SLOW_FLUSH_MEMORY, ..Self::default() }
+        let rounds = writes.div_ceil(depth.min(DURABLE_WRITES_AT_ONCE));
+        let is_quicker = io.durable_write.saturating_mul(rounds as u32) < flush
+            && io.now - ended < SLOW_FLUSH_MEMORY;
+        let writes_through_until = if is_quicker { io.now + flush } else { Time(0) };
+        Self { writes_through_until, ..Self::default() }
     }
 
     pub fn write<Q: Queue>(
@@ -417,7 +425,9 @@ impl WriteBatch {
         assert!(!self.is_flushed, "a write would miss the batch's flush");
         self.drives.entry(at.drive).or_insert_with(|| io.failed_flushes(at.drive));
         self.in_flight += 1;
-        io.write(purpose, at, buffer.into(), self.writes_through);
+        let is_durable = io.now < self.writes_through_until;
+        self.needs_flush |= !is_durable;
+        io.write(purpose, at, buffer.into(), is_durable);
     }
 
     pub fn in_flight(&self) -> usize {
@@ -435,7 +445,7 @@ impl WriteBatch {
     pub fn flush<Q: Queue>(&mut self, io: &mut Io<Q>, purpose: Purpose) -> bool {
         if self.in_flight == 0
             && !std::mem::replace(&mut self.is_flushed, true)
-            && !self.writes_through
+            && self.needs_flush
             && !Bug::HomesNotFlushed.is_planted()
         {
             self.in_flight = self.drives.len();

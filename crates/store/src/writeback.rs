@@ -393,7 +393,7 @@ impl Batch {
             }
             self.survivors.sort_unstable_by_key(|it| (it.cold, it.home, it.block));
             let units = self.survivors.chunk_by(Survivor::shares_unit).count();
-            self.writes = WriteBatch::new(engine.io(), units);
+            self.writes = WriteBatch::new(engine.io(), units, depth);
             (self.stage, self.next) = (Stage::Writing, 0);
         }
         if self.stage == Stage::Writing {

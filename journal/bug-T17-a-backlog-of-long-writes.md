@@ -1,0 +1,26 @@
+# T17: a backlog of 1.5 GiB took 12 to 17 s, for lack of CPU
+
+Nothing was changed. It is now among [the limits](../docs/LIMITS.md).
+
+## How it showed
+
+Twelve disks held four writes of 32 MiB each while two nodes were down. After their return the last took 12 and 17 s. The outside check found it, on three cores that other runs saturated.
+
+## Cause
+
+Three replicas of that backlog are 4.5 GiB to receive, sum and write, which costs the six nodes 12 to 14 s of CPU in all. The same seed of `neighbours-held-long`, on a release build:
+
+| Cores for the whole cluster and the checker | The longest stall, s | Those cores meanwhile | The agent's busiest thread waited for a core |
+| --- | --- | --- | --- |
+| 4 | 2.6 | Up to 90% busy | A third of the time |
+| 1 | 9.9 | 100% busy, three quarters of it in the nodes | Nine tenths of the time |
+
+The wait is in inverse proportion to the CPU, and with one core no time was idle. So no timer or credit held the writes back. Each is one run; the times are from the kernel's `schedstat`.
+
+## Tests
+
+None: there is no behaviour to change, other than speed.
+
+## Review
+
+Not yet reviewed.
