@@ -47,7 +47,7 @@ Each figure is one run. Those of real processes are of debug builds on a very bu
 - **A cut path besides.** The relay's connection carries two nodes' disks, with one connection's share of the link. At 6 MB/s the least pace that the others keep still fills the link,
   and the detour's own requests stand in the same queue. Next to try: spread a node's disks over all their followers, and bound what the whole host has in flight by the link's rate.
 - **Links that drop a fifth of their packets from a short queue** were not measured again. The review had 26 to 30 s there, 14 to 15 with its trial, and 12 to 14 with bare TCP.
-- **T8's other half: drives that carry a quarter of the load.** This fix does nothing for it. Its marked test is `no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_quarter_of_the_load`, in which a write waits 19 s. One run waited 6.7 s. With a node dead too, the outside check saw 12.1 s in one run of three.
+- **T8's other half: drives that carry a quarter of the load.** It has [its own file](bug-T8-drives-that-carry-a-quarter.md).
 
 ## Tests
 

@@ -16,7 +16,7 @@ use baton_proto::{Extent, Generation, HostId, Record, Request, ShardId, Stamp, T
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::flow::{Budget, Memory, Repairs, Scheduler};
+use crate::flow::{Budget, FarEnd, Memory, Repairs, Scheduler};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::peers::Peers;
 use crate::store::{Store, Ticket};
@@ -208,10 +208,8 @@ impl<S: Store + ?Sized> Context<S> {
 
     /// Called at each heartbeat.
     pub fn tick_scheduler(&mut self) {
-        let late = |health: Health| Duration::from_millis(health.late_ms.into());
-        self.scheduler.tick(late(self.health), |shard| {
-            let peer = self.peers.get(shard)?;
-            Some((late(peer.health()), peer.round_trip()))
+        self.scheduler.tick(FarEnd::new(self.health, Duration::ZERO), |shard| {
+            self.peers.get(shard).map(|peer| FarEnd::new(peer.health(), peer.round_trip()))
         });
     }
 

@@ -22,7 +22,7 @@ use rand::RngExt;
 use super::Context;
 use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES, VM_QUEUE_DEPTH};
 use super::route::{Leg, Route};
-use crate::flow::{Credit, Memory, PATIENCE_MAX};
+use crate::flow::{Credit, FarEnd, Memory, PATIENCE_MAX};
 use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
@@ -204,7 +204,7 @@ impl<T> RetransmitQueue<T> {
         self.route.note_progress();
         self.moved_at = now;
         let late = Duration::from_millis(reply.late_ms.into());
-        self.credit.set_late(now, late, cx.paths.ping_trip(from));
+        self.credit.set_far_end(now, FarEnd { late, flush: late, link: cx.paths.ping_trip(from) });
         self.time(cx, from, reply, &self.flights[position]);
         let flight = self.remove(position);
         // The answer to a resend may be the answer to any copy, and so times nothing.

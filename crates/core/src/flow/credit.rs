@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use baton_proto::Time;
 use baton_proto::limits::{HICCUP, SILENCE};
+use baton_proto::peer::Health;
 
 use crate::tuning::{LASTING, STUCK_AFTER};
 
@@ -46,10 +47,27 @@ pub struct Credit {
     recent_bytes: f32,
     /// The last round trip.
     latest: Duration,
-    /// How late the drives at the far end say that they are.
-    late: Duration,
+    far_end: FarEnd,
     /// Until then, the link is taken to have no room for larger bursts.
     link_full_until: Time,
+}
+
+/// What is known of a path apart from its acknowledgements.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FarEnd {
+    /// The latency of its drives, if that is long and they have bandwidth to spare. Otherwise zero.
+    pub late: Duration,
+    /// What their flushes take, with the queue.
+    pub flush: Duration,
+    /// The round trip of a message that waits for no drive.
+    pub link: Duration,
+}
+
+impl FarEnd {
+    pub fn new(health: Health, link: Duration) -> Self {
+        let late = Duration::from_millis(health.late_ms.into());
+        Self { late, flush: Duration::from_micros(health.flush_us.into()), link }
+    }
 }
 
 /// The round trips of about a second, and the greatest patience that was refused meanwhile.
@@ -108,7 +126,7 @@ impl Credit {
             backoff: Backoff::default(),
             recent_bytes: 0.0,
             latest: Duration::ZERO,
-            late: Duration::ZERO,
+            far_end: FarEnd::default(),
             link_full_until: Time(0),
         }
     }
@@ -123,12 +141,10 @@ impl Credit {
         measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
     }
 
-    /// `late` is the latency of the drives at the far end, if it is long and they have bandwidth to
-    /// spare. `link` is the round trip of a message that waits for no drive.
-    pub fn set_late(&mut self, now: Time, late: Duration, link: Duration) {
-        self.late = late;
-        if link > PATIENCE_MAX {
-            self.link_full_until = now + 2 * late;
+    pub fn set_far_end(&mut self, now: Time, far_end: FarEnd) {
+        self.far_end = far_end;
+        if far_end.link > PATIENCE_MAX {
+            self.link_full_until = now + 2 * far_end.late.max(far_end.flush).min(LASTING);
         }
     }
 
@@ -139,8 +155,9 @@ impl Credit {
             return 0;
         }
         // Acknowledgements come in bursts, just after which the recent bytes are half too many.
-        let transfer =
-            |round_trip: Duration| round_trip.saturating_sub(2 * self.late).max(PATIENCE_MIN);
+        let transfer = |round_trip: Duration| {
+            round_trip.saturating_sub(2 * self.far_end.late).max(PATIENCE_MIN)
+        };
         let growth = transfer(self.late_round_trip())
             .div_duration_f32(transfer(self.latest.max(waited)))
             / 1.5;
@@ -150,7 +167,7 @@ impl Credit {
 
     /// The longest that late drives account for: two commits, each with all the data that it may have.
     pub fn late_round_trip(&self) -> Duration {
-        (2 * self.late + LASTING).min(6 * self.late).min(STUCK_AFTER)
+        (2 * self.far_end.late + LASTING).min(6 * self.far_end.late).min(STUCK_AFTER)
     }
 
     /// What is granted however late the answers are, so that they go on coming.
@@ -160,8 +177,17 @@ impl Credit {
 
     /// What is granted on top while writes of so many bytes wait, one for each volume. Senders that are
     /// all as patient as can be then share a bottleneck by their volumes, and not by connection.
-    pub fn shares_bytes(&self, waiting_bytes: usize) -> usize {
-        (waiting_bytes / 4).min(self.burst_bytes)
+    ///
+    /// That evens out only slowly what senders have once had. So where the queue is at the drive, and
+    /// holds up no heartbeat, the shares also grow steeply with how long the first write is `overdue`.
+    pub fn shares_bytes(&self, now: Time, waiting_bytes: usize, overdue: Duration) -> usize {
+        let shares = (waiting_bytes / 4).min(self.burst_bytes);
+        if now < self.link_full_until {
+            return shares;
+        }
+        let urged = (waiting_bytes / 4) as f32 * overdue.div_duration_f32(2 * PATIENCE).powi(2);
+        let most = self.bytes_per_us * (2 * self.far_end.flush).min(LASTING).as_micros() as f32;
+        shares.max(urged.min(most) as usize)
     }
 
     /// Whether a queue has been met so lately that background work must make way.
@@ -355,6 +381,20 @@ mod tests {
         link.run(ms(2000));
         let (shares, _) = link.run(ms(4000));
         assert!(shares[0] > 0 && shares[1] >= 60, "{shares:?}");
+    }
+
+    #[test]
+    fn overdue_writes_get_larger_shares_of_a_busy_drive_and_not_of_a_link() {
+        let mut link = Link::new(2, ms(1), &[PATIENCE]);
+        link.run(ms(5000));
+        let (now, credit) = (link.now, &mut link.senders[0].credit);
+        let mut shares = |flush, link, overdue| {
+            credit.set_far_end(now, FarEnd { late: ms(0), flush: ms(flush), link: ms(link) });
+            credit.shares_bytes(now, 400_000, ms(overdue))
+        };
+        assert_eq!([50, 200].map(|overdue| shares(400, 1, overdue)), [100_000, 400_000]);
+        assert!(shares(5000, 1, 5000) < 2_200_000, "it is over a second's worth");
+        assert_eq!([shares(1, 1, 5000), shares(400, 200, 5000)], [100_000; 2]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ mod repairs;
 mod scheduler;
 
 pub use self::budget::{Budget, Memory};
-pub use self::credit::{Credit, PATIENCE_MAX, QUEUED};
+pub use self::credit::{Credit, FarEnd, PATIENCE_MAX, QUEUED};
 pub use self::limit::RateLimit;
 pub use self::queue::{Class, Demand};
 pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::credit::Credit;
+use super::credit::{Credit, FarEnd};
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
 use crate::tuning::LASTING;
 
@@ -167,9 +167,8 @@ impl Path {
         self.pipe.credit.forget_base();
     }
 
-    /// See [`Credit::set_late`].
-    pub fn set_late(&mut self, now: Time, late: Duration, link: Duration) {
-        self.pipe.credit.set_late(now, late, link);
+    pub fn set_far_end(&mut self, now: Time, far_end: FarEnd) {
+        self.pipe.credit.set_far_end(now, far_end);
     }
 
     /// A replica may drop a message and say nothing. That must not close the path to the rest.
@@ -209,8 +208,8 @@ impl Pipe {
             {
                 true
             }
-            Claim::Due { waiting_bytes, .. } => {
-                self.writes.bytes < credit + self.credit.shares_bytes(waiting_bytes)
+            Claim::Due { waiting_bytes, overdue, .. } => {
+                self.writes.bytes < credit + self.credit.shares_bytes(now, waiting_bytes, overdue)
             }
             Claim::Early(_) => self.writes.bytes < credit,
             Claim::Leftover(_) => {

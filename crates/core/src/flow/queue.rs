@@ -112,15 +112,17 @@ impl Urgency {
             let progress = (now - self.since).div_duration_f32(LARGE_INTERVAL);
             return Claim::Early(QUEUED.mul_f32(progress / 2.0));
         }
-        Claim::Due { patience: (PATIENCE + (now - self.due) / 2).min(PATIENCE_MAX), waiting_bytes }
+        let overdue = now - self.due;
+        Claim::Due { patience: (PATIENCE + overdue / 2).min(PATIENCE_MAX), waiting_bytes, overdue }
     }
 }
 
 /// What a path would have to grant, for the queue to move.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Claim {
-    /// Credit at this patience, for the first of writes that cost this much in all.
-    Due { patience: Duration, waiting_bytes: usize },
+    /// Credit at this patience, for the first of writes that cost this much in all. It has been due
+    /// for as long as `overdue`.
+    Due { patience: Duration, waiting_bytes: usize, overdue: Duration },
     /// Credit at this much more than the least patience, for a write that is not yet due.
     Early(Duration),
     /// The same, of capacity that nobody else wants.

@@ -8,7 +8,7 @@ use baton_proto::{Extent, Index, Position, ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::budget::Memory;
-use super::credit::{PATIENCE_MIN, QUEUED};
+use super::credit::{FarEnd, PATIENCE_MIN, QUEUED};
 use super::path::Path;
 use super::queue::{Demand, LARGE_BYTES, Place, Ticket};
 
@@ -93,15 +93,14 @@ impl Scheduler {
         self.now = now;
     }
 
-    /// Called at each heartbeat, with how late the shard's own drives are. `peer` says the same of a
-    /// peer's, and gives its last heartbeat's round trip.
-    pub fn tick(&mut self, late: Duration, peer: impl Fn(ShardId) -> Option<(Duration, Duration)>) {
-        self.paths[0].set_late(self.now, late, Duration::ZERO);
-        self.is_any_late = !late.is_zero();
+    /// Called at each heartbeat, with what is known of the shard's own drives and of each peer.
+    pub fn tick(&mut self, own: FarEnd, peer: impl Fn(ShardId) -> Option<FarEnd>) {
+        self.paths[0].set_far_end(self.now, own);
+        self.is_any_late = !own.late.is_zero();
         for (&shard, id) in &self.ids {
-            let (late, link) = peer(shard).unwrap_or_default();
-            self.paths[id.0 as usize].set_late(self.now, late, link);
-            self.is_any_late |= !late.is_zero();
+            let far_end = peer(shard).unwrap_or_default();
+            self.paths[id.0 as usize].set_far_end(self.now, far_end);
+            self.is_any_late |= !far_end.late.is_zero();
         }
         let gap = HEARTBEAT_INTERVAL / std::mem::take(&mut self.small_requests).max(1);
         self.slack = gap.clamp(PATIENCE_MIN, QUEUED);

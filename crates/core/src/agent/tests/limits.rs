@@ -1,5 +1,5 @@
 use super::*;
-use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN};
+use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, VM_QUEUE_DEPTH};
 
 #[test]
 fn requests_that_are_empty_unaligned_too_long_or_past_the_end_are_invalid() {
@@ -172,4 +172,21 @@ fn a_late_export_undoes_no_change_of_limits() {
     story.export_again();
     (0..200).for_each(|_| _ = story.write(1, 0, 4 * KIB, 1));
     assert_eq!(story.wire.len(), 11);
+}
+
+/// Its first answers were quick, so these seem to have stood in a queue, and earn it no credit.
+#[test]
+fn a_disk_whose_queue_moves_slowly_comes_to_have_all_of_it_in_flight() {
+    let mut story = Story::owner(1);
+    let mut in_flight = Vec::new();
+    for _ in 0..8 {
+        for _ in 0..25 {
+            room_bytes(&mut story, 1, 4 * KIB);
+            story.wait_ms(100);
+        }
+        let is_write = |(_, request): &&(ShardId, Request)| matches!(request.op, Op::Commit(_));
+        in_flight.push(story.wire.iter().filter(is_write).count());
+        story.serve();
+    }
+    assert!(in_flight[7] >= VM_QUEUE_DEPTH, "it had {in_flight:?} in flight");
 }
