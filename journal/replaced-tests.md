@@ -841,3 +841,5 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | H28's marked test of scattered trims | It gave the store trims that a shard now asks it about first. | It asks, and is still marked, since some are refused. Two new tests demand that the shard goes on committing. | Not yet reviewed |
 | `a_patch_that_reaches_a_frozen_layer_is_caught` | It searched 2,000 random runs, of which 2 in 1,200 catch that bug. So it took minutes, and any change could leave it with none. By reading, only a patch for a *damaged* block has versions from beyond a snapshot, and the runs' act for this race damages nothing. | A scenario stages that, and the same judge must catch it, in under a second. Its twin runs without the bug. It no longer shows that random runs find this bug. | Not yet reviewed |
+| `a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment` | It demanded that the segment go before any repair, which is [L50](bug-L50-wrong-reads-of-the-log.md). | The segment must stay until the repair, and go after it. It also counts the blocks that went home. | Not yet reviewed |
+| `a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too` | It lost its page by garbling every read, which no longer loses one. | The drive's label reads right meanwhile. Its demands are the same. | Not yet reviewed |

@@ -1,5 +1,6 @@
 //! The node's drives: which it has, opening them as one pool, and changing that while it serves.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -54,8 +55,8 @@ struct Changes {
 
 impl Drives {
     /// A drive that can't be opened, is someone else's or was given up, is left out if there is another. One that
-    /// is in use, forbidden or not mounted stops the start.
-    pub fn open(config: &Config, owner: u64) -> Result<Self, Error> {
+    /// is in use, forbidden or not mounted stops the start. For `cleared`, see [`Pool::open_warily`].
+    pub fn open(config: &Config, owner: u64, cleared: &BTreeSet<String>) -> Result<Self, Error> {
         let mut list = List::open(config)?;
         let absent = list.entries.iter().find(|entry| entry.device.is_err()).map(Entry::name);
         let file = config.data.join(ROSTER_FILE);
@@ -70,7 +71,8 @@ impl Drives {
             let has_another = specs.len() > 1;
             let store =
                 baton_store::Config { version_if_new: Version::OLDEST, ..Default::default() };
-            match Pool::open(specs, &roster, owner, config.cores, store, entropy()) {
+            match Pool::open_warily(specs, &roster, owner, config.cores, store, entropy(), cleared)
+            {
                 Ok(pool) => return Ok(Self { pool, list, saved: roster.clone(), roster }),
                 Err(ref error @ (PoolError::Foreign(ref name) | PoolError::Former(ref name)))
                     if has_another =>
@@ -102,6 +104,11 @@ impl Drives {
         if self.saved == Roster::default() {
             self.roster.close();
         }
+    }
+
+    /// So many shards have roots, and will keep them.
+    pub fn note_shards(&mut self, count: u16) {
+        self.roster.set_shards(count);
     }
 
     /// Gives those up for good.

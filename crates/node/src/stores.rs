@@ -4,15 +4,15 @@
 //! free. It is *retiring*: the controllers move its replicas away, and a later start drops it.
 //!
 //! A start that would give up data waits, and overwrites nothing. It goes on once the write-off is
-//! approved, or the drives are back.
+//! approved, or the drives are back. A drive may also give wrong bytes for a while, so it keeps reading them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
 use std::time::Duration;
 use std::{io, thread};
 
 use baton_core::store::Store as _;
-use baton_net::{Credentials, entropy};
+use baton_net::{Credentials, entropy, now};
 use baton_proto::admin::WriteOff;
 use baton_store::drive::{FileDevice, FileQueue};
 use baton_store::{DriveId, Lack, Pool, Replayed, ShardStore};
@@ -23,6 +23,8 @@ use crate::{Config, Error};
 
 /// How often a start that waits looks for its drives again.
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// It hears no approval while it replays the logs, so it rests this many times as long as that took.
+const REPLAY_REST: u32 = 3;
 /// So that the list fits in a frame.
 const HELD_MAX: usize = 100_000;
 
@@ -34,37 +36,44 @@ pub fn open(
     credentials: &Credentials,
     owner: u64,
 ) -> Result<(Drives, Vec<Store>), Error> {
-    // The drives with which the node may go on, whatever it then lacks.
-    let mut approved = None;
+    let mut approved: Option<Finding> = None;
+    // The blank drives that may be labelled.
+    let mut cleared = BTreeSet::new();
     // A shard whose roots can't be read stays, however often it is dropped.
     let mut has_dropped = false;
     loop {
-        let mut drives = Drives::open(config, owner)?;
-        let ids = drives.pool().drive_ids();
+        let mut drives = Drives::open(config, owner, &cleared)?;
         let replayed = replay(drives.pool()).map_err(Error::Store)?;
-        drives.expect(replayed.iter().flat_map(Replayed::known_drives));
-        if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
-            let held = Replayed::held(&replayed, drives.are_all_in_place());
-            let held = held.filter(|it| it.len() <= HELD_MAX);
-            let is_list_partial = !replayed.iter().all(Replayed::has_whole_log);
-            let wanted = WriteOff { id: entropy(), what, held, is_list_partial };
-            let may_read = replayed.iter().any(Replayed::has_failed_reads);
+        let found = Finding::new(&replayed, &mut drives);
+        cleared.retain(|name| found.drives.get(name).is_none_or(Option::is_none));
+        if found.wanted.is_some() && !approved.as_ref().is_some_and(|it| it.covers(&found)) {
             drop((replayed, drives));
-            approved = wait(config, credentials, owner, wanted, &ids, may_read)?.then_some(ids);
+            approved = match wait(config, credentials, owner, &cleared, &found)? {
+                true => Some(found.and(approved)),
+                false => None,
+            };
             continue;
         }
-        if lacks(&replayed, &drives).is_some() {
+        let unlabelled = drives.pool().unlabelled();
+        if !unlabelled.is_empty() {
+            // Each is examined once more before it is labelled.
+            cleared.extend(unlabelled);
+            continue;
+        }
+        if found.wanted.is_some() {
             drives.note_write_off();
         }
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
         let shards = replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?;
         let stores = Replayed::open_all(shards).map_err(Error::Store)?;
-        // Only now do the roots say that writes may be lost, whatever the roster does.
-        drives.save_roster()?;
-        let pool = drives.pool();
         let is_needed =
             |(store, index): &(&Store, u16)| *index < config.cores || !store.volumes().is_empty();
-        let needed = stores.iter().zip(0..pool.shards()).rfind(is_needed).map_or(0, |it| it.1 + 1);
+        let needed =
+            stores.iter().zip(0..drives.pool().shards()).rfind(is_needed).map_or(0, |it| it.1 + 1);
+        // Only now do the roots say that writes may be lost, whatever the roster does.
+        drives.note_shards(needed);
+        drives.save_roster()?;
+        let pool = drives.pool();
         if needed == pool.shards() || std::mem::replace(&mut has_dropped, true) {
             return Ok((drives, stores));
         }
@@ -75,34 +84,98 @@ pub fn open(
     }
 }
 
-/// Returns true once the write-off is approved, and false if the drives change before that. If
-/// they `may_read` what they have failed to, that is a change too.
+/// Returns true once the write-off is approved, and false if the drives change before that, or give
+/// other answers.
 fn wait(
     config: &Config,
     credentials: &Credentials,
     owner: u64,
-    wanted: WriteOff,
-    ids: &BTreeSet<DriveId>,
-    may_read: bool,
+    cleared: &BTreeSet<String>,
+    asked: &Finding,
 ) -> Result<bool, Error> {
+    let wanted = WriteOff { id: entropy(), ..asked.wanted.clone().expect("it lacks something") };
     let what = &wanted.what;
     tracing::error!(what, "waiting for the drives to return, or for approval to write this off");
     baton_daemon::announce_start();
     let mut approval = Approval::ask(config, credentials, wanted)?;
+    let (mut replay_at, mut last) = (now(), None);
+    let mut has_changed = |mut drives: Drives| {
+        let start = now();
+        if identities(&drives) != asked.drives {
+            return true;
+        } else if start < replay_at {
+            return false;
+        }
+        let Ok(replayed) = replay(drives.pool()) else { return false };
+        let found = Finding::new(&replayed, &mut drives);
+        replay_at = now() + (now() - start) * REPLAY_REST;
+        // A request that changed with each wrong read could never be approved.
+        let is_news = found.wanted.is_none() || (found != *asked && last.as_ref() == Some(&found));
+        last = Some(found);
+        is_news
+    };
     while !approval.wait(LOOK_INTERVAL)? {
         // It would log the same complaints each time.
         let quiet = tracing::subscriber::NoSubscriber::new();
-        let reads_all =
-            |pool: &_| replay(pool).is_ok_and(|it| !it.iter().any(Replayed::has_failed_reads));
-        let has_changed =
-            |it: Drives| it.pool().drive_ids() != *ids || (may_read && reads_all(it.pool()));
         if tracing::subscriber::with_default(quiet, || {
-            Drives::open(config, owner).is_ok_and(has_changed)
+            Drives::open(config, owner, cleared).is_ok_and(&mut has_changed)
         }) {
             return Ok(false);
         }
     }
     Ok(true)
+}
+
+/// What one reading of the drives has shown.
+#[derive(PartialEq)]
+struct Finding {
+    drives: BTreeMap<String, Option<DriveId>>,
+    /// By shard.
+    lacks: BTreeMap<usize, Lack>,
+    /// It has no id yet.
+    wanted: Option<WriteOff>,
+}
+
+impl Finding {
+    fn new(shards: &[Replayed<FileDevice>], drives: &mut Drives) -> Self {
+        drives.expect(shards.iter().flat_map(Replayed::known_drives));
+        let wanted = lacks(shards, drives).map(|what| {
+            let held = Replayed::held(shards, drives.are_all_in_place());
+            let held = held.filter(|it| it.len() <= HELD_MAX);
+            let is_list_partial = !shards.iter().all(Replayed::has_whole_log);
+            WriteOff { id: 0, what, held, is_list_partial }
+        });
+        let lacks = shards.iter().enumerate().filter_map(|(at, it)| Some((at, it.lacks()?)));
+        Self { drives: identities(drives), lacks: lacks.collect(), wanted }
+    }
+
+    /// Whether an approval of this holds for a later reading, which may have been a worse one.
+    fn covers(&self, later: &Self) -> bool {
+        self.has_drives_of(later)
+            && later.lacks.iter().all(|(shard, lack)| self.lacks.get(shard) >= Some(lack))
+    }
+
+    /// A blank one may have been labelled since.
+    fn has_drives_of(&self, later: &Self) -> bool {
+        self.drives.keys().eq(later.drives.keys())
+            && self.drives.iter().all(|(name, id)| id.is_none() || later.drives[name] == *id)
+    }
+
+    /// Approvals add up, so that a drive which never reads alike twice needs only a few.
+    fn and(mut self, earlier: Option<Self>) -> Self {
+        let earlier = earlier.filter(|it| it.has_drives_of(&self));
+        for (shard, lack) in earlier.into_iter().flat_map(|it| it.lacks) {
+            self.lacks.entry(shard).and_modify(|it| *it = lack.max(*it)).or_insert(lack);
+        }
+        self
+    }
+}
+
+/// The drives in the pool, by name. One that is still blank has no id.
+fn identities(drives: &Drives) -> BTreeMap<String, Option<DriveId>> {
+    let (blank, all) = (drives.pool().unlabelled(), drives.pool().status().drives);
+    let pooled = all.into_iter().filter(|it| it.id.is_some());
+    pooled.map(|it| (it.name.clone(), it.id.filter(|_| !blank.contains(&it.name)))).collect()
 }
 
 /// What opening these would give up, in an operator's words.
@@ -132,12 +205,12 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
 
 /// The shards read their logs side by side.
 fn replay(pool: &Pool<FileDevice>) -> io::Result<Vec<Replayed<FileDevice>>> {
-    let (start, shards) = (baton_net::now(), pool.shards());
+    let (start, shards) = (now(), pool.shards());
     let replayed = thread::scope(|scope| {
         let replay = |shard| scope.spawn(move || Replayed::new(pool, shard));
         let threads: Vec<_> = (0..shards).map(replay).collect();
         threads.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it))).collect()
     });
-    tracing::info!(shards, took = ?baton_net::now() - start, "read the pool");
+    tracing::info!(shards, took = ?now() - start, "read the pool");
     replayed
 }

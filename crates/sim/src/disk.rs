@@ -164,6 +164,8 @@ pub struct Ailments {
     pub failing_reads_percent: u64,
     /// The share of reads that seem to succeed, but have a bit wrong in every page.
     pub garbled_reads_percent: u64,
+    /// Its label reads right all the same, so that those look like rot.
+    pub spares_label: bool,
     /// A page that is about to be written takes no writes.
     pub has_dead_sector: bool,
     /// It fails every operation, and keeps all that it holds.
@@ -493,6 +495,7 @@ impl Device {
                     self.note_commit(queue, began, numbers);
                 }
             }
+            Operation::Read { offset: 0, .. } if self.ailments.spares_label => {}
             Operation::Read { buffer, .. }
                 if garbled_percent > 0 && self.dice.percent(garbled_percent) =>
             {

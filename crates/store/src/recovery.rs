@@ -29,7 +29,7 @@ use crate::log::{
     ColdLog, Found, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum,
 };
 use crate::probe::StoredMark;
-use crate::space::{Footprint, Lease};
+use crate::space::{Footprint, Lease, look_again};
 use crate::sums::SumKey;
 use crate::{Config, Pool, Roster, ShardStore};
 
@@ -66,12 +66,12 @@ impl Recovery {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lack {
-    /// Its root or checkpoint, and so all of its replicas.
-    All,
     /// The end of its log, or what it has on a drive that is gone, empty or old.
     Part,
+    /// Its root or checkpoint, and so all of its replicas.
+    All,
 }
 
 /// One shard's store, read but not yet open.
@@ -155,7 +155,10 @@ impl<D: Device> Replayed<D> {
             replayed.survey();
             replayed.footprint.close();
         } else {
-            is_hidden = has_failed_reads || !unsure.is_empty();
+            // Roots that read as zeros look like those of a shard that has never run.
+            let roster = pool.roster();
+            let has_run = shard < roster.shards() && roster.absent(&pool.drive_ids()).is_empty();
+            is_hidden = has_failed_reads || !unsure.is_empty() || has_run;
             (replayed.recovery.is_replaced, replayed.is_new) = (is_hidden, !is_hidden);
         }
         replayed.has_failed_reads |= is_hidden && has_failed_reads;
@@ -403,8 +406,8 @@ impl<D: Device> Replayed<D> {
         });
         let mut found = read_in_runs(wanted.collect(), lease.geometry().slab_blocks);
         let mut has_failed = false;
-        let Ok(()) = self.index.load_entries(|logged: &Logged| {
-            let mut data = Vec::new();
+        let assemble = |logged: &Logged, found: &mut BTreeMap<Location, Bytes>| {
+            let (mut data, mut has_failed) = (Vec::new(), false);
             for (block, place) in logged.places() {
                 let read =
                     locate(logged, block, place).map(|(at, device)| match found.remove(&at) {
@@ -420,7 +423,29 @@ impl<D: Device> Replayed<D> {
             let data = Bytes::from(data);
             let is_intact =
                 Logged { data: data.clone(), ..logged.clone() }.whole(key).record.is_well_formed();
-            *damaged += u64::from(logged.blocks().is_some() && !is_intact);
+            (data, is_intact || logged.blocks().is_none(), has_failed)
+        };
+        let Ok(()) = self.index.load_entries(|logged: &Logged| {
+            let (mut data, mut is_intact, is_unread) = assemble(logged, &mut found);
+            has_failed |= is_unread;
+            let places = || logged.places().map(|(block, place)| locate(logged, block, place));
+            if !is_intact
+                && !has_failed
+                && let Some(wanted) = places().collect::<Option<Vec<_>>>()
+            {
+                let devices: BTreeMap<_, _> =
+                    wanted.iter().map(|(at, it)| (at.drive, *it)).collect();
+                let again = look_again(&Vec::from_iter(devices.into_values()), || {
+                    let mut found = read_in_runs(wanted.clone(), lease.geometry().slab_blocks);
+                    let (data, is_intact, _) = assemble(logged, &mut found);
+                    is_intact.then_some(data)
+                });
+                has_failed |= again.is_err();
+                if let Ok(Some(right)) = again {
+                    (data, is_intact) = (right, true);
+                }
+            }
+            *damaged += u64::from(!is_intact);
             Ok::<_, Infallible>(data)
         });
         self.has_failed_reads |= has_failed;

@@ -294,6 +294,18 @@ impl WriteBack {
                 survivors.iter().filter(|it| it.data.is_none()).map(|it| it.block).collect();
             jobs.start(engine, key, Task::Check(self.checks.clone(), unread));
         }
+        // A block that is marked as damaged keeps its segment until it is repaired, but holds up no drain.
+        let is_given_up = |it: &&&Survivor| {
+            it.data.is_none()
+                && it.is_current(engine)
+                && engine.index().volume(key.0).replica().flaws.damaged(key.1).contains(it.block)
+                && engine.is_leaving(engine.lease().geometry().segment(it.address))
+        };
+        let given_up = survivors.iter().filter(is_given_up);
+        let slots: Vec<_> = given_up.map(|it| (it.block, it.slot.at(Place::Damaged))).collect();
+        if !slots.is_empty() {
+            engine.record(Change::Put { key, homes: Vec::new(), slots });
+        }
         if !intact.is_empty() && engine.may_log_again() {
             engine.stats_mut().relogged_blocks += intact.len() as u64;
             engine.put_unit(key, intact, false, None);

@@ -1,6 +1,8 @@
 //! A node as operators build one: several drives in a pool, which come, go and fail while it serves.
 
 use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -515,6 +517,50 @@ fn assert_left_waiting(cluster: &TestCluster, node: &str) {
     wait_for_problem(cluster, Severity::Warning, &format!("node {node} waits to write off"));
     thread::sleep(Duration::from_secs(2));
     assert!(!cluster.api.get(&format!("nodes/{node}")).ok::<Node>().up, "{node} has started");
+}
+
+/// Starts n1 alone while these bytes of its drive read as `fill`. It must leave the drive
+/// as it is, and start by itself once that reads right.
+fn assert_outlasts(fill: u8, wrong: Range<u64>) {
+    let cluster = cluster_with(1, 1);
+    let tenants = Tenants::fill(&cluster, 1, MIB);
+    NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    let path = folder(&cluster, 0).join("homes-0");
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let read = || {
+        let mut data = vec![0; (wrong.end - wrong.start) as usize];
+        file.read_exact_at(&mut data, wrong.start).map(|()| data).unwrap()
+    };
+    let write = |data: &[u8]| file.write_all_at(data, wrong.start).and(file.sync_all()).unwrap();
+    let stored = read();
+    write(&vec![fill; stored.len()]);
+    cluster.process("n1").start().unwrap();
+    assert_left_waiting(&cluster, "n1");
+    assert!(read().iter().all(|byte| *byte == fill), "it has written to the drive");
+
+    // No look at the drive may find it half restored.
+    cluster.process("n1").pause().unwrap();
+    write(&stored);
+    cluster.process("n1").resume().unwrap();
+    wait_until("n1 has started", || cluster.api.get("nodes/n1").ok::<Node>().up);
+    ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn a_drive_that_reads_as_blank_at_a_start_is_not_labelled_and_is_taken_back() {
+    assert_outlasts(0, 0..4 * MIB);
+}
+
+#[test]
+fn a_start_that_found_no_root_but_zeros_waits_and_looks_again() {
+    assert_outlasts(0, BLOCK..4 * MIB);
+}
+
+/// The first shard's root is in blocks 1 and 514.
+#[test]
+fn a_start_that_found_its_roots_garbled_looks_again() {
+    assert_outlasts(0x55, BLOCK..515 * BLOCK);
 }
 
 /// The drive can't be opened from now on, or can again.

@@ -53,7 +53,7 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
         assert_eq!(stats(world).pages_written, pages_written, "the trims are in pages too");
         world.wipe(TARGET, ms(2000));
         world.inflict(Fault::Kill(2), ms(1));
-        world.garble_reads(2, 100, ms(500));
+        world.feign_rot(2, ms(500));
         let is_lost = |w: &World| w.shard(2).is_some_and(|s| s.store().flawed_extents(LEAD) > 0);
         assert!(world.run_until(ms(500), is_lost)? && stats(world).damaged_pages > 0);
         world.inflict(Fault::Disk(2, Ailments::default()), ms(0));

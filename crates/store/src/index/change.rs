@@ -104,6 +104,12 @@ pub enum Change {
         volume: VolumeId,
         up_to: ReplicaId,
     },
+    /// These blocks are damaged, but keep their places in the log. The drive may only have been wrong
+    /// for a while, so write-back and repair go on trying them.
+    DamagedInLog {
+        key: ExtentKey,
+        blocks: Bits,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

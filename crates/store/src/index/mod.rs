@@ -138,6 +138,9 @@ impl Index {
                 });
                 self.edit(volume, |it| it.put(extent, homes, slots, garbage))?;
             }
+            Change::DamagedInLog { key: (volume, row), blocks } => {
+                self.edit(volume, |it| it.mark_damaged(row, blocks, garbage))?;
+            }
             Change::Gaps { volume, extent, gaps } => {
                 self.edit(volume, |it| it.set_gaps(extent, gaps))?
             }

@@ -446,6 +446,11 @@ impl Volume {
         });
     }
 
+    /// Their slots stay as they are.
+    pub fn mark_damaged(&mut self, row: RowId, blocks: Bits, garbage: &mut Vec<Garbage>) {
+        self.edit(row, garbage, |_, damaged, _| *damaged = *damaged | blocks);
+    }
+
     /// Blocks that are zeros already keep their versions, unless the extent may lack a write.
     /// Otherwise a trim, which needs no room, could make the index grow without any data behind it.
     pub fn zero(&mut self, blocks: Blocks, version: Index, garbage: &mut Vec<Garbage>) {
@@ -756,6 +761,11 @@ impl View<'_> {
             }
         });
         if self.damaged.contains(block) { slot.at(Place::Damaged) } else { slot }
+    }
+
+    /// The block's slot if that is in the log, even if it is marked as damaged.
+    pub fn in_log(&self, block: u8) -> Option<Slot> {
+        self.extent.delta(block).filter(|slot| matches!(slot.place, Place::Log(_)))
     }
 
     pub fn slots(&self) -> impl Iterator<Item = (u8, Slot)> {

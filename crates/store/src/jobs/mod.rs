@@ -37,7 +37,8 @@ use crate::drive::Queue;
 use crate::engine::{Engine, Source};
 use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, unit_of, within};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{ExtentKey, Location, RowId, Unit};
+use crate::layout::{ExtentKey, Location, RowId, Unit, header};
+use crate::space::Label;
 use crate::sums::SumKey;
 
 /// A large store keeps the pages of one extent in this many in memory.
@@ -132,8 +133,19 @@ impl Failures {
 
 /// A read in flight.
 enum Fetch {
-    Page { pointer: PagePointer, failures: Failures },
-    Blocks { job: u64, which: Range<usize> },
+    Page {
+        pointer: PagePointer,
+        failures: Failures,
+    },
+    /// Between two wrong reads of a page, the label of its drive.
+    Label {
+        pointer: PagePointer,
+        failures: Failures,
+    },
+    Blocks {
+        job: u64,
+        which: Range<usize>,
+    },
 }
 
 pub struct Jobs {
@@ -216,6 +228,11 @@ impl Jobs {
         let data = done.into_data();
         match self.fetches.remove(number) {
             Fetch::Page { pointer, failures } => self.take_page(engine, pointer, data, failures),
+            // A drive that garbles its label too says nothing of what it stores.
+            Fetch::Label { pointer, mut failures } => {
+                failures.differ |= data.is_none_or(|it| !Label::is_in(&it));
+                self.read_page(engine, pointer, failures);
+            }
             Fetch::Blocks { job, which } => self.take_blocks(engine, job, which, data),
         }
     }
@@ -346,7 +363,12 @@ impl Jobs {
     ) {
         let page = data.as_ref().and_then(|data| Page::verify(engine.sum_key(), pointer, data));
         if page.is_none() && failures.add(data.as_deref()) {
-            return self.read_page(engine, pointer, failures);
+            if data.is_none() || failures.differ {
+                return self.read_page(engine, pointer, failures);
+            }
+            let number = self.fetches.insert(Fetch::Label { pointer, failures });
+            let label = Location { block: header::LABELS[0], ..pointer.location() };
+            return engine.io_mut().read(Purpose::Job(number), label, 1);
         }
         if let Some(page) = &page {
             self.cache(engine, pointer, page.clone());
@@ -442,9 +464,19 @@ impl Jobs {
     fn mark_damage<Q: Queue>(&mut self, engine: &mut Engine<Q>, id: VolumeId, blocks: &[Block]) {
         let damaged: Vec<_> = blocks.iter().filter(|block| block.is_damaged()).collect();
         for run in damaged.chunk_by(|a, b| a.row == b.row) {
-            let slots = run.iter().map(|it| (it.number, it.slot.at(Place::Damaged))).collect();
+            let key = (id, run[0].row);
+            let is_in_log =
+                |it: &&Block| matches!(it.slot.place, Place::Log(_)) && it.location().is_some();
+            let (logged, others): (Vec<_>, Vec<_>) = run.iter().copied().partition(is_in_log);
+            if !logged.is_empty() {
+                let blocks = logged.iter().map(|it| it.number).collect();
+                engine.record(Change::DamagedInLog { key, blocks });
+            }
+            if !others.is_empty() {
+                let slots = others.iter().map(|it| (it.number, it.slot.at(Place::Damaged)));
+                engine.record(Change::Put { key, homes: Vec::new(), slots: slots.collect() });
+            }
             engine.stats_mut().damaged_blocks += run.len() as u64;
-            engine.record(Change::Put { key: (id, run[0].row), homes: Vec::new(), slots });
             self.report_damage(id);
         }
     }
@@ -564,8 +596,9 @@ impl Jobs {
                 }
                 // Repair asks again and again for a block that is lost, and its sum vouches for it.
                 if slot.place == Place::Damaged && slot.sum != 0 && is_for_repair {
-                    let home = engine.source(&view, number, Place::Home);
-                    let block = Block::new(engine.sum_key(), row, number, slot, home);
+                    let place = view.in_log(number).map_or(Place::Home, |it| it.place);
+                    let source = engine.source(&view, number, place);
+                    let block = Block::new(engine.sum_key(), row, number, slot, source);
                     return Block { is_marked: true, ..block };
                 }
                 let slot = if slot.version < past_gaps { slot.at(Place::Damaged) } else { slot };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
-use crate::index::{Page, Place, Sinking, Volume, unit_of};
+use crate::index::{Change, Page, Place, Sinking, Volume, unit_of};
 use crate::layout::{EXTENT_UNITS, ExtentKey, RowId};
 
 /// Where the row goes, if it may go now.
@@ -44,6 +44,7 @@ pub fn sink<Q: Queue>(
     }
     let (view, copied) = (volume.view(row, page), copied(volume, row, below));
     let held = view.slots().filter(|(block, _)| view.extent.held.contains(*block));
+    let held = held.map(|(block, slot)| (block, view.in_log(block).unwrap_or(slot)));
     let (copies, slots): (Vec<_>, Vec<_>) =
         held.partition(|(block, slot)| copied.contains(*block) && slot.place == Place::Home);
     let copies = copies.into_iter().map(|(block, slot)| Some((block, slot, data(block)?)));
@@ -51,6 +52,8 @@ pub fn sink<Q: Queue>(
     if !copies.is_empty() && !engine.takes_copies(copies.len() as u64) {
         return false;
     }
+    let damaged = volume.replica().flaws.damaged(row);
+    let marked: Vec<_> = damaged.iter().filter_map(|it| Some((it, view.in_log(it)?))).collect();
     let staying = view.extent.at_home() & !copied;
     let homes = (0..EXTENT_UNITS).filter(|unit| staying.has_any_of_group(*unit)).collect();
 
@@ -60,5 +63,11 @@ pub fn sink<Q: Queue>(
         engine.put_unit((id, below), unit.to_vec(), false, None);
     }
     engine.sink(key, below, Sinking::Parts { homes, slots });
+    let lower = engine.index().volume(id).map().extent(below);
+    let marked = marked.into_iter().filter(|(block, slot)| lower.delta(*block) == Some(*slot));
+    let blocks: Bits = marked.map(|(block, _)| block).collect();
+    if !blocks.is_empty() {
+        engine.record(Change::DamagedInLog { key: (id, below), blocks });
+    }
     true
 }

@@ -2,7 +2,8 @@
 //!
 //! The last commit may be torn anywhere. So a frame is trusted once a later one attests it, or else
 //! once its payload and its direct writes have been checked. If a frame is missing although a later
-//! one attests it, that is no torn write but damage.
+//! one attests it, that is no torn write but damage. A wrong read looks like a torn write too, so
+//! whatever would end the log is [read again](look_again).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -14,8 +15,10 @@ use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use super::frame::{Header, Prefix, contents_sum};
 use super::root::{Checkpoint, Root};
 use crate::drive::{Buffer, Device, read_now, with_retries};
-use crate::layout::{Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, blocks, bytes, unseal};
-use crate::space::Lease;
+use crate::layout::{
+    Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes, unseal,
+};
+use crate::space::{Lease, look_again};
 use crate::sums::SumKey;
 
 /// Where the log ends, and how.
@@ -119,7 +122,10 @@ impl<'a, D: Device> Reader<'a, D> {
         while !self.is_missing
             && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
         {
-            let frame = with_retries(|| self.frame_at(self.expected));
+            let frame = match with_retries(|| self.frame_at(self.expected)) {
+                Ok(None) => self.look_for_frame(self.expected),
+                frame => frame,
+            };
             self.is_unreadable |= frame.is_err();
             match frame.ok().flatten() {
                 Some(frame) => {
@@ -137,6 +143,26 @@ impl<'a, D: Device> Reader<'a, D> {
         let is_whole = with_retries(|| self.is_whole(&frame.0, &frame.1, sink));
         self.is_unreadable |= is_whole.is_err();
         is_whole.unwrap_or(false).then_some(frame)
+    }
+
+    fn look_for_frame(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
+        let faulty = std::mem::replace(&mut self.faulty, address..address + 1);
+        let frame = self.read_again(address, |it| it.frame_at(address).ok().flatten());
+        self.faulty = faulty;
+        frame
+    }
+
+    fn read_again<T>(
+        &mut self,
+        address: Address,
+        mut look: impl FnMut(&mut Self) -> Option<T>,
+    ) -> io::Result<Option<T>> {
+        let lease = self.lease;
+        let device = self.slab(address).and_then(|slab| lease.device_of(slab));
+        look_again(device.as_slice(), || {
+            self.window = (0, Buffer::zeroed(0));
+            look(self)
+        })
     }
 
     fn after(&self, header: &Header) -> Address {
@@ -165,21 +191,33 @@ impl<'a, D: Device> Reader<'a, D> {
 
     /// A direct write to a drive that is lost can't be checked. It counts as lost with the drive.
     fn is_whole(&mut self, header: &Header, records: &[u8], sink: &impl Sink) -> io::Result<bool> {
-        let (key, mut payload) = (SumKey::new(self.root.salt), Vec::new());
-        for address in (header.address + 1..).take(header.payload_blocks as usize) {
-            payload.extend_from_slice(self.block(address)?.unwrap_or_default());
+        let key = SumKey::new(self.root.salt);
+        let has_payload = |reader: &mut Self| {
+            let mut payload = Vec::new();
+            for address in (header.address + 1..).take(header.payload_blocks as usize) {
+                payload.extend_from_slice(reader.block(address)?.unwrap_or_default());
+            }
+            io::Result::Ok(
+                contents_sum(key, &payload, &header.units, records) == header.payload_sum,
+            )
+        };
+        let look = |reader: &mut Self| has_payload(reader).ok().filter(|it| *it);
+        if !has_payload(self)? && self.read_again(header.address, look)?.is_none() {
+            return Ok(false);
         }
         let kept = header.units.iter().filter(|(unit, _)| !sink.is_lost(unit.drive));
         let units = kept.filter_map(|it| Some((&self.lease.drive(it.0.drive)?.device, *it)));
-        let matches = D::for_each(&Vec::from_iter(units), |device, &(unit, sum)| {
+        let units = Vec::from_iter(units);
+        let matches = |device: &D, &(unit, sum): &(Unit, _)| {
             read_now(device, unit.start().block, UNIT_BLOCKS).map(|data| key.sum(&data) == sum)
-        });
-        for is_match in matches {
-            if !is_match? {
+        };
+        for (is_match, (device, unit)) in D::for_each(&units, matches).into_iter().zip(&units) {
+            let look = || matches(device, unit).ok().filter(|it| *it);
+            if !is_match? && look_again(&[*device], look)?.is_none() {
                 return Ok(false);
             }
         }
-        Ok(contents_sum(key, &payload, &header.units, records) == header.payload_sum)
+        Ok(true)
     }
 
     fn frame_at(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {

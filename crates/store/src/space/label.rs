@@ -11,6 +11,9 @@ use crate::layout::{
     DriveId, DriveNumber, Geometry, RootHead, blocks, bytes, header, unseal_sector,
 };
 
+/// How often a start reads again what it would otherwise take for torn or damaged.
+const LOOKS: usize = 8;
+
 /// The start of the label, in every version to come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Format {
@@ -67,6 +70,31 @@ impl Label {
             header::LABELS.map(|copy| device.run(&mut Operation::write_sector(copy, self)));
         first.or(second)
     }
+
+    pub fn is_in(block: &[u8]) -> bool {
+        unseal_sector::<Self>(block).is_some()
+    }
+}
+
+/// For what a start has found wrong, and would give up unasked. It is `None` only if each of several
+/// more looks misses it, and the drives give their labels right in between. One that garbles those too
+/// says nothing of what it stores, which is an error.
+pub fn look_again<D: Device, T>(
+    devices: &[&D],
+    mut look: impl FnMut() -> Option<T>,
+) -> io::Result<Option<T>> {
+    let garbles = |device: &&D| {
+        let is_wrong = |at: &u64| read_now(*device, *at, 1).is_ok_and(|it| !Label::is_in(&it));
+        header::LABELS.iter().all(is_wrong)
+    };
+    let mut has_garbled = false;
+    for _ in 0..LOOKS {
+        has_garbled = has_garbled || devices.iter().any(garbles);
+        if let Some(found) = look() {
+            return Ok(Some(found));
+        }
+    }
+    if has_garbled { Err(io::ErrorKind::InvalidData.into()) } else { Ok(None) }
 }
 
 /// Only reads.

@@ -10,8 +10,7 @@ mod ledger;
 mod pool;
 mod roster;
 
-#[cfg(test)]
-pub use label::Label;
+pub use label::{Label, look_again};
 pub use lease::{DriveView, Footprint, Lease};
 pub use ledger::{ADMISSION_SLABS, Claim, Demand, DriveState, LEAP_SLABS_MIN, LOG_FLOOR_SLABS};
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};

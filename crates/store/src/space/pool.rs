@@ -120,6 +120,8 @@ struct Admin {
     unopened: Vec<String>,
     /// More than any label that the start read, though its drive may have been left out.
     least_joins: u64,
+    /// The drives whose labels are only in memory.
+    unlabelled: BTreeSet<String>,
 }
 
 impl<D: Device> Pool<D> {
@@ -136,9 +138,26 @@ impl<D: Device> Pool<D> {
         config: Config,
         seed: u64,
     ) -> Result<Self, PoolError> {
+        let cleared = drives.iter().map(|spec| spec.name.clone()).collect();
+        Self::open_warily(drives, roster, owner, shards, config, seed, &cleared)
+    }
+
+    /// The same, for a start that may have to wait. A drive that seems blank may be one that the node
+    /// misses, and only read as zeros for now. So unless all such drives are `cleared`, nothing is
+    /// written, and they stay [unlabelled](Self::unlabelled).
+    pub fn open_warily(
+        drives: Vec<DriveSpec<D>>,
+        roster: &Roster,
+        owner: u64,
+        shards: u16,
+        config: Config,
+        seed: u64,
+        cleared: &BTreeSet<String>,
+    ) -> Result<Self, PoolError> {
         assert!((1..=header::SHARDS_MAX).contains(&shards.into()));
         let random = Pcg64::seed_from_u64(seed);
-        let mut admin = Admin { random, unopened: Vec::new(), least_joins: 0 };
+        let mut admin =
+            Admin { random, unopened: Vec::new(), least_joins: 0, unlabelled: BTreeSet::new() };
         let mut found = Vec::new();
         for spec in drives {
             match read_label(&spec, owner) {
@@ -170,7 +189,8 @@ impl<D: Device> Pool<D> {
             check_belongs(&spec.name, label.as_ref(), identity, earlier)?;
         }
         let labelled = found.iter().filter(|(label, _)| label.is_some());
-        let shards = shards.max(shards_in_use(labelled.map(|(_, spec)| &spec.device)));
+        let in_use = shards_in_use(labelled.map(|(_, spec)| &spec.device));
+        let shards = shards.max(in_use).max(roster.shards());
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
         let boot = Pcg64::seed_from_u64(!seed).random();
         let mut may_hold_pool = admin.unopened.first().cloned();
@@ -212,6 +232,12 @@ impl<D: Device> Pool<D> {
         if let Some(name) = may_hold_pool.filter(|_| !has_store) {
             return Err(PoolError::MayHoldPool(name));
         }
+        // Without a roster, only the shards' indexes can say whether a drive is missed.
+        let misses_none =
+            pool.roster.absent(&pool.drive_ids()).is_empty() && (has_current || latest.is_none());
+        if !misses_none && unlabelled.iter().any(|spec| !cleared.contains(&spec.name)) {
+            pool.admin.lock().unlabelled = unlabelled.iter().map(|it| it.name.clone()).collect();
+        }
         for spec in unlabelled {
             try_admit(spec, None)?;
         }
@@ -222,6 +248,12 @@ impl<D: Device> Pool<D> {
             pool.ledger.lock().set_draining(*draining.first().ok_or(PoolError::NoDrive)?, false);
         }
         Ok(pool)
+    }
+
+    /// The drives that have been labelled only in memory. If there is any, the pool can be replayed,
+    /// but must be opened again before its stores are.
+    pub fn unlabelled(&self) -> BTreeSet<String> {
+        self.admin.lock().unlabelled.clone()
     }
 
     /// Adds a drive while the node runs. It is blank, or has been in this pool before; either way it
@@ -424,8 +456,10 @@ impl<D: Device> Pool<D> {
                 let others = ledger.drives().filter(|it| !it.has_failed && !it.is_suspect);
                 let others: Vec<_> = others.map(|it| it.label.id).collect();
                 drop(ledger);
-                others.into_iter().for_each(|id| drop(self.rewrite_label(id, |_| {})));
-                label.write(&device).map_err(failure)?;
+                if !admin.unlabelled.contains(&name) {
+                    others.into_iter().for_each(|id| drop(self.rewrite_label(id, |_| {})));
+                    label.write(&device).map_err(failure)?;
+                }
                 label
             }
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use crate::layout::DriveId;
+use crate::layout::{DriveId, header};
 
 /// One that is lost or old is made up from the shards' indexes, which know of the same drives.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,10 +16,12 @@ pub struct Roster {
     former: BTreeSet<DriveId>,
     /// It has given up drives whose ids it did not know.
     is_closed: bool,
+    /// So many shards have roots on the current drives, even if those now read as zeros.
+    shards: u16,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("`{0}` is not `closed`, nor `current` or `former` and a drive's id")]
+#[error("`{0}` is not `closed`, `shards` and a number, nor `current` or `former` and a drive's id")]
 pub struct BadRoster(String);
 
 impl Roster {
@@ -40,6 +42,14 @@ impl Roster {
     /// Whether the drive may be such a one.
     pub(crate) fn shuts_out(&self, drive: DriveId) -> bool {
         self.is_closed && !self.is_current(drive)
+    }
+
+    pub(crate) fn shards(&self) -> u16 {
+        self.shards
+    }
+
+    pub fn set_shards(&mut self, shards: u16) {
+        self.shards = shards;
     }
 
     /// These are the node's drives too, unless it has given them up.
@@ -64,6 +74,9 @@ impl fmt::Display for Roster {
         if self.is_closed {
             writeln!(f, "closed")?;
         }
+        if self.shards > 0 {
+            writeln!(f, "shards {}", self.shards)?;
+        }
         self.current.iter().try_for_each(|id| writeln!(f, "current {:016x}", id.0))?;
         self.former.iter().try_for_each(|id| writeln!(f, "former {:016x}", id.0))
     }
@@ -75,6 +88,11 @@ impl FromStr for Roster {
     fn from_str(text: &str) -> Result<Self, BadRoster> {
         let mut roster = Self::default();
         for line in text.lines() {
+            let shards = line.strip_prefix("shards ").and_then(|count| count.parse().ok());
+            if let Some(shards) = shards.filter(|it: &u16| u64::from(*it) <= header::SHARDS_MAX) {
+                roster.shards = shards;
+                continue;
+            }
             match line.split_once(' ').map(|(kind, id)| (kind, u64::from_str_radix(id, 16))) {
                 Some(("current", Ok(id))) => roster.current.insert(DriveId(id)),
                 Some(("former", Ok(id))) => roster.former.insert(DriveId(id)),

@@ -301,13 +301,16 @@ fn either_copy_of_the_label_or_the_root_will_do_but_one_is_needed() {
 }
 
 #[test]
-fn a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment() {
+fn a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment_once_repaired() {
     let mut rig = with_two_writes();
     damage(&mut rig.drive(), 11);
     rig.rest(9);
-    assert_eq!(rig.store.stats().written_back_segments, 1);
+    assert_eq!(rig.store.stats().written_back_blocks, 7);
+    assert_eq!(rig.store.stats().written_back_segments, 0);
     assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
     repair(&mut rig, &mut with_two_writes());
+    rig.rest(2);
+    assert_eq!(rig.store.stats().written_back_segments, 1);
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 }
 

@@ -22,6 +22,7 @@ pub const LOGS: u64 = DEVICE_BYTES_MAX / 2 / BLOCK_BYTES as u64;
 pub const HOMES: Range<u64> = 1024..LOGS;
 
 type Block = Box<[u8; BLOCK_BYTES]>;
+type Garbler = dyn FnMut(Range<u64>, &mut [u8]);
 type Filter = dyn Fn(&Operation) -> bool;
 
 #[derive(Clone, Default)]
@@ -71,6 +72,8 @@ pub struct Drive {
     pub reads_before_misread: u32,
     /// That read fails instead, if it is outside a queue.
     pub fails_misread: bool,
+    /// It may change what a read of these blocks gives. What is stored stays right.
+    pub garbles: Option<Box<Garbler>>,
     /// Every flush fails, also outside a queue.
     pub fails_flushes: bool,
     /// It is a block device of its size, and not a file system.
@@ -121,6 +124,7 @@ impl Drive {
             misread: None,
             reads_before_misread: 0,
             fails_misread: false,
+            garbles: None,
             fails_flushes: false,
             is_thick: false,
             has_bad_header: false,
@@ -233,13 +237,16 @@ impl Drive {
         let (Platter { blocks, before, blank }, numbers) = (&mut self.platter, covered(operation));
         match operation {
             Operation::Read { buffer, .. } => {
-                for (number, chunk) in numbers.zip(buffer.chunks_mut(BLOCK_BYTES)) {
+                for (number, chunk) in numbers.clone().zip(buffer.chunks_mut(BLOCK_BYTES)) {
                     chunk.copy_from_slice(blocks.get(&number).map_or(&[0; BLOCK_BYTES], |b| &**b));
                     if self.misread == Some(number) && self.reads_before_misread > 0 {
                         self.reads_before_misread -= 1;
                         continue;
                     }
                     chunk[0] ^= u8::from(self.misread.take_if(|bad| *bad == number).is_some());
+                }
+                if let Some(garble) = &mut self.garbles {
+                    garble(numbers, buffer);
                 }
             }
             Operation::Write { buffer, durable, .. } => {

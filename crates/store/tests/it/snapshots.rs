@@ -523,3 +523,23 @@ fn a_lost_page_brings_back_no_data_that_was_trimmed_twice() {
     rig.merge(VOLUME, peer.rig.gather(VOLUME, want));
     assert_eq!(rig.read(VOLUME, trimmed).map(|it| fills(&it)), Ok(vec![0]));
 }
+
+#[test]
+fn a_block_in_the_log_that_was_taken_for_damaged_keeps_its_place_and_its_mark_as_it_sinks() {
+    let mut it = Volume::new(Rig::tiny());
+    it.write(Blocks { first: 0, count: 4 });
+    let (id, later) = (it.take(), Blocks { first: 1, count: 1 });
+    it.write(later);
+    it.rig.flush();
+    it.rig = it.rig.lose_power();
+    let logged = it.rig.drive().find(&crate::rig::block(it.last_fill))[0];
+    let stored = it.rig.drive().platter.blocks[&logged].clone();
+    it.rig.drive().flip_bit(logged);
+    assert!(it.rig.read(VOLUME, later).is_err());
+    it.delete(id);
+    it.rig.rest(10);
+    assert_eq!(it.rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    it.rig.drive().platter.blocks.insert(logged, stored);
+    it.rig.rest(3);
+    assert_eq!(it.rig.read(VOLUME, later), Ok(payload(it.last_fill, 1)));
+}

@@ -1,0 +1,167 @@
+//! Drives that give wrong bytes for a while, though what they store is right.
+
+use baton_core::store::{Flawed, Store};
+use baton_known_bug::known_bug;
+use baton_proto::Blocks;
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::peer::{Content, Want};
+use baton_store::{Config, DriveState, Lack, Pool, Replayed, Roster};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+use crate::damage::{FIRST, SECOND, VOLUME, pass_a_checkpoint, with_two_writes};
+use crate::memory_disk::{Drive, MemoryDisk, MemoryQueue};
+use crate::rig::{Rig, block, payload, spec, write_entry};
+
+fn stick_a_bit(drive: &mut Drive) {
+    let flip = |_, data: &mut [u8]| data.chunks_mut(BLOCK_BYTES).for_each(|it| it[40] ^= 8);
+    drive.garbles = Some(Box::new(flip));
+}
+
+fn with_a_block_in_the_log_taken_for_damaged() -> Rig {
+    let mut rig = with_two_writes().lose_power();
+    stick_a_bit(&mut rig.drive());
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    rig
+}
+
+#[test]
+fn a_block_in_the_log_that_was_taken_for_damaged_is_given_to_repair_once_it_reads_right() {
+    let mut rig = with_a_block_in_the_log_taken_for_damaged();
+    rig.drive().garbles = None;
+    let patch = rig.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 });
+    assert_eq!(patch.blocks[0].content, Content::Data(payload(11, 1)));
+}
+
+#[test]
+fn a_block_in_the_log_outlasts_wrong_reads_checkpoints_and_a_restart() {
+    let mut rig = with_a_block_in_the_log_taken_for_damaged();
+    let before = rig.store.stats().checkpoints;
+    for fill in 1..100 {
+        rig.commit(VOLUME, Blocks { first: 256, count: 17 }, 1000 * fill);
+        rig.commit(VOLUME, Blocks { first: 272, count: 16 }, 1000 * fill);
+    }
+    rig.rest(40);
+    assert!(rig.store.stats().checkpoints > before + 1);
+    let mut rig = rig.restart(|drive| drive.garbles = None).unwrap();
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged[..4], [0, 1, 2, 3]);
+    rig.rest(8);
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+    assert!(rig.store.next_flaw(VOLUME, 0).is_none_or(|it| it.extent > 0));
+}
+
+#[test]
+fn a_block_in_the_log_that_stays_damaged_holds_up_no_drain() {
+    let mut rig = with_two_writes().lose_power();
+    let logged = rig.drive().find(&block(11))[0];
+    rig.drive().flip_bit(logged);
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    rig.pool.add(spec(1, MemoryDisk::new(2))).unwrap();
+    rig.pool.set_draining("0", true).unwrap();
+    let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
+    rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_page_outlasts_a_drive_that_gives_the_same_wrong_bit_in_every_read() {
+    assert_page_outlasts(stick_a_bit);
+}
+
+#[test]
+fn a_page_outlasts_a_drive_that_gives_the_same_wrong_bit_in_all_but_its_label() {
+    known_bug!("L52" fails with "the page is lost");
+    assert_page_outlasts(|drive| {
+        drive.garbles = Some(Box::new(|blocks, data| data[40] ^= u8::from(blocks.start > 0)));
+    });
+}
+
+fn assert_page_outlasts(garble: impl Fn(&mut Drive)) {
+    let mut rig = with_two_writes();
+    pass_a_checkpoint(&mut rig);
+    let mut rig = rig.lose_power();
+    garble(&mut rig.drive());
+    for _ in 0..2 {
+        assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+        rig.rest(35);
+    }
+    rig.drive().garbles = None;
+    let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 };
+    let given = rig.gather(VOLUME, want).blocks.pop().map(|it| it.content);
+    assert!(given == Some(Content::Data(payload(11, 1))), "the page is lost");
+}
+
+/// A drive whose last two writes are flushed and not applied. Each has a unit and a block.
+fn with_unapplied_writes() -> (MemoryDisk, Roster, impl Fn(Replayed<MemoryDisk>) -> bool) {
+    let mut rig = with_two_writes();
+    for fill in [100, 200] {
+        let blocks = Blocks { first: 16, count: 17 };
+        rig.store.append(VOLUME, write_entry(rig.next_index(VOLUME), blocks, fill));
+        rig.flush();
+    }
+    let mut roster = Roster::default();
+    roster.follow(rig.pool.drive_ids());
+    roster.set_shards(1);
+    let entries = rig.store.unapplied(VOLUME);
+    let has_all = move |replayed| {
+        let store = Replayed::open_all(vec![(replayed, MemoryQueue::default())]).unwrap().remove(0);
+        store.state(VOLUME).is_some() && store.unapplied(VOLUME) == entries
+    };
+    (rig.disks[0].clone(), roster, has_all)
+}
+
+/// On a copy of the drive, which begins to garble once its label has been read.
+fn replay(disk: &MemoryDisk, roster: &Roster, garble: impl Fn(&mut Drive)) -> Replayed<MemoryDisk> {
+    let copy = MemoryDisk::new(1);
+    copy.drive().platter = disk.drive().platter.clone();
+    let pool = Pool::open(vec![spec(0, copy.clone())], roster, 1, 1, Config::tiny(), 9).unwrap();
+    garble(&mut copy.drive());
+    let replayed = Replayed::new(&pool, 0).unwrap();
+    copy.drive().garbles = None;
+    replayed
+}
+
+#[test]
+fn a_start_gives_up_nothing_unasked_whenever_its_drive_begins_to_read_zeros() {
+    let (disk, roster, has_all) = with_unapplied_writes();
+    for good_reads in 0..200 {
+        for bad_reads in [2, 6, 20, 10_000] {
+            let replayed = replay(&disk, &roster, |drive| {
+                let mut reads = 0;
+                drive.garbles = Some(Box::new(move |_, data| {
+                    if (good_reads..good_reads + bad_reads).contains(&reads) {
+                        data.fill(0);
+                    }
+                    reads += 1;
+                }));
+            });
+            assert!(replayed.lacks().is_some() || has_all(replayed), "{good_reads} {bad_reads}");
+        }
+    }
+}
+
+#[test]
+fn a_start_gives_up_nothing_unasked_though_a_share_of_its_reads_are_zeros() {
+    let (disk, roster, has_all) = with_unapplied_writes();
+    for (seed, share) in (0..300).zip([0.2, 0.3, 0.5].into_iter().cycle()) {
+        let replayed = replay(&disk, &roster, |drive| {
+            let mut random = Pcg64::seed_from_u64(seed);
+            drive.garbles = Some(Box::new(move |_, data| {
+                if random.random_bool(share) {
+                    data.fill(0);
+                }
+            }));
+        });
+        assert!(replayed.lacks().is_some() || has_all(replayed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_shard_whose_roots_read_as_zeros_does_not_pass_for_a_new_one() {
+    let (disk, roster, _) = with_unapplied_writes();
+    let replayed = replay(&disk, &roster.to_string().parse().unwrap(), |drive| {
+        drive.garbles = Some(Box::new(|_, data| data.fill(0)));
+    });
+    assert_eq!(replayed.lacks(), Some(Lack::All));
+}
