@@ -140,6 +140,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md), [T10 and T11](bug-T10-slow-starts.md),
   [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md), [T14](bug-T14-paused-at-both-ends.md),
   [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16](bug-T16-nearly-full-with-slow-flushes.md), [T17](bug-T17-a-backlog-of-long-writes.md), [T18](bug-T18-everyone-far.md), [T21](bug-T21-a-start-read-block-by-block.md).
+  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md), [T18](bug-T18-everyone-far.md), [T21](bug-T21-a-start-read-block-by-block.md),
+  [T24](bug-T24-everyone-very-far.md), [T26](bug-T26-a-slow-transfer-and-a-second-fault.md).
 
 ## Replaced
 

@@ -10,7 +10,7 @@ An election was allowed 300 to 450 ms, whatever its two flushes took. So the can
 
 ## Fix
 
-An election is also allowed twice the replica's own flush, and twice the flush and the round trip of the quickest other voter, up to 4 s in all (`Election::election_time`). The last target does not count as that voter, since it may be the one that hangs.
+An election is also allowed twice the replica's own flush, and twice the flush and the round trip of the quickest other voter, up to 4 s in all (`Election::election_time`). The last target counts as that voter only if no other is in reach, since it may be the one that hangs.
 
 ## Tests
 
@@ -32,6 +32,6 @@ Both were then run, and showed:
 - With flushes of 200 ms, a busy target did not hand over. A transfer is now also allowed four of its successor's flushes and round trips, up to 4 s, and I/O waits meanwhile.
   `a_busy_target_hands_over_though_every_disk_is_slow`.
 
-Those two changes are not yet reviewed.
-
 A tester read both changes and found nothing unsafe. With six busy volumes, a killed target cost up to 9.0 s on drives late by 900 ms, and a drain 8.1 s. At 700 ms an orderly stop cost 5.6 s. No lost vote was staged. **Left (T26):** a drain during which another node dies waits up to 11.7 s at 900 ms, and 7.7 s at 700 ms. An earlier build passed 10 s there too.
+
+[T26](bug-T26-a-slow-transfer-and-a-second-fault.md)'s fix changes both timers again.

@@ -42,3 +42,5 @@ While every heartbeat of most of its peers takes over 100 ms, a shard must be fo
 ## Review
 
 A tester made 36 runs of workloads on real processes with the fix. A sick node lost all its targets, once each, in all 10 that had one: distant, lossy, narrow, creeping or on a slow drive; with three nodes or six; a whole rack; and a slow drive while all nodes were 120 ms apart. No node was called sick in 26 runs with everyone 96 to 820 ms apart, suddenly or on and off. The old code called one sick in 1 of 18 runs at 820 ms. At that distance both stall for about 10 s (T24), and some targets failed over in 6 runs of 18, against 1 of 18 before. That difference was not traced.
+
+[T24](bug-T24-everyone-very-far.md) has more runs at 820 ms. In one of those, a node's metrics did show it as sick, in one sample of those taken each second.

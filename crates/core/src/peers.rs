@@ -52,6 +52,8 @@ pub struct Peer {
     /// As proved by a round trip.
     life: Option<Life>,
     touch: Touch,
+    /// Its port has refused a connection, and it has not been heard since.
+    is_gone: bool,
     /// When it last ceased to be lost.
     found_at: Time,
     health: Health,
@@ -86,6 +88,10 @@ impl Peer {
 
     pub fn touch(&self) -> Touch {
         self.touch
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.is_gone
     }
 
     pub fn found_at(&self) -> Time {
@@ -261,6 +267,7 @@ impl Peers {
         let peer = self.peers.entry(shard).or_default();
         let (old_life, old_touch, old_verdict) = (peer.life, peer.touch, peer.verdict);
         let was_stuck_for = peer.stuck_seconds();
+        peer.is_gone = false;
         peer.link.count(heartbeat.segments);
         let heard = Heard { life, sent: heartbeat.sent, arrived: now };
         let previous = peer.to_echo.replace(heard).filter(|old| old.life == life);
@@ -305,7 +312,7 @@ impl Peers {
 
     pub fn hear_replica(&mut self, now: Time, shard: ShardId, body: &Body) {
         let Some(peer) = self.peers.get_mut(&shard) else { return };
-        peer.spoke_at = now;
+        (peer.spoke_at, peer.is_gone) = (now, false);
         if matches!(body, Body::Append { entries, .. } if !entries.is_empty()) {
             peer.link.handle_data();
         }
@@ -323,7 +330,7 @@ impl Peers {
     /// Its process is gone, so there is no need to wait out the silence.
     pub fn refused(&mut self, now: Time, shard: ShardId) {
         if let Some(peer) = self.peers.get_mut(&shard) {
-            peer.echoed = now;
+            (peer.echoed, peer.is_gone) = (now, true);
             if std::mem::take(&mut peer.touch) != Touch::Lost {
                 self.changed.push(shard);
             }

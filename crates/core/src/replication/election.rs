@@ -147,6 +147,8 @@ pub struct Election {
     stand_at: Option<Time>,
     /// Until then an election is under way, ours or one that we back, and we start no other.
     patient_until: Time,
+    /// Whose election that is, if it has asked for our vote.
+    candidate: Option<ShardId>,
     /// When to repeat a request for votes, which may have been lost with a connection.
     repeat_at: Time,
     tries: u32,
@@ -221,10 +223,12 @@ impl Election {
     /// An election takes two round trips. The candidate flushes its vote and then the voter does,
     /// each behind a flush that is under way.
     fn election_time(&self, cx: &Context, group: &Group) -> Duration {
-        let voters =
-            group.other_voters().filter(|it| self.followed.is_none_or(|old| old.id != it.id));
-        let voters = voters.filter_map(|voter| cx.peers.reach(voter));
-        let quickest = voters.map(|peer| peer.round_trip() + flush(peer.health())).min();
+        let voters = group.other_voters().filter_map(|voter| {
+            // The last target may be the one that hangs, so it counts only if no other is in reach.
+            let is_old = self.followed.is_some_and(|old| old.id == voter.id);
+            cx.peers.reach(voter).map(|peer| (is_old, peer.round_trip() + flush(peer.health())))
+        });
+        let quickest = voters.min().map(|(_, time)| time);
         let slowness = 2 * (flush(cx.health()) + quickest.unwrap_or_default());
         ELECTION_TIME + cx.peers.monitor().slack() + slowness.min(SLOWNESS_MAX)
     }
@@ -302,6 +306,10 @@ impl Election {
             escape.note_sickness(cx.now, ailment);
             // Nothing else tells us when the reason to stay has gone.
             group.wake_after(cx, LASTING / 2);
+        }
+        // A candidate that is only silent may yet win, and another election would then depose it.
+        if self.candidate.take_if(|it| cx.peers.get(*it).is_some_and(Peer::is_gone)).is_some() {
+            self.patient_until = self.patient_until.min(cx.now);
         }
         let is_orphan = self.wants_target(cx, group);
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
@@ -382,6 +390,7 @@ impl Election {
             if group.raft.state == StateRole::PreCandidate {
                 group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
             }
+            self.candidate = None;
             self.be_patient(cx, group);
         }
         true
@@ -403,6 +412,12 @@ impl Election {
         }
         // The target may have come back while the pre-vote was on its way.
         round == Round::Vote || !granted || self.should_stand(cx, group)
+    }
+
+    /// A replica on this shard has begun a real election.
+    pub fn hear_candidate(&mut self, cx: &mut Context, group: &Group, shard: ShardId) {
+        self.be_patient(cx, group);
+        self.candidate = Some(shard);
     }
 
     /// Gives a real election, which has just begun here, the time to finish.
@@ -457,6 +472,7 @@ impl Election {
     }
 
     fn stand(&mut self, cx: &mut Context, group: &mut Group) {
+        self.candidate = None;
         self.back_off(cx);
         self.hold_still(cx, group);
         self.cause = match self.followed {

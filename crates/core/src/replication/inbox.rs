@@ -184,7 +184,7 @@ impl Replica {
                         return;
                     }
                 } else if epoch > group.epoch() {
-                    election.be_patient(cx, group);
+                    election.hear_candidate(cx, group, sender);
                 }
                 group.receive(cx, envelope);
             }

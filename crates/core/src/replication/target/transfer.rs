@@ -19,6 +19,8 @@ use crate::tuning::ELECTION_TIME;
 pub struct Transfer {
     to: ReplicaId,
     until: Time,
+    /// How long the successor is given to ask for votes, once it has been told to.
+    vote_time: Duration,
     told: bool,
     pub caller: Option<Caller>,
 }
@@ -94,7 +96,8 @@ impl Target {
             4 * (Duration::from_micros(peer.health().flush_us.into()) + peer.round_trip())
         });
         let until = cx.now + ELECTION_TIME + slowness.min(SLOWNESS_MAX);
-        self.transfer = Some(Transfer { to: to.id, until, told: false, caller });
+        let vote_time = ELECTION_TIME + slowness.min(SLOWNESS_MAX / 2);
+        self.transfer = Some(Transfer { to: to.id, until, vote_time, told: false, caller });
         group.wake_by(cx, until);
         true
     }
@@ -107,13 +110,18 @@ impl Target {
             self.followers.get(transfer.to).is_some_and(|f| f.progress(group).matched == last);
         if has_all && group.applied == last {
             transfer.told = true;
+            // A write that is admitted before it has flushed its vote costs it the election.
+            transfer.until = transfer.until.max(cx.now + transfer.vote_time);
             cx.stats.transfers += 1;
             group.tell(cx, transfer.to, Body::TakeOver);
         }
     }
 
     pub(super) fn watch_transfer(&mut self, cx: &mut Context, group: &mut Group) {
-        let expired = self.transfer.take_if(|transfer| transfer.until <= cx.now);
+        // A successor that has been told may be standing, though we have lost touch with it.
+        let is_lost = |id| group.member(id).is_none_or(|member| cx.peers.reach(member).is_none());
+        let expired =
+            self.transfer.take_if(|it| it.until <= cx.now || (!it.told && is_lost(it.to)));
         if expired.is_some() {
             self.failed_transfers += 1;
             self.next_transfer = cx.now + 3 * ELECTION_TIME;
