@@ -4,6 +4,7 @@
 
 A tester gave each node's folder a quota, played by FUSE. At the quota, writes and trims got no answer, and deleting a volume did not help.
 And where one of two drives failed only its allocations, with EIO, the node's writes hung beside a sound drive, and `baton status` named neither.
+The simulator's seed 1400016867 met it too: a new drive died before it had any stock, and a shard's log waited for that for good.
 
 ## Cause
 

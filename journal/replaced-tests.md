@@ -843,3 +843,11 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | `a_patch_that_reaches_a_frozen_layer_is_caught` | It searched 2,000 random runs, of which 2 in 1,200 catch that bug. So it took minutes, and any change could leave it with none. By reading, only a patch for a *damaged* block has versions from beyond a snapshot, and the runs' act for this race damages nothing. | A scenario stages that, and the same judge must catch it, in under a second. Its twin runs without the bug. It no longer shows that random runs find this bug. | Not yet reviewed |
 | `a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment` | It demanded that the segment go before any repair, which is [L50](bug-L50-wrong-reads-of-the-log.md). | The segment must stay until the repair, and go after it. It also counts the blocks that went home. | Not yet reviewed |
 | `a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too` | It lost its page by garbling every read, which no longer loses one. | The drive's label reads right meanwhile. Its demands are the same. | Not yet reviewed |
+
+## Running nodes with dead drives, and a node with no label left
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The simulator's last demand for progress | It took only a stopped node for [away](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Not yet reviewed |
+| The same | It let the operator trust disks if a stopped node had entries that no other had, and not if that node ran (seed 1400009063). | It does for both. The running one must be away as above, and want a write-off. | Not yet reviewed |
+| The simulator's start of a node | It let the operator erase a node's only drive once rot had destroyed both its labels, and called the same refusal wrong on two such drives (seed 1400008273). | Both labels must be destroyed on every drive. | Not yet reviewed |

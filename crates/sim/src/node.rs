@@ -243,13 +243,13 @@ impl Node {
                 self.drive(bay).into_iter().for_each(|mut it| it.replace(Image::default()));
                 self.open(approval, dice)
             }
-            // The same, if a sector beside them can't be read, and the node has no other drive.
+            // The same, if a sector beside them can't be read, on each of the node's drives.
             Err(error)
                 if matches!(error.downcast_ref(), Some(PoolError::NoDrive))
-                    && let [bay] = self.bays()[..]
                     && self.drives().all(|it| it.are_both_labels_spoiled())
-                    && self.damaged.remove(&bay) =>
+                    && self.drives.keys().all(|bay| self.damaged.contains(bay)) =>
             {
+                self.damaged.clear();
                 self.drives().for_each(|mut it| it.replace(Image::default()));
                 self.open(approval, dice)
             }

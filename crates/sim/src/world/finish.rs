@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use baton_core::store::Store;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Blocks, VolumeCopy, VolumeId};
+use baton_proto::{Blocks, Time, VolumeCopy, VolumeId};
+use baton_store::DriveState;
 
 use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
@@ -18,15 +19,18 @@ const PROGRESS: Duration = ms(10_000);
 pub(super) const REPAIR: Duration = ms(20_000);
 /// How often the costlier conditions are tried.
 const GLANCE: Duration = ms(50);
+/// What a write-off may take beyond P4's bound: a drive's 10 s count from its first failure.
+const WRITE_OFF_LAG: Duration = ms(1000);
 const SWEEPS: usize = 3;
 
 impl World {
     pub fn finish(mut self) -> Verdict<Self> {
         self.breach.clone()?;
         self.heal()?;
-        match self.demand_progress() {
+        match self.demand_progress_after_write_offs() {
             Err(Violation { promise: Promise::Progress, .. })
-                if self.may_a_last_copy_be_away() && self.is_waiting_after_a_reboot() =>
+                if (self.may_a_last_copy_be_away() || self.may_a_dead_drive_have_a_last_copy())
+                    && self.is_waiting_after_a_reboot() =>
             {
                 self.trust_disks();
                 self.demand_progress()?;
@@ -140,6 +144,62 @@ impl World {
         })
     }
 
+    /// A running node wants to write off a dead drive, and has entries that no other has, of a volume
+    /// that waits for it.
+    fn may_a_dead_drive_have_a_last_copy(&self) -> bool {
+        let is_ahead = |node: Pid, volume| {
+            let is_own = |shard| self.layout.machine_of(self.layout.pid_of(shard)) == node;
+            let (own, others): (Vec<_>, Vec<_>) =
+                self.copies_of(volume).into_iter().partition(|(shard, _)| is_own(*shard));
+            others.iter().any(|(_, it)| it.is_in_doubt)
+                && own.iter().any(|(_, own)| others.iter().all(|(_, it)| it.last < own.last))
+        };
+        self.node_pids().any(|node| {
+            self.node(node).wants_write_off()
+                && self.is_away_for_a_dead_drive(node)
+                && self.volumes().into_iter().any(|volume| is_ahead(node, volume))
+        })
+    }
+
+    /// It runs, but has yet to write off a dead drive, and so one of its shards can't flush the answer
+    /// that a replica on another node is waiting for after a reboot.
+    pub(super) fn is_away_for_a_dead_drive(&self, node: Pid) -> bool {
+        let is_dead = |bay| {
+            self.drive_state(node, bay).is_some_and(|it| it != DriveState::Failed)
+                && self.node(node).drive(bay).is_some_and(|it| it.is_dead())
+        };
+        let is_awaited = |pid: Pid| {
+            let others = self.waiting_in_doubt().into_iter().filter(|&it| it != pid);
+            let reports = Vec::from_iter(others.filter_map(|it| Some(self.shard(it)?.report())));
+            let mut named = reports.iter().flat_map(|it| it.in_doubt.first.iter());
+            let is_stuck = |it: &baton_proto::admin::Report| {
+                Duration::from_micros(it.health.flush_us.into()) > PROGRESS / 2
+            };
+            self.shard(pid).is_some_and(|it| is_stuck(it.report()))
+                && named.any(|&it| self.placement(it).contains(&pid))
+        };
+        self.bays(node).into_iter().any(is_dead)
+            && self.layout.siblings(node).any(is_awaited)
+            && self.is_waiting_after_a_reboot()
+    }
+
+    /// A node that is away for a dead drive is back once it has written that off. The bound counts from then.
+    fn demand_progress_after_write_offs(&mut self) -> Verdict {
+        let healed_at = self.now;
+        let verdict = self.demand_progress();
+        if !matches!(verdict, Err(Violation { promise: Promise::Progress, .. })) {
+            return verdict;
+        }
+        let (is_away, deadline) = (Self::is_away_for_a_dead_drive, self.now + WRITE_OFF_LAG);
+        while self.now < deadline && self.node_pids().any(|node| is_away(self, node)) {
+            self.run_for(GLANCE)?;
+        }
+        match self.losses.awaited_write_off.filter(|at| *at > healed_at) {
+            Some(at) => self.demand_progress_since(at),
+            None => verdict,
+        }
+    }
+
     /// One volume's wait excuses no other VM's, but for a clone that still fills from it.
     fn is_waiting_after_a_reboot(&self) -> bool {
         let waiting = self.waiting_in_doubt();
@@ -176,8 +236,12 @@ impl World {
 
     /// Every move ends, every request is answered, and each volume takes a new write.
     fn demand_progress(&mut self) -> Verdict {
-        let healed_at = self.now;
-        self.demand(PROGRESS, "a move has not ended", Self::are_vms_settled)?;
+        self.demand_progress_since(self.now)
+    }
+
+    fn demand_progress_since(&mut self, healed_at: Time) -> Verdict {
+        let left = PROGRESS.saturating_sub(self.now - healed_at);
+        self.demand(left, "a move has not ended", Self::are_vms_settled)?;
         for volume in self.volumes() {
             self.request(Verb::Write, volume, 0..BLOCK_SECTORS);
         }

@@ -368,3 +368,15 @@ fn a_home_that_is_written_before_the_log_has_settled_is_caught() {
     Bug::plant_in_thread(Some(Bug::HomeBeforeSettled));
     tell(cut_power_just_after_write_back);
 }
+
+/// The node runs, but can't flush its answer to the one that has rebooted. So it is away until then.
+#[test]
+fn a_reboot_beside_a_log_on_a_dead_drive_waits_only_for_the_write_off() {
+    tell_of_drives(3, |world| {
+        world.kill_drive(NODE, 0);
+        world.inflict(Fault::PowerOff(2), ms(1));
+        let is_out = |world: &World| world.drive_state(NODE, 0) == Some(DriveState::Failed);
+        wait(world, ms(11_000), "the drive is written off", is_out)?;
+        drain(world, STALL_MAX)
+    });
+}
