@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16](bug-T16-nearly-full-with-slow-flushes.md), [T17](bug-T17-a-backlog-of-long-writes.md), [T18](bug-T18-everyone-far.md), [T21](bug-T21-a-start-read-block-by-block.md).
   [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md), [T18](bug-T18-everyone-far.md), [T21](bug-T21-a-start-read-block-by-block.md),
   [T24](bug-T24-everyone-very-far.md), [T26](bug-T26-a-slow-transfer-and-a-second-fault.md).
+  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md), [T18](bug-T18-everyone-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md), [T21](bug-T21-a-start-read-block-by-block.md).
 
 ## Replaced
 

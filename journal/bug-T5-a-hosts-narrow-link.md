@@ -41,12 +41,34 @@ A fixed patience of 2 to 4 s was tried first, and left waits of 10.1 to 15.4 s a
 
 Each figure is one run. Those of real processes are of debug builds on a very busy machine, with BBR unless it says otherwise.
 
+## The second fix
+
+- **A full link passed for quick.** Only a silent path was pinged, and a full link keeps bringing answers. So in the run that had got worse, nothing was paced at all. A path is now also pinged every 250 ms while a request has waited that long.
+  That run's longest wait is 7.2 s, and the one at 6 MB/s has 11.2 s.
+- **CUBIC.** A connection that repeats a segment with a round trip of 100 ms or more changes from CUBIC to BBR, as the outside check proposed. Its `narrow-host-cubic` went from 39 and 40 s to 12, 15 and 19 s.
+  On connections that are made after the link has changed, it had 5.7, 7.1 and 12.2 s.
+- The pace is bounded by the link's own queue, since [T25](bug-T25-pacing-for-a-slow-disk.md).
+
+Two more designs were tried for the cut path at 6 MB/s, and left out. Pacing closer to the slowest disk's rate gave 9.2 to 12.4 s, and would be slow to end.
+Pacing harder while pings queue gave 7 to 11 s. But it took loss for a queue: the run with 25% of loss went from 7.7 to 10.0 s and more.
+
 ## What is left
 
-- **CUBIC on a far and lossy link.** The wait is the whole fault. The review found the same with bare TCP connections.
-- **A cut path besides.** The relay's connection carries two nodes' disks, with one connection's share of the link. At 6 MB/s the least pace that the others keep still fills the link,
-  and the detour's own requests stand in the same queue. Next to try: spread a node's disks over all their followers, and bound what the whole host has in flight by the link's rate.
-- **Links that drop a fifth of their packets from a short queue** were not measured again. The review had 26 to 30 s there, 14 to 15 with its trial, and 12 to 14 with bare TCP.
+These are the longest waits in seconds, one for each run, of the review's 80 disks with real processes and a debug build on a busy machine. They offer 1.5 times a link of 48 Mbit/s, which has just become 200 ms long.
+The floor is the same requests on 12 bare connections, to a server that answers at once. When its path is cut, it moves those requests to two other connections with no delay.
+
+| | Bare TCP | Baton |
+| --- | --- | --- |
+| 4% of loss | 10.0, 10.2, 12.9 | 9.4, 9.9, 10.4, 11.3 |
+| The same, where CUBIC is the default | 37.9, 38.1, 38.4 | 13.7, 15.7, 16.4 † |
+| The same with BBR, and a queue of 3 ms, which drops 30% | 26.1, 27.1, 27.4 | 32.8, 33.7, 36.2 † |
+| No loss, and one path cut | 8.9, 9.5, 12.6 | 8.8, 9.2, 9.9, 13.5 |
+
+† With an earlier and tighter form of T25's bound.
+
+- **A cut path** straddles 10 s, as its floor does. The detour stands in the link's queue twice, once to find the way and once with the requests. The relay's connection then carries two nodes' disks.
+  Left to try: spread a node's disks over all their followers.
+- **The outside check's `narrow-host`** had 5.8, 7.2, 10.1, 10.2 and 13.4 s with the second fix, and 8.2, 10.4 and 15.8 s without. The likely cause is that BBR keeps a path's former round trip for 10 s. No floor was measured for that load.
 - **T8's other half: drives that carry a quarter of the load.** It has [its own file](bug-T8-drives-that-carry-a-quarter.md).
 
 ## Tests
@@ -57,14 +79,19 @@ These failed without the fix:
 - `a_host_whose_link_is_too_small_far_and_lossy_sends_little_twice_and_keeps_p4`
 - `a_host_that_is_starved_of_cpu_starves_no_vms_queue`
 
-`a_distant_host_still_goes_round_a_path_that_is_cut` bounds the patience. The two tests named `…_keeps_p4_with_a_path_cut` are marked as T5.
+`a_distant_host_still_goes_round_a_path_that_is_cut` bounds the patience. Of the two tests named `…_keeps_p4_with_a_path_cut`, the one at 6 MB/s is still marked as T5.
+The other failed without the second fix, and so did `a_connection_that_is_far_and_lossy_leaves_cubic_for_bbr`.
 
 ## Cost
 
 - A host that is 100 ms from its nodes goes round a cut path 2 to 7 s later.
-- While a host is paced, its quick disks are slowed, to as few as 6 requests a second. One slow disk can cause that on a distant host whose link has room.
+- While a host is paced, its quick disks are slowed, to as few as 6 requests a second.
+- A path whose requests wait for over 250 ms carries four more pings a second.
+- A connection keeps BBR until it closes. BBR yields less to other traffic than CUBIC does.
 - The pace takes a VM's queue to hold 32 requests. A deeper one waits longer in proportion.
 
 ## Review
 
 **Broken (T25):** a tester put one VM's disk on slow drives, and stopped the agent for 0.5 s in every 2.5 s. Another VM's disk, on nodes that were well, then waited 12 to 19 s for a write of 32 MiB or 128 small reads. It had waited 0.7 s before the fix. On a host 120 ms away with room on its link, it waited up to 6.9 s. The narrow links were not run again, and the patience for detours was only read.
+
+T25 has been fixed since. The second fix is not yet reviewed.

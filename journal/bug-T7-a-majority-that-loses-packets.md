@@ -29,7 +29,20 @@ The bare connection had Baton's former socket options. It carried a like mix of 
 ## What is left
 
 At 30% the bare connection needs over 10 s too. On an older kernel, 20% is enough. The simulator's TCP has such a kernel's timeouts, so
-`no_request_waits_ten_seconds_beside_a_dead_node_and_one_that_loses_a_fifth` is still marked. A second connection for what is overdue, which the review proposed, has not been tried.
+`no_request_waits_ten_seconds_beside_a_dead_node_and_one_that_loses_a_fifth` is still marked.
+
+Three more designs were measured, with the same load and faults on a busy machine. An older kernel was played by leaving out both of Linux 6.15's options, which the bare connections here lack too.
+
+| The longest wait of each run, s | 20%, as on an older kernel | 30% |
+| --- | --- | --- |
+| One bare connection | 13, 13, 27; with CUBIC 9, 12, 15 | 19, 38, 55 |
+| Baton | 13, 14, 16, 16, 17, 17, 22 | 11, 11, 16, 17 |
+| Baton, with a fresh connection after 0.7 s of timeouts and not 3 s | 12, 12, 14, 19, 19, 22, 22 | 12, 17, 21, 21 |
+| Baton, with `TCP_THIN_LINEAR_TIMEOUTS` | 11, 23, 28 | |
+| Two bare connections, the second for what has waited 1 s | 5, 5, 8 | 15, 22, 24 |
+
+Neither change to Baton helped, and neither was kept. **A second connection was tried on bare TCP only.** It would help at 20% on an older kernel, and would not keep P4 at 30%.
+It was not built, since each link delivers in order: both ends would have to number, hold and reorder every message.
 
 ## Cost
 

@@ -851,3 +851,8 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's last demand for progress | It took only a stopped node for [away](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Not yet reviewed |
 | The same | It let the operator trust disks if a stopped node had entries that no other had, and not if that node ran (seed 1400009063). | It does for both. The running one must be away as above, and want a write-off. | Not yet reviewed |
 | The simulator's start of a node | It let the operator erase a node's only drive once rot had destroyed both its labels, and called the same refusal wrong on two such drives (seed 1400008273). | Both labels must be destroyed on every drive. | Not yet reviewed |
+## T5's mark
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Not yet reviewed. |

@@ -10,7 +10,7 @@ use mio::net::TcpStream;
 use crate::fault::Fault;
 use crate::frame::{self, Deframer, Framer, GREETING_BYTES_MAX};
 use crate::greeting::Greeting;
-use crate::loss::Loss;
+use crate::loss::{self, Loss};
 use crate::socket::{self, Delivery};
 use crate::tls::Tls;
 
@@ -128,6 +128,9 @@ impl Connection {
             if let Some(timeout) = self.loss.least_timeout(sample.round_trip) {
                 socket::set_least_timeout(&self.stream, timeout);
             }
+        }
+        if loss::is_far_and_lossy(TcpSample { segments, ..sample }) {
+            socket::replace_cubic(&self.stream);
         }
         let segments = self.loss.without_own_repeats(segments, needless);
         Ok((delivery, TcpSample { segments, ..sample }))

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_proto::health::Segments;
+use baton_proto::health::{Segments, TcpSample};
 
 use crate::socket::USUAL_TIMEOUT;
 
@@ -17,6 +17,8 @@ const LOSSES_MIN: f32 = 3.0;
 /// Under steady loss, several in a row are no sign of a glitch.
 const PATIENCE: Duration = Duration::from_secs(3);
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(5);
+/// With a round trip this long, a window that each loss cuts takes seconds to grow back.
+const FAR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Loss {
@@ -56,6 +58,11 @@ impl Loss {
     pub fn least_timeout(&self, round_trip: Duration) -> Option<Duration> {
         self.is_steady.then_some(round_trip.max(SHORTEST_TIMEOUT))
     }
+}
+
+/// Whether the connection needs a congestion control that keeps its rate through losses.
+pub(crate) fn is_far_and_lossy(sample: TcpSample) -> bool {
+    sample.round_trip >= FAR && sample.segments.retransmitted > 0
 }
 
 #[cfg(test)]

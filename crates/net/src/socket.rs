@@ -63,6 +63,15 @@ pub(crate) fn set_least_timeout(stream: &TcpStream, timeout: Duration) {
     let _ = set_option(&SockRef::from(stream), libc::IPPROTO_TCP, TCP_RTO_MIN_US, micros);
 }
 
+/// CUBIC, Linux's default, takes each loss for congestion. At 200 ms and 4% it leaves nineteen twentieths
+/// of a link idle. Any other algorithm is the operator's choice, and stays. So does CUBIC if BBR is missing.
+pub(crate) fn replace_cubic(stream: &TcpStream) {
+    let socket = SockRef::from(stream);
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"cubic")) {
+        let _ = socket.set_tcp_congestion(b"bbr");
+    }
+}
+
 /// What has become of the bytes written to a socket.
 pub(crate) enum Delivery {
     Complete,

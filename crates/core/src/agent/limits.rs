@@ -25,6 +25,8 @@ pub const FLIGHTS_MIN: usize = 4;
 pub const VM_QUEUE_DEPTH: usize = 32;
 /// The longest that such a queue is made to wait for other disks' sake, however slow they are.
 pub const PACED_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Nor does it wait longer than this many times the queue that pings meet on the host's link.
+pub const PACED_WAIT_IN_QUEUES: u32 = 16;
 /// The longest that a stall is waited out on a slow link, before a detour is taken after all.
 pub const DETOUR_WAIT_MAX: Duration = Duration::from_secs(7);
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.

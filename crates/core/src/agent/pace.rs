@@ -5,6 +5,8 @@
 //! So once some VM's queue has stood for long, and many paths are slow or the agent's own turns come
 //! late, no disk starts requests more than twice as often as the slowest has them answered. That
 //! leaves the link to the slow ones, which may send a whole queue whatever their credit.
+//!
+//! The pace is no slower than the link's own queue and the agent's own lateness call for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +14,7 @@ use std::time::Duration;
 use baton_proto::Time;
 use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 
-use super::limits::{DETOUR_WAIT_MAX, PACED_WAIT_MAX, VM_QUEUE_DEPTH};
+use super::limits::{DETOUR_WAIT_MAX, PACED_WAIT_IN_QUEUES, PACED_WAIT_MAX, VM_QUEUE_DEPTH};
 use super::paths::Paths;
 use crate::tuning::{FETCH_TIME, STUCK_AFTER};
 
@@ -22,6 +24,8 @@ pub struct Shortage {
     weighed_at: Time,
     /// Until then the agent counts as starved of CPU.
     starved_until: Time,
+    /// How late the turn was that showed it.
+    lateness: Duration,
     patience: Duration,
     interval: Option<Duration>,
 }
@@ -29,8 +33,8 @@ pub struct Shortage {
 impl Shortage {
     /// A turn that was due at `due` has come.
     pub fn note_turn(&mut self, now: Time, due: Option<Time>) {
-        if due.is_some_and(|due| due + SILENCE <= now) {
-            self.starved_until = now + STUCK_AFTER;
+        if let Some(due) = due.filter(|&due| due + SILENCE <= now) {
+            (self.starved_until, self.lateness) = (now + STUCK_AFTER, now - due);
         }
     }
 
@@ -47,7 +51,10 @@ impl Shortage {
         };
         let is_short = is_link_slow || now < self.starved_until;
         let longest = is_short.then(|| waits.max()).flatten().filter(|&wait| wait >= FETCH_TIME);
-        self.interval = longest.map(|wait| (wait / 2).min(PACED_WAIT_MAX) / VM_QUEUE_DEPTH as u32);
+        // The slowest may be waiting for its own drives, and then gains nothing from the others' delay.
+        let lateness = if now < self.starved_until { self.lateness } else { Duration::ZERO };
+        let most = (PACED_WAIT_IN_QUEUES * paths.shared_queue(now) + lateness).min(PACED_WAIT_MAX);
+        self.interval = longest.map(|wait| (wait / 2).min(most) / VM_QUEUE_DEPTH as u32);
     }
 
     /// How long a stall must last before a detour is taken. On a slow link each path stalls now and
