@@ -101,7 +101,9 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L38](bug-L38-a-clone-and-a-trusted-disk.md),
   [L39](bug-L39-no-drive-mounted.md), [L40](bug-L40-a-stale-tombstone.md), [L41](bug-L41-a-returning-disk-was-erased.md),
   [L42](bug-L42-a-stale-copy-is-resumed.md), [L43](bug-L43-garbled-reads.md), [L44](bug-L44-a-partial-list.md),
-  [L45](bug-L45-undated-tombstones.md).
+  [L45](bug-L45-undated-tombstones.md), [L46](bug-L46-another-clusters-socket.md), [L47](bug-L47-a-drive-written-off-unseen.md),
+  [L48](bug-L48-a-use-under-an-earlier-grant.md), [L49](bug-L49-zeros-passed-for-blank.md), [L50](bug-L50-wrong-reads-of-the-log.md),
+  [L51](bug-L51-garbled-reads-cut-a-log.md), [L52](bug-L52-a-page-that-seems-rotten.md).
 - **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
@@ -115,13 +117,21 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [W33](bug-W33-a-salvage-lost-labels.md), [W34](bug-W34-a-recovered-drive-is-written-off.md), [W35](bug-W35-images-that-have-changed.md),
   [W36](bug-W36-answers-without-exports.md), [W37](bug-W37-old-replicas-refuse-a-snapshot.md), [W38](bug-W38-a-written-off-fill-loses-zeros.md),
   [W39](bug-W39-a-save-in-one-slot.md), [W40](bug-W40-a-stale-disk-hides-a-move.md), [W41](bug-W41-a-stale-claim-to-be-whole.md),
-  [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md), [W44](bug-W44-a-list-misses-a-switch.md).
+  [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md), [W44](bug-W44-a-list-misses-a-switch.md),
+  [W45](bug-W45-a-drain-of-a-node-that-is-being-removed.md), [W46](bug-W46-a-removal-with-nowhere-to-go.md), [W47](bug-W47-a-late-export-undid-limits.md),
+  [W48](bug-W48-a-drain-beside-unfit-replicas.md), [W49](bug-W49-a-sparse-reimage.md), [W50](bug-W50-three-outcomes-of-the-script.md),
+  [W51](bug-W51-eio-from-a-full-device.md), [W52](bug-W52-served-volumes-called-unavailable.md), [W53](bug-W53-a-write-past-the-end.md),
+  [W54 and H40](bug-W54-H40-a-replaced-machine-returns.md), [W55](bug-W55-sockets-that-have-moved.md), [W56](bug-W56-two-removals-in-one-rack.md),
+  [W57](bug-W57-a-recorded-growth-was-lost.md), [W58](bug-W58-a-host-that-has-yet-to-rejoin.md), [W59](bug-W59-a-report-got-an-earlier-epoch.md),
+  [W60](bug-W60-a-removal-forgets-a-drain.md), [W61 and W65](bug-W61-a-full-nodes-reason.md), [W62](bug-W62-a-confirmed-deletion-came-back.md),
+  [W63](bug-W63-lists-that-cannot-look.md), [W64](bug-W64-a-salvage-before-its-save.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
   [K10](bug-K10-unbounded-answers-of-hosts.md), [K11](bug-K11-names-with-one-id.md), [K12](bug-K12-forged-marker-in-a-rebuild.md),
   [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K15](bug-K15-accusations-of-a-revoked-node.md),
-  [K16](bug-K16-revoking-a-namesake.md), [K18](bug-K18-a-namesake-after-a-rebuild.md).
+  [K16](bug-K16-revoking-a-namesake.md), [K17](bug-K17-rows-without-data.md), [K18](bug-K18-a-namesake-after-a-rebuild.md),
+  [K19](bug-K19-a-change-with-no-audit-line.md), [K20](bug-K20-a-revocation-that-no-node-had.md).
 - **Hangs and crashes:** [H1](bug-H1-a-store-deadlocks-on-space.md), [H2](bug-H2-floors-exceed-the-free-slabs.md), [H3](bug-H3-detours-use-up-the-slabs.md),
   [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
   [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
@@ -134,15 +144,20 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H30](bug-H30-a-founder-that-was-away.md),
   [H31](bug-H31-rescue-from-a-frozen-host.md), [H32](bug-H32-drives-that-hold-reads.md), [H33](bug-H33-lenders-that-spoil-reads.md),
   [H34](bug-H34-a-laggard-was-left-out.md), [H35](bug-H35-full-replicas-with-gaps.md), [H36](bug-H36-version-18-changed-in-place.md),
-  [H38](bug-H38-damaged-labels-pass-for-a-version.md), [H39](bug-H39-sinking-waits-for-room.md).
+  [H38](bug-H38-damaged-labels-pass-for-a-version.md), [H39](bug-H39-sinking-waits-for-room.md), [H41](bug-H41-clones-lose-their-source.md),
+  [H42 and H45](bug-H42-disks-that-wait-for-each-other.md), [H43](bug-H43-cinder-leftovers-hold-a-vm.md), [H44](bug-H44-a-drain-of-an-idle-node.md),
+  [H46](bug-H46-a-removal-beside-a-dead-drive.md), [H47](bug-H47-up-after-a-revocation.md), [H48](bug-H48-room-that-is-refused.md),
+  [H49](bug-H49-a-full-node-stays-in-doubt.md), [H50](bug-H50-two-shards-count-on-the-same-slabs.md), [H51](bug-H51-held-writes-outlast-their-switch.md),
+  [H52](bug-H52-a-start-never-looked-again.md), [H53](bug-H53-a-bar-that-keeps-rising.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
-  [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md), [T10 and T11](bug-T10-slow-starts.md),
-  [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md), [T14](bug-T14-paused-at-both-ends.md),
-  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16](bug-T16-nearly-full-with-slow-flushes.md), [T17](bug-T17-a-backlog-of-long-writes.md), [T18](bug-T18-everyone-far.md), [T21](bug-T21-a-start-read-block-by-block.md).
-  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md), [T18](bug-T18-everyone-far.md), [T21](bug-T21-a-start-read-block-by-block.md),
-  [T24](bug-T24-everyone-very-far.md), [T26](bug-T26-a-slow-transfer-and-a-second-fault.md).
-  [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16 and T17](bug-T16-nearly-full-with-slow-flushes.md), [T18](bug-T18-everyone-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md), [T21](bug-T21-a-start-read-block-by-block.md).
+  [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),
+  [T10 and T11](bug-T10-slow-starts.md), [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md),
+  [T14](bug-T14-paused-at-both-ends.md), [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16](bug-T16-nearly-full-with-slow-flushes.md),
+  [T17](bug-T17-a-backlog-of-long-writes.md), [T18](bug-T18-everyone-far.md), [T19](bug-T19-a-boot-storm-of-clones.md),
+  [T20](bug-T20-a-clones-target-cut-from-its-source.md), [T21](bug-T21-a-start-read-block-by-block.md), [T22](bug-T22-reads-behind-a-switch.md),
+  [T23](bug-T23-followers-forget-what-is-read.md), [T24](bug-T24-everyone-very-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md),
+  [T26](bug-T26-a-slow-transfer-and-a-second-fault.md).
 
 ## Replaced
 

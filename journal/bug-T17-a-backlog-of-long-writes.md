@@ -1,6 +1,6 @@
 # T17: a backlog of 1.5 GiB took 12 to 17 s, for lack of CPU
 
-Nothing was changed. It is now among [the limits](../docs/LIMITS.md).
+**Open.** Nothing was changed: only more speed would help.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ The wait is in inverse proportion to the CPU, and with one core no time was idle
 
 ## Tests
 
-None: there is no behaviour to change, other than speed.
+`a_backlog_of_long_writes_is_served_in_time_by_nodes_that_share_one_core`, which may fail.
 
 ## Review
 
