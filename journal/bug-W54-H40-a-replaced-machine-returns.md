@@ -29,7 +29,7 @@ nothing is shut out until the name joins again. A node that is cut off from all 
 
 ## Tests
 
-`replaced_machines.rs`. A controller's replacement has no test.
+`replaced_machines.rs`.
 
 ## Cost
 

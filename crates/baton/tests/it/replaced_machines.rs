@@ -10,7 +10,7 @@ use baton_net::Credentials;
 use serde_json::Value;
 
 use crate::etcd::{Etcd, cluster_on};
-use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, wait_until};
+use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
 
 /// The new machine.
 struct Successor {
@@ -192,4 +192,36 @@ fn a_join_that_is_abandoned_shuts_nobody_out_and_is_shut_out_by_the_next() {
     wait_until("it was refused", || log(&cluster, "c1").contains("refused it: the key has"));
     load.wait_for_writes(50);
     load.stop().assert_on(uri);
+}
+
+#[test]
+fn a_replaced_controller_stops_and_its_successor_serves() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    let (old, root) = (cluster.process("c3"), cluster.dir().join("new"));
+    let is_known = || cluster.baton("cert list").ok().contains("c3");
+    wait_until("its key was known", is_known);
+    old.kill().unwrap();
+    let new = Successor { root, role: Role::Control, address: old.entry().address.to_string() };
+    let config = fs::read_to_string(cluster.dir().join("config/c3.toml")).unwrap();
+    let mut config: toml::Table = config.parse().unwrap();
+    for (key, path) in [("credentials", "var/lib/baton/credentials/control"), ("data", "data")] {
+        config.insert(key.into(), new.root.join(path).to_str().unwrap().into());
+    }
+    fs::create_dir_all(new.root.join("etc/baton")).unwrap();
+    fs::write(new.config(), config.to_string()).unwrap();
+    join_again(&cluster, "c3", &new.root, &new.address);
+    let running = new.start();
+    wait_until("a key was shut out", || {
+        etcd.control("get --from-key --keys-only !").contains("replaced-keys")
+    });
+    drop(running);
+
+    old.start().unwrap();
+    wait_until("the old one had stopped", || !old.is_running());
+    assert!(log(&cluster, "c3").contains("this one's key is shut out"));
+    let _running = new.start();
+    wait_until("the new one was ready", || fetch(&old.url("/ready")).is_some());
+    wait_until("it served", || apis[2].get("status").ok::<Status>().hosts_up == 2);
+    apis[2].vm("vm", "h1", &["disk"], GIB);
 }
