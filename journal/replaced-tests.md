@@ -856,3 +856,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Not yet reviewed. |
+
+## The refusal of trims is undone
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bug-H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Not yet reviewed |
+| `trims_that_full_nodes_have_no_room_to_record_are_refused_and_all_others_go_on` | It demanded that refusal. | `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` has the same nodes and clones, and demands that every trim succeeds. | Not yet reviewed |

@@ -172,7 +172,7 @@ pub trait Store {
     /// extent that lies in the volume has been written since. Ends in [`StoreEvent::Merged`].
     fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
     /// Zeroes those of the blocks whose version is no higher, ahead of the entry that did so. It may
-    /// do nothing if the volume has come that far, and leaves out the ends that it has no room for.
+    /// do nothing if the volume has come that far.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
 
     fn is_unfilled(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -220,9 +220,6 @@ pub trait Store {
     /// Whether it could take that many writes at once, with that many blocks in all. It has room for
     /// one whenever it takes writes.
     fn has_room_for(&self, writes: u64, blocks: u64) -> bool;
-    /// A trim needs room only if it covers part of an extent that has a gap, and the index is about to
-    /// outgrow what an exhausted node has kept for it.
-    fn has_room_to_trim(&self, volume: VolumeId, blocks: Blocks) -> bool;
     fn usage(&self) -> Usage;
 }
 

@@ -111,7 +111,12 @@ impl Drives {
         self.roster.set_shards(count);
     }
 
-    /// Gives those up for good.
+    /// So many shards must keep their roots, or the next start would miss them.
+    pub fn saved_shards(&self) -> u16 {
+        self.saved.shards()
+    }
+
+    /// Gives those up for good. A new count of shards alone may stay unsaved, since a full folder stops no start.
     pub fn save_roster(&mut self) -> Result<(), Error> {
         self.roster.follow(self.pool.drive_ids());
         let (path, mounts) = (self.list.data.join(MOUNTS_FILE), self.mounts());
@@ -123,9 +128,15 @@ impl Drives {
         }
         if self.roster != self.saved {
             let path = self.list.data.join(ROSTER_FILE);
-            let written = write_atomically(&path, self.roster.to_string().as_bytes());
-            written.map_err(|error| Error::File { path, error })?;
-            self.saved = self.roster.clone();
+            let mut recounted = self.saved.clone();
+            recounted.set_shards(self.roster.shards());
+            match write_atomically(&path, self.roster.to_string().as_bytes()) {
+                Ok(()) => self.saved = self.roster.clone(),
+                Err(error) if self.roster == recounted => {
+                    tracing::warn!(%error, "can't save the count of shards in the roster");
+                }
+                Err(error) => return Err(Error::File { path, error }),
+            }
         }
         Ok(())
     }

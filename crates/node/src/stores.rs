@@ -74,7 +74,8 @@ pub fn open(
         drives.note_shards(needed);
         drives.save_roster()?;
         let pool = drives.pool();
-        if needed == pool.shards() || std::mem::replace(&mut has_dropped, true) {
+        let must_keep_all = needed == pool.shards() || needed < drives.saved_shards();
+        if must_keep_all || std::mem::replace(&mut has_dropped, true) {
             return Ok((drives, stores));
         }
         tracing::info!(from = pool.shards(), to = needed, "dropping the shards that have retired");

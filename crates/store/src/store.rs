@@ -103,14 +103,6 @@ impl<Q: Queue> ShardStore<Q> {
         self.engine.index().volume(volume)
     }
 
-    /// The part of a trim that the index has room for.
-    fn trimmable(&self, volume: VolumeId, blocks: Blocks) -> Blocks {
-        match self.engine.lease().outlook().is_outgrown {
-            true => self.volume(volume).without_ends_in_gaps(blocks),
-            false => blocks,
-        }
-    }
-
     fn record_and_sync(&mut self, change: Change) -> Position {
         self.engine.record(change);
         self.sync()
@@ -456,8 +448,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
 
     /// One that is not ahead has been applied, or lies in a gap that repair will fill.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index) {
-        let blocks = self.trimmable(volume, blocks);
-        if version > self.volume(volume).applied() && blocks.count > 0 {
+        if version > self.volume(volume).applied() {
             self.engine.record(Change::Trim { volume, blocks, version });
         }
     }
@@ -529,10 +520,6 @@ impl<Q: Queue> Store for ShardStore<Q> {
         let most = writes * (1 + 2 * UNIT_BLOCKS) + 2 * blocks;
         let slabs = |blocks: u64| blocks.div_ceil(self.engine.lease().geometry().slab_blocks);
         self.engine.has_spare_slabs(slabs(most)) && self.engine.has_stock(slabs(writes + blocks), 2)
-    }
-
-    fn has_room_to_trim(&self, volume: VolumeId, blocks: Blocks) -> bool {
-        self.trimmable(volume, blocks) == blocks
     }
 
     fn usage(&self) -> Usage {

@@ -211,7 +211,6 @@ impl Replica {
         if !has_room(cx) || is_backlogged {
             let fits = |entry: &&Entry| match entry.record {
                 Record::Write { is_edge, .. } => is_edge && !is_backlogged,
-                Record::Zero { blocks, .. } => cx.store.has_room_to_trim(self.group.volume, blocks),
                 _ => true,
             };
             entries.truncate(entries.iter().take_while(fits).count());

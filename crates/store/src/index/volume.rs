@@ -257,20 +257,6 @@ impl Volume {
         })
     }
 
-    /// Leaves out the parts of extents that have gaps. A trim of one takes a delta for each block, with
-    /// no data behind it.
-    pub fn without_ends_in_gaps(&self, blocks: Blocks) -> Blocks {
-        let has_gap = |at: u64| !self.replica.flaws.gaps((at / EXTENT_BLOCKS) as Extent).is_empty();
-        let Range { mut start, mut end } = blocks.range();
-        if has_gap(start) {
-            start = start.next_multiple_of(EXTENT_BLOCKS);
-        }
-        if has_gap(end) {
-            end -= end % EXTENT_BLOCKS;
-        }
-        Blocks { first: start as u32, count: end.saturating_sub(start) as u32 }
-    }
-
     /// At least those with data in the versions before `end`. It takes one pass over their rows.
     pub fn extents_with_data(&self, end: Index) -> RoaringBitmap {
         let top = self.replica.layers.within(0..end).next().unwrap_or(BOTTOM);

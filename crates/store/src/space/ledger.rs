@@ -173,9 +173,6 @@ pub struct Outlook {
     pub leap_slabs: u64,
     /// The logs' stock beyond what they have been promised, unless all that can be backed has been.
     pub stock_slabs: Option<u64>,
-    /// The indexes have grown since the node became full, so far that the logs have room for only
-    /// about two checkpoints each. A leap needs that: for its own, and the one that it replaces.
-    pub is_outgrown: bool,
 }
 
 /// An operation that keeps a thin device's stock.
@@ -449,7 +446,6 @@ impl<D: Device> Ledger<D> {
             owed_slabs: self.owed_slabs(None),
             leap_slabs: self.leap_slabs(),
             stock_slabs: self.stock_slabs(),
-            is_outgrown: self.is_outgrown(),
         }
     }
 
@@ -818,12 +814,6 @@ impl<D: Device> Ledger<D> {
         let lacks_homes = self.unclaimed_slabs() < owed + 2 * self.leap_slabs();
         let stuck = if lacks_homes { self.sum(|it| it.demand.stuck_slabs) } else { 0 };
         slabs.sum::<u64>().saturating_sub(owed + stuck)
-    }
-
-    fn is_outgrown(&self) -> bool {
-        let slabs: u64 =
-            self.allocators(None).map(|it| it.unclaimed_slabs() + it.log_slabs()).sum();
-        slabs < self.sum(|it| it.demand.stuck_slabs + it.demand.leap_slabs)
     }
 
     /// The fewest with which writes can be accepted. An empty log is no longer than a leap.

@@ -44,7 +44,7 @@ impl Roster {
         self.is_closed && !self.is_current(drive)
     }
 
-    pub(crate) fn shards(&self) -> u16 {
+    pub fn shards(&self) -> u16 {
         self.shards
     }
 

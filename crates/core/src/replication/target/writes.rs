@@ -153,9 +153,6 @@ impl Target {
 /// Only writes do, and not the edge of a trim: that is one block, in place of another, unless a
 /// snapshot keeps the other.
 fn needs_room(cx: &Context, group: &Group, record: &Record) -> bool {
-    if let Record::Zero { blocks, .. } = record {
-        return !cx.store.has_room_to_trim(group.volume, *blocks);
-    }
     let Record::Write { blocks, is_edge, .. } = record else { return false };
     !is_edge
         || !group.state(cx).snapshots.kept().is_empty()
