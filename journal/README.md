@@ -149,7 +149,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H46](bug-H46-a-removal-beside-a-dead-drive.md), [H47](bug-H47-up-after-a-revocation.md), [H48](bug-H48-room-that-is-refused.md),
   [H49](bug-H49-a-full-node-stays-in-doubt.md), [H50](bug-H50-two-shards-count-on-the-same-slabs.md), [H51](bug-H51-held-writes-outlast-their-switch.md),
   [H52](bug-H52-a-start-never-looked-again.md), [H53](bug-H53-a-bar-that-keeps-rising.md), [H55](bug-H55-a-refused-trim-blocked-the-log.md),
-  [H56](bug-H56-a-full-folder-and-the-count-of-shards.md).
+  [H56](bug-H56-a-full-folder-and-the-count-of-shards.md), [H57](bug-H57-rotten-blocks-keep-the-log.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),

@@ -863,3 +863,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bug-H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Not yet reviewed |
 | `trims_that_full_nodes_have_no_room_to_record_are_refused_and_all_others_go_on` | It demanded that refusal. | `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` has the same nodes and clones, and demands that every trim succeeds. | Not yet reviewed |
+
+## Tests that give a rebuild 5 s
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The five fault tests with `can_stand_in` or `keeps_its_pace` in their names | They counted as light runs, and shared their cores. With a quarter of a core, the rebuild takes longer than the 5 s before the second node is killed. | Each reserves four threads. Their limits, timing and workloads are the same. | A tester accepted it, by the diff. |
