@@ -19,13 +19,11 @@ and a rebuild learns it from the nodes. So it holds with no controller up, and a
   So a join that is abandoned stops nothing, and its key goes with the next.
 - **A key that is shut out can't join.** `baton join` is told so, and makes a new one.
 - **After a restore,** a key in the catalog that is shut out gives way to the one that connects.
-- **If a rebuild has lost the old key,** the first other key to connect under that name is taken for it.
 - A controller whose own key is shut out stops.
 
 ## What is left
 
-A key that was lost with the catalog counts until it connects, and a second or so longer. If the catalog is lost between a join and its first connection,
-nothing is shut out until the name joins again. A node that is cut off from all who know still believes the old key, and relays for it.
+[W66](bug-W66-an-old-key-that-is-not-shut-out.md).
 
 ## Tests
 
@@ -37,4 +35,4 @@ Two tables, and another format for revocations. Each handshake parses a certific
 
 ## Review
 
-Not yet reviewed.
+A tester found that it could lock out the rightful machine ([H54](bug-H54-the-rightful-machine-is-locked-out.md)), and that a rebuild can forget a shut-out (W66).

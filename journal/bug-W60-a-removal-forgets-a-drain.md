@@ -22,4 +22,4 @@ A field in the catalog.
 
 ## Review
 
-Not yet reviewed.
+A tester found that a rebuild forgot it: [W67](bug-W67-a-rebuild-forgets-a-drain.md).

@@ -869,3 +869,8 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The five fault tests with `can_stand_in` or `keeps_its_pace` in their names | They counted as light runs, and shared their cores. With a quarter of a core, the rebuild takes longer than the 5 s before the second node is killed. | Each reserves four threads. Their limits, timing and workloads are the same. | A tester accepted it, by the diff. |
+## A key that was lost with the catalog
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself` | Nothing. It passed by a guess that H54's fix took out. | It is marked as W66. The new machine is off when the old one starts, so that it fails at once. | Not yet reviewed. |

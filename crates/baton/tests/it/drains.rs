@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use crate::control_edges::{in_one_rack, kill, status};
 use crate::drives::{configure, fail_first_drive};
+use crate::half_done::{lose_catalog, rebuild};
 use crate::harness::{GIB, MIB, TestCluster, run, wait_until};
 use crate::wrong_mtu::has_run_isolated;
 
@@ -94,6 +95,19 @@ fn an_empty_node_is_not_removed_while_anothers_replicas_have_nowhere_else_to_go(
     cluster.baton(&format!("node drain {new}")).ok();
     cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
     cluster.api.post(&format!("nodes/{new}/remove"), Value::Null).refused(409, "no other node");
+}
+
+#[test]
+fn a_drained_node_that_is_being_removed_is_not_counted_on_after_a_rebuild() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    idle_volume(&cluster, 1);
+    let [old, new] = in_one_rack(&cluster.api, "disk");
+    [new, old].iter().for_each(|node| _ = cluster.baton(&format!("node drain {node}")).ok());
+    cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    cluster.api.wait_healthy("disk");
+    cluster.baton("node drain n2").failed(4, "majority");
 }
 
 #[test]

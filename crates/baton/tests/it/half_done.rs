@@ -14,13 +14,13 @@ use crate::wrong_mtu::has_run_isolated;
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 
-fn lose_catalog(cluster: &TestCluster) {
+pub fn lose_catalog(cluster: &TestCluster) {
     kill(cluster, &["c1"]);
     cluster.process("c1").empty_data().unwrap();
     cluster.revive("c1");
 }
 
-fn rebuild(cluster: &TestCluster) {
+pub fn rebuild(cluster: &TestCluster) {
     wait_until("the catalog was found out", || status(&cluster.api).catalog == CatalogState::Old);
     cluster.baton("catalog rebuild").ok();
 }

@@ -3,13 +3,17 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::thread;
 
 use baton_api::{CatalogState, Node, Status};
 use baton_local::Role;
-use baton_net::Credentials;
-use serde_json::Value;
+use baton_nbd_client::Client;
+use baton_net::{Credentials, Directory};
+use serde_json::{Value, json};
 
+use crate::control_edges::{kill, revive};
 use crate::etcd::{Etcd, cluster_on};
+use crate::half_done::lose_catalog;
 use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
 
 /// The new machine.
@@ -150,20 +154,130 @@ fn a_replaced_node_stays_out_after_a_restore_and_can_have_its_name_back_with_a_n
     load.stop().assert_on(uri);
 }
 
+fn has_shown_another_key(cluster: &TestCluster) -> bool {
+    let problems = cluster.api.get("status").ok::<Status>().problems;
+    problems.iter().any(|it| it.message.contains("host h1 has connected with another key"))
+}
+
+/// Switches the old h1 on, while the new one is off.
+fn assert_old_host_stays_out(cluster: &TestCluster) {
+    let is_up = || cluster.api.get("hosts/h1").body["up"] == true;
+    wait_until("the new machine was off", || !is_up());
+    cluster.process("h1").start().unwrap();
+    let is_refused = || log(cluster, "c1").contains("refused it: the key has");
+    wait_until("the old machine had dialled", || is_up() || is_refused());
+    assert!(is_refused(), "the old machine is let in");
+}
+
+/// The new machine has had the export, and is off.
+fn replace_a_host_whose_key_was_lost(cluster: &TestCluster) -> Successor {
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    kill(cluster, &["h1"]);
+    lose_catalog(cluster);
+    rebuild(cluster);
+    let new = Successor::join(cluster, "h1");
+    let _running = new.start();
+    wait_for_export(cluster, &new.root);
+    new
+}
+
+/// Returns the old machine's export. Everything is off afterwards.
+fn replace_a_host_while_only_n3_is_up(cluster: &TestCluster) -> String {
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    cluster.api.wait_healthy("disk");
+    kill(cluster, &["h1", "n1", "n2"]);
+    let _running = Successor::join(cluster, "h1").start();
+    let saved = cluster.process("n3").entry().data.join("directory");
+    wait_until("n3 had saved it", || !Directory::open(&saved).recollect().replaced.is_empty());
+    kill(cluster, &["n3", "c1"]);
+    uri
+}
+
+fn rebuild_without_n3(cluster: &TestCluster) {
+    cluster.process("c1").empty_data().unwrap();
+    revive(cluster, &["c1", "n1", "n2"]);
+    rebuild(cluster);
+}
+
 #[test]
 fn a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself() {
+    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
+    let cluster = TestCluster::start();
+    replace_a_host_whose_key_was_lost(&cluster);
+    assert_old_host_stays_out(&cluster);
+}
+
+#[test]
+fn a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog() {
+    let cluster = TestCluster::start();
+    let new = replace_a_host_whose_key_was_lost(&cluster);
+    let folder = new.root.join("var/lib/baton/credentials/host");
+    fs::remove_dir_all(&folder).unwrap();
+    let mut issue = baton("cert issue host h1 --authority");
+    Ran::from(issue.arg(cluster.dir().join("credentials/c1")).arg("--out").arg(folder)).ok();
+    let _running = new.start();
+    let is_shut_out = || log(&cluster, "c1").contains("shut out a key");
+    wait_until("it had connected", || is_shut_out() || has_shown_another_key(&cluster));
+    assert!(!is_shut_out());
+    let uri = &cluster.api.vm("next", "h1", &["next"], GIB).exports["next"];
+    Client::connect(uri).unwrap().write(0, &[1; 4096]).unwrap();
+    assert!(!is_shut_out());
+}
+
+#[test]
+fn a_shut_out_that_a_rebuild_has_missed_is_back_with_the_node_that_knows_of_it() {
+    let cluster = TestCluster::start();
+    replace_a_host_while_only_n3_is_up(&cluster);
+    rebuild_without_n3(&cluster);
+    cluster.revive("n3");
+    rebuild(&cluster);
+    assert_old_host_stays_out(&cluster);
+}
+
+#[test]
+fn a_shut_out_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild() {
+    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
+    let cluster = TestCluster::start();
+    replace_a_host_while_only_n3_is_up(&cluster);
+    rebuild_without_n3(&cluster);
+    assert_old_host_stays_out(&cluster);
+}
+
+#[test]
+fn a_join_that_the_catalog_has_lost_still_shuts_the_old_key_out() {
+    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
     let cluster = TestCluster::start();
     cluster.api.vm("vm", "h1", &["disk"], GIB);
-    for name in ["h1", "c1"] {
-        cluster.process(name).kill().unwrap();
-    }
-    cluster.process("c1").empty_data().unwrap();
-    cluster.revive("c1");
-    rebuild(&cluster);
+    kill(&cluster, &["h1"]);
     let new = Successor::join(&cluster, "h1");
-    let _running = new.start();
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    let running = new.start();
     wait_for_export(&cluster, &new.root);
-    assert_refused(&cluster, "h1", &["c1"]);
+    drop(running);
+    assert_old_host_stays_out(&cluster);
+}
+
+#[test]
+fn nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host() {
+    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
+    let cluster = TestCluster::start();
+    let uri = replace_a_host_while_only_n3_is_up(&cluster);
+    ["n1", "n2", "h1"].iter().for_each(|name| cluster.process(name).start().unwrap());
+    wait_until("it had its export", || Client::connect(&uri).is_ok());
+    let write = thread::spawn(move || Client::connect(&uri).unwrap().write(0, &[1; 4096]));
+    let is_refused = || log(&cluster, "h1").contains("refused it: the key has");
+    wait_until("the old machine had dialled", || write.is_finished() || is_refused());
+    assert!(is_refused() || write.join().unwrap().is_err(), "the old machine is let in");
+}
+
+#[test]
+fn a_rebuild_that_no_node_answers_says_how_to_mend_a_controller_whose_key_is_shut_out() {
+    let cluster = TestCluster::start();
+    kill(&cluster, &["n1", "n2", "n3"]);
+    lose_catalog(&cluster);
+    let report = cluster.api.post("catalog/rebuild", json!({ "dry_run": true })).body.to_string();
+    assert!(report.contains("baton cert issue"), "{report}");
 }
 
 #[test]
@@ -177,10 +291,7 @@ fn a_join_that_is_abandoned_shuts_nobody_out_and_is_shut_out_by_the_next() {
         cluster.revive(name);
         load.wait_for_writes(50);
     }
-    wait_until("the old machine was named", || {
-        let problems = cluster.api.get("status").ok::<Status>().problems;
-        problems.iter().any(|it| it.message.contains("host h1 has connected with another key"))
-    });
+    wait_until("the old machine was named", || has_shown_another_key(&cluster));
 
     let root = cluster.dir().join("old");
     fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();

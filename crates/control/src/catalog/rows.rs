@@ -644,10 +644,11 @@ impl Holding {
 pub struct Succession {
     pub member: Identity,
     pub key: Fingerprint,
+    /// Unused, and always false: the row goes when the key connects.
     pub has_connected: bool,
     /// Those that are yet to be shut out.
     pub earlier: BTreeSet<Fingerprint>,
-    /// An earlier one was lost with the catalog. The next other key to connect is taken for it.
+    /// Unused, and always false: a key that was lost with the catalog can't be told from a later one.
     pub lacks_one: bool,
 }
 

@@ -16,8 +16,8 @@ use baton_proto::admin::Certificates;
 use baton_proto::{Identity, Role};
 use parking_lot::Mutex;
 
+use super::is_replaced;
 use super::signer::Signer;
-use super::{is_listed, is_replaced};
 use crate::Config;
 use crate::catalog::rows::{Holding, Host, Invitation, Node, Presence, member_key};
 use crate::catalog::rows::{RosterVersion, Succession};
@@ -192,21 +192,19 @@ impl Invitations {
             return Err(Failure::ReplacedKey(member.clone()));
         }
         let last = transaction.get::<Succession>(&member_key(member)).await?;
-        let (mut earlier, mut lacks_one) = (BTreeSet::new(), false);
-        match transaction.get::<Holding>(&member_key(member)).await?.map(|it| it.key) {
-            Some(known) if !is_replaced(transaction, member, known).await? => {
-                earlier.insert(known);
-            }
-            _ => lacks_one = is_listed(&self.catalog, member).await?,
+        let mut earlier = BTreeSet::new();
+        if let Some(known) = transaction.get::<Holding>(&member_key(member)).await?
+            && !is_replaced(transaction, member, known.key).await?
+        {
+            earlier.insert(known.key);
         }
         if let Some(last) = &last {
             earlier.extend(last.earlier.iter().chain([&last.key]));
-            lacks_one |= last.lacks_one;
         }
         earlier.remove(&key);
-        if (lacks_one || !earlier.is_empty()) && last.is_none_or(|last| last.key != key) {
-            let member = member.clone();
-            transaction.put(&Succession { member, key, has_connected: false, earlier, lacks_one });
+        if !earlier.is_empty() && last.is_none_or(|last| last.key != key) {
+            let (member, has_connected, lacks_one) = (member.clone(), false, false);
+            transaction.put(&Succession { member, key, has_connected, earlier, lacks_one });
             transaction.put(&RosterVersion(rand::random()));
         }
         Ok(())

@@ -64,32 +64,20 @@ impl Registrar {
     pub async fn shut_out_earlier_keys(&self, member: &Identity) -> Result<()> {
         let roster = self.fleet.roster();
         let Some(succession) = roster.successions.get(member) else { return Ok(()) };
-        let is_out = |key: &_| roster.replaced.contains(&ReplacedKey::new(member, *key));
-        let mut others = self.links.keys_of(member);
-        let has_connected = others.remove(&succession.key) || succession.has_connected;
-        others.retain(|key| {
-            succession.lacks_one && !succession.earlier.contains(key) && !is_out(key)
-        });
+        let key = succession.key;
         // A row from a backup may be for a key that has been replaced in its turn.
-        if !has_connected || is_out(&succession.key) {
-            return Ok(());
-        }
-        let lacks_one = succession.lacks_one && others.is_empty();
-        let next =
-            Succession { has_connected, earlier: [].into(), lacks_one, ..succession.clone() };
-        let mut transaction = self.catalog.transaction();
-        if next == *succession
-            || transaction.get(&member_key(member)).await?.as_ref() != Some(succession)
+        if !self.links.keys_of(member).contains(&key)
+            || roster.replaced.contains(&ReplacedKey::new(member, key))
         {
             return Ok(());
         }
-        let keys = succession.earlier.union(&others);
-        keys.clone().for_each(|&key| transaction.put(&ReplacedKey::new(member, key)));
-        if lacks_one {
-            transaction.put(&next)
-        } else {
-            transaction.delete(&next)
+        let mut transaction = self.catalog.transaction();
+        if transaction.get(&member_key(member)).await?.as_ref() != Some(succession) {
+            return Ok(());
         }
+        let keys = succession.earlier.iter();
+        keys.clone().for_each(|&key| transaction.put(&ReplacedKey::new(member, key)));
+        transaction.delete(succession);
         self.commit(transaction).await?;
         keys.for_each(|key| tracing::info!(target: "audit", %member, %key, "shut out a key"));
         Ok(())

@@ -474,7 +474,8 @@ fn node(Listing { node_name, address, site, .. }: &Listing, old: Option<&Node>) 
         shard_count: site.shards,
         retiring: 0,
         shards: old.map(|old| old.shards.clone()).unwrap_or_default(),
-        was_drained: old.is_some_and(|old| old.was_drained),
+        // Only the lost catalog knew whether it was.
+        was_drained: site.mode == admin::NodeMode::Removing,
         needed_by: old.map(|old| old.needed_by.clone()).unwrap_or_default(),
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::leftovers;
 use crate::catalog::rows::{
-    Era, Left, Rebuilt, Snapshot, Volume, VolumeName, WRITES_MAX, is_nameless,
+    Era, Left, Rebuilt, ReplacedKey, Snapshot, Volume, VolumeName, WRITES_MAX, is_nameless,
 };
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
@@ -55,6 +55,8 @@ async fn hear(controller: &Controller, id: NodeId) -> Result<()> {
     // A node may hear of a revocation sooner than this controller, so the roster is read afterwards.
     let known = controller.registrar.refresh().await?;
     knows_more |= said.revoked.iter().any(|member| !known.revoked.contains(member));
+    let mut replaced = said.replaced.iter().map(|(it, key)| ReplacedKey::new(it, (*key).into()));
+    knows_more |= replaced.any(|key| !known.replaced.contains(&key));
     for volume in &held {
         knows_more = knows_more
             || controller.catalog.get::<VolumeName>(&volume.to_string()).await?.is_none();

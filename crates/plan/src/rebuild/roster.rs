@@ -112,7 +112,9 @@ impl Roster {
         let is_one_rack =
             racks(&mut absent.iter().copied()) == 1 && racks(&mut in_use) >= REPLICAS - 1;
         if self.present.is_empty() {
-            Some("no node has answered".into())
+            let remedy = "if this controller's log says that its key has been replaced, give it a \
+                          new one with `baton cert issue`";
+            Some(format!("no node has answered ({remedy})"))
         } else if absent.len() > 1 && !is_one_rack {
             Some(format!(
                 "{} nodes are absent, and may have whole volumes between them",
