@@ -3,9 +3,13 @@
 use crate::harness::{GIB, Load, TestCluster, run, wait_until};
 use crate::wrong_mtu::has_run_isolated;
 
-/// A small link's queue stands in for distance. The kernel must have BBR.
+/// A small link's queue stands in for distance.
 #[test]
 fn a_connection_that_is_far_and_lossy_leaves_cubic_for_bbr() {
+    let known = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_available_congestion_control");
+    if !known.is_ok_and(|it| it.contains("bbr") && it.contains("cubic")) {
+        return eprintln!("skipped: this kernel lacks BBR or CUBIC");
+    }
     if has_run_isolated("far_links::a_connection_that_is_far_and_lossy_leaves_cubic_for_bbr") {
         return;
     }
