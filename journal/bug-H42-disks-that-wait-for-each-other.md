@@ -22,4 +22,4 @@ None that is known.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes. A disk that left a frozen host while another was joining was fenced there, and the other joined once the host woke. A repeat of the call that removed it gets 503 for as long as the host is frozen, with or without a joining disk.

@@ -23,4 +23,4 @@ Nothing is erased from that drive, as with a node that is down.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes. By reading, the catalog's rows and the shard's report still hold up a removal for a copy that may be the last, and a rebuild restores those rows.

@@ -22,4 +22,4 @@ Such a start takes a second longer. It still waits in vain for a member whose na
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes, and read the change.

@@ -22,4 +22,4 @@ Two entries a second in the lead's log, while a write is held.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the cut and the restart, which pass. By reading, the agent claims by itself only once the lead volume says that the grant is claimed or withdrawn, so it can't make the switch.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes. By reading the line is safe: keeping the earlier bar is what already happened whenever the later answers were lost, and a lower bar was taken before too. After an operator's word, a member that returns no longer raises the bar, which is within what that word gives up.

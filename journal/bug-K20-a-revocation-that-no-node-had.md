@@ -26,4 +26,4 @@ A new command. A revocation takes up to 2 s. A host's or a controller's gets 503
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes, and read the change. It does not cover keys that are shut out: see W66 and H54.

@@ -25,4 +25,4 @@ One commit for each such volume in a rebuild. One that came back while attached 
 
 ## Review
 
-Not yet reviewed.
+A tester reran its four cases, which pass. An attachment and an export of two disks also outlasted incomplete rebuilds that missed one disk or its majority, and once they were deleted another rebuild brought nothing back.

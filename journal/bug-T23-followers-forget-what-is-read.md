@@ -22,4 +22,4 @@ None. Those reads still cost a whole extent each, two at a time on each follower
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case at a depth of 64, which passes, and read the change.

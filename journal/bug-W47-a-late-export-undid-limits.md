@@ -22,4 +22,4 @@ A new field in a row, in the command and in the agent's saved exports.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the race, which passes, and measured the rate after changes on both sides of a lost catalog, a restore and an agent's restart. The latest limit held each time.

@@ -22,4 +22,4 @@ A device's writes wait for as long as its volume is full, as a paused guest woul
 
 ## Review
 
-Not yet reviewed.
+A tester filled a device in a guest. The write was held, a read and a trim got past it, and it then landed with the right data and no error. An earlier, longer run on busy cores ran out of its time after the trim.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes, and then took away a real majority in six ways: two nodes killed, paused or cut off, with and without the target. Status called the volume unavailable each time, within 4 s.

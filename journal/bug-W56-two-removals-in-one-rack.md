@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester read the change, and found nothing. It was not run.

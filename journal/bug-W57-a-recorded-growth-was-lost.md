@@ -23,4 +23,4 @@ One more call for each connection under Cinder. Until then, Baton shows the old 
 
 ## Review
 
-Not yet reviewed.
+A tester read the change, and found nothing. It was not run.

@@ -22,4 +22,4 @@ A wrong name gets 503 for those ten minutes, after each start of a controller to
 
 ## Review
 
-Not yet reviewed.
+A tester attached to a host that a rebuild had forgotten: the call got 503, left nothing behind, and passed once the host was back. A revoked host is still refused at once.

@@ -22,4 +22,4 @@ One more round trip for such a report. Any other is still answered by one replic
 
 ## Review
 
-Not yet reviewed.
+A tester read the change, and found nothing. It was not run.

@@ -29,4 +29,4 @@ With such a catalog, even the deletion of a name that never was gets 503, until 
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first way, for a volume and a snapshot, and both pass. The two that are open were not run again.

@@ -22,4 +22,4 @@ A list asks each open migration's lead twice. A caller that ignores the new fiel
 
 ## Review
 
-Not yet reviewed.
+A tester reran both cases, which pass, and read the change.

@@ -22,4 +22,4 @@ One flush on the host in each salvage. A host that does not answer in time is st
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes, and read the change.

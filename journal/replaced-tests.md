@@ -839,18 +839,18 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| H28's marked test of scattered trims | It gave the store trims that a shard now asks it about first. | It asks, and is still marked, since some are refused. Two new tests demand that the shard goes on committing. | Not yet reviewed |
-| `a_patch_that_reaches_a_frozen_layer_is_caught` | It searched 2,000 random runs, of which 2 in 1,200 catch that bug. So it took minutes, and any change could leave it with none. By reading, only a patch for a *damaged* block has versions from beyond a snapshot, and the runs' act for this race damages nothing. | A scenario stages that, and the same judge must catch it, in under a second. Its twin runs without the bug. It no longer shows that random runs find this bug. | Not yet reviewed |
-| `a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment` | It demanded that the segment go before any repair, which is [L50](bug-L50-wrong-reads-of-the-log.md). | The segment must stay until the repair, and go after it. It also counts the blocks that went home. | Not yet reviewed |
-| `a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too` | It lost its page by garbling every read, which no longer loses one. | The drive's label reads right meanwhile. Its demands are the same. | Not yet reviewed |
+| H28's marked test of scattered trims | It gave the store trims that a shard now asks it about first. | It asks, and is still marked, since some are refused. Two new tests demand that the shard goes on committing. | Sound, by the diff: the shard does ask first, as a target and as a follower, and the marked test still demands that every trim is taken. It now makes 1.5 million trims, where it made 4 million, so the two new tests show nothing beyond that number. |
+| `a_patch_that_reaches_a_frozen_layer_is_caught` | It searched 2,000 random runs, of which 2 in 1,200 catch that bug. So it took minutes, and any change could leave it with none. By reading, only a patch for a *damaged* block has versions from beyond a snapshot, and the runs' act for this race damages nothing. | A scenario stages that, and the same judge must catch it, in under a second. Its twin runs without the bug. It no longer shows that random runs find this bug. | As strict for the judge, by the diff: it must name the same promise with the bug, and pass without it. As the row says, nothing now shows that random runs would find such a bug. |
+| `a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment` | It demanded that the segment go before any repair, which is [L50](bug-L50-wrong-reads-of-the-log.md). | The segment must stay until the repair, and go after it. It also counts the blocks that went home. | Sound, by the diff. The old demand was L50 itself. It still demands the flaw, the repair and that the segment goes, and now counts the blocks. |
+| `a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too` | It lost its page by garbling every read, which no longer loses one. | The drive's label reads right meanwhile. Its demands are the same. | As strict, by the diff: only the fault has changed, and it still asserts that a page was lost. |
 
 ## Running nodes with dead drives, and a node with no label left
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's last demand for progress | It took only a stopped node for [away](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Not yet reviewed |
-| The same | It let the operator trust disks if a stopped node had entries that no other had, and not if that node ran (seed 1400009063). | It does for both. The running one must be away as above, and want a write-off. | Not yet reviewed |
-| The simulator's start of a node | It let the operator erase a node's only drive once rot had destroyed both its labels, and called the same refusal wrong on two such drives (seed 1400008273). | Both labels must be destroyed on every drive. | Not yet reviewed |
+| The simulator's last demand for progress | It took only a stopped node for [away](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Looser, as its row says: up to 21 s where it gave 10 s. By the diff it is no wider than the row, but that a first failure of progress of any kind is dropped once such a write-off has happened. A wait of that length is H27's remainder, and should be among the known issues. No judge of data has changed. |
+| The same | It let the operator trust disks if a stopped node had entries that no other had, and not if that node ran (seed 1400009063). | It does for both. The running one must be away as above, and want a write-off. | Looser, and no wider than its row, by the diff. It needs a dead drive, a stuck flush, a wish for a write-off and a log that is longer than every other. Progress is demanded again after the operator's word. |
+| The simulator's start of a node | It let the operator erase a node's only drive once rot had destroyed both its labels, and called the same refusal wrong on two such drives (seed 1400008273). | Both labels must be destroyed on every drive. | Sound, by the diff: every drive must be known to be damaged, with both labels spoiled. For one drive it is as before. |
 ## T5's mark
 
 | Test or judge | What was wrong | Now | Review |
@@ -874,3 +874,4 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself` | Nothing. It passed by a guess that H54's fix took out. | It is marked as W66. The new machine is off when the old one starts, so that it fails at once. | Not yet reviewed. |
+| `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Stricter, by the diff: only the mark is gone. It was not run. |
