@@ -33,3 +33,5 @@ The checkpoint's format has changed. Each row and delta that is in no run takes 
 ## Review
 
 A tester read the encoding, and found that it loses nothing: a run compares whole rows and deltas. A volume of 256 GiB took 600 long and short trims while a node copied it, with restarts of all nodes, and matched a model with each node down in turn. Those nodes were not full, so the first case was not rerun.
+
+A tester found that the fix caused H55. A target that is not yet outgrown logs a trim that both followers drop, and that blocks the volume's log: trims of whole MiBs hang, and a migration gets 503. Refusals began after about 5,000 trims, where the build before took all 24,000.

@@ -26,4 +26,4 @@ A node under a quota learns of it only when it gets there, so it is not relieved
 
 ## Review
 
-Not yet reviewed.
+A tester reran the quota script. With one drive, writes got ENOSPC, trims and a deletion went on, and writes resumed. With a second drive, no write was refused. The case of allocations that fail with EIO was only read.

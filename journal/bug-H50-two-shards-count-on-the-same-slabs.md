@@ -25,4 +25,4 @@ Writes wait outside the log, and not in it, behind a backlog of over two slabs o
 
 ## Review
 
-Not yet reviewed.
+A tester read it, and found no way for the new wait to last: only data waits, and the records ahead of it need none. Two runs on nearly full nodes did not hang. The backlog itself was not staged.

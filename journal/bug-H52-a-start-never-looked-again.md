@@ -24,4 +24,4 @@ A node that waits spends up to a quarter of its time reading its logs, and hears
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first script, and the same with noise. The nodes started by themselves. By reading, an approval still covers a later replay that lacks a larger *part* of the same shard. That was not run.

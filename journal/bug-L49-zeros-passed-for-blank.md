@@ -26,4 +26,4 @@ So is one on a node that has no roster and no other drive that holds a store, wh
 
 ## Review
 
-Not yet reviewed.
+A tester read the start's loop for a way to label a drive unasked, or never to end, and found none. The first script passes, and no block of the drives changes. A run of 27 faults (emptied, swapped, old and drained drives, new machines, changes of `cores`, crashes) on nodes with two drives matched a model of every byte.

@@ -33,4 +33,5 @@ A rotten page costs seven more reads. What is left is [L52](bug-L52-a-page-that-
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first script, and variants with writes, a laggard and a restart. No block was lost. Rot of each block in one rack, on nearly full nodes, was repaired. By reading, folding keeps a marked block's address, and only data that matches its sum clears the mark.
+The fix caused H57: some 700 blocks that had rotted in all three logs kept their slabs, until a sound volume's writes hung. Rot on one node does not do that.

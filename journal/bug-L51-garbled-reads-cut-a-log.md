@@ -32,4 +32,5 @@ The node then has [an old disk](bug-L1-old-disks.md).
 
 ## Review
 
-Not yet reviewed.
+A tester cut the power of all nodes 27 times under load, with writes torn, and no start took a torn end for a garbled one or asked for a write-off. Starts while 30% of the reads gave zeros or noise lost nothing. With half of them zeros, or a stuck bit in all, nodes exited, and started again with all their data once the drives were well.
+The fix caused H56: the roster's new line must be written whenever the count of shards changes, so a node on a full file system did not start.

@@ -34,4 +34,4 @@ Where durable writes are as slow as flushes, a nearly full node still frees only
 
 ## Review
 
-Not yet reviewed.
+A tester read it: any plain write of a batch makes it flush all of its drives, and nothing is recorded before that. Two runs with flushes of 0.25 to 0.8 s and durable writes of 2 to 40 ms, one on nearly full nodes, had 27 power cuts of all nodes and matched a model of every byte. Whether a cut met a mixed batch was not observed.

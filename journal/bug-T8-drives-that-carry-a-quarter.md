@@ -45,4 +45,4 @@ Under such overload more waits at the nodes, within the same limits on memory, a
 
 ## Review
 
-Not yet reviewed.
+A tester read it, and ran two of the outside check's scenarios once each. `slow-drives-one-dead` waited at most 5.1 s, and `narrow-node` 1.7 s. Both kept every promise. A host's narrow link was not run.

@@ -32,4 +32,4 @@ A byte in each report.
 
 ## Review
 
-Not yet reviewed.
+A tester read it, and found no fault in the new reason. In H57's state, where the logs have no room but the node is not counted as full, status still blames a drive.

@@ -861,7 +861,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bug-H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Not yet reviewed |
+| H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bug-H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Accepted, by the diff. It still fails while any such trim is refused, and the two new tests demand commits through 1.5 million trims, well past the 900,000 that had stopped the shard. All three try only the store, and so miss H55. |
 | `trims_that_full_nodes_have_no_room_to_record_are_refused_and_all_others_go_on` | It demanded that refusal. | `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` has the same nodes and clones, and demands that every trim succeeds. | Not yet reviewed |
 
 ## Tests that give a rebuild 5 s
