@@ -36,5 +36,3 @@ Two tables, and another format for revocations. Each handshake parses a certific
 ## Review
 
 A tester reran both first cases, which pass. So do a replacement while the old machine runs, a name that goes back and forth, a forced replacement of the authority between a join and its first connection, a restore with every node up, and a controller that joins again. But a complete rebuild forgets a shut-out that only an absent node had saved, and the old host then fences the owner as before (W66). And the rightful machine can now be locked out in three ways (H54): a controller that is restored from a backup of its earlier key, a key that the nodes have shut out and the catalog has not, and a later key that is taken for one that was lost with the catalog.
-
-A tester found that it could lock out the rightful machine ([H54](bug-H54-the-rightful-machine-is-locked-out.md)), and that a rebuild can forget a shut-out (W66).

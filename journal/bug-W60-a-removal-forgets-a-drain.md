@@ -23,5 +23,3 @@ A field in the catalog.
 ## Review
 
 A tester reran the case, which passes. But a rebuild forgets that the node was drained, and the second drain is then let through (W67).
-
-A tester found that a rebuild forgot it: [W67](bug-W67-a-rebuild-forgets-a-drain.md).
