@@ -33,4 +33,4 @@ Beside a slow disk, a late agent still slows the others, to 32 requests in the t
 
 ## Review
 
-Not yet reviewed.
+**Broken (T27):** a tester found the first cases mended, with 1.9 and 3.2 s. But a paced disk takes only four requests from its socket, so none of them gets 5 s old, and a long queue is paced to its end. With the agent stopped for 1 s in every 3, 512 small reads waited 15 to 16 s, against 1.1 s with no pacing. With 3 s in every 5, 32 writes of 1 MiB waited 13 to 18 s, against 3.7 s. Narrow links to three other nodes pace a well disk too: 32 writes of 4 MiB waited 8.8 and 15.9 s, against 4.6 s.

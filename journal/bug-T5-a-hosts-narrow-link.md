@@ -95,3 +95,5 @@ The other failed without the second fix, and so did `a_connection_that_is_far_an
 **Broken (T25):** a tester put one VM's disk on slow drives, and stopped the agent for 0.5 s in every 2.5 s. Another VM's disk, on nodes that were well, then waited 12 to 19 s for a write of 32 MiB or 128 small reads. It had waited 0.7 s before the fix. On a host 120 ms away with room on its link, it waited up to 6.9 s. The narrow links were not run again, and the patience for detours was only read.
 
 T25 has been fixed since. The second fix is not yet reviewed.
+
+A tester ran the outside check's `narrow-host-cubic` once, as root: the longest wait was 14.6 s, as the known issue says. **The change to BBR needs a permission that the shipped units lack.** Linux gives a process without `CAP_NET_ADMIN` only the algorithms in `net.ipv4.tcp_allowed_congestion_control`, which lacks BBR by default where CUBIC is the default, and loads no module for it. The refusal is ignored, so such a connection keeps CUBIC. This was found by reading, and by a bare socket of an ordinary user, which was refused an algorithm that was not listed. It was not run on Baton. The added pings were only read.

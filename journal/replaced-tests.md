@@ -680,6 +680,7 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 | Test | Change | Review |
 | --- | --- | --- |
 | `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bug-L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | As strict, by reading: only a plain file is removed, and no disk is one. |
+
 ## Keyed sums, and a checkpoint on a written-off drive (L7, L17)
 
 - The store's tests find a page by its first block's sum. They now work that out with the store's key. As strict, by reading.
@@ -695,6 +696,7 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 | The simulator's judge of EIO | Reads now fail for longer than a store's patience, and EIO is then the documented answer. | In those runs alone, EIO is excused from 6 s after the fault begins (30 s on the fastest clock) until 3 s after it ends, and only if several nodes are struck or one has been harmed. Every block must still be read back at the end. | **Sound, and wide.** It hides no loss. It covers every volume and starts at 6 s, so it would hide an early or needless EIO in those runs. The other runs judge EIO as before. |
 | `a_read_is_answered_from_a_learner…` | It passed without its fix. | The learner is cut off earlier, for 8 s and not 4, and must still be a learner while the read waits. The read has its 10 s. | **Stricter,** by reading: the fault is longer, and the read has 10 s in all, as before. |
 | The search for a seed that catches a planted bug | One took over five minutes, of the eight that a test may have. | The same seeds, eight at a time. | **As strict,** by reading: it finds the same first seed, and still runs that without the bug. |
+
 ## The wait after a reboot
 
 A node that reboots while another is away [must wait](bug-L1-old-disks.md). These tests demanded progress in just that state. `wait_in_doubt` demands that a node reports the wait within 4 s,
@@ -710,6 +712,7 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | `a_controller_that_has_lost_its_catalog_vouches_for_no_disk` | It demanded a wait after a mere restart, which is H17. | The node reboots. | Rightly changed, but **it proves less:** a rebooted node waits for the absent one whatever the catalog says. That an empty catalog vouches for nothing now matters only beside an emptied disk, or for a lone voter. A reviewer added `…vouches_for_no_disk_beside_one_that_is_emptied` for that. |
 | `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | As strict, by reading, and truer: all three return, and nobody is asked. |
 | `a_rebuilt_catalog_is_a_witness_against_an_old_disk…` | It would now pass by the bookmark, with no catalog. | The node reboots, so only the catalog can tell. | As strict, by reading: without the reboot it would have been weaker. |
+
 ## Trims of zeros
 
 This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
@@ -724,6 +727,7 @@ This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workl
 | Test | Change | Review |
 | --- | --- | --- |
 | `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bug-K13-another-project-joins-a-vm.md)). Nothing else differs. | As strict, by reading: only the name differs, and every assertion stays. |
+
 ## Two volumes with one name
 
 | Test | What was wrong | Now | Review |
@@ -754,11 +758,13 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained` | It needs the second drive to keep an old root. But its failed writes landed by chance, and its seed happened to lose them. With one more place, they landed. | Those writes never land. The demand is the same. | As strict, by reading. One line makes certain what the story assumes, that the second drive keeps its old root. The steps and the assertion are the same. |
 | `an_answer_from_before_a_forgotten_acknowledgement_was_counted_is_not_relied_on` | It gave a write 93 ms after the end of a cut, where the simulated TCP waits for up to 200 ms, by chance. So any change that moved the dice could fail it. | The path holds everything back for the same 150 ms, with no chance wait. All limits and demands are the same. | As strict, by running. It passes as it is. With the second round of questions taken out of `doubt.rs`, it fails with FreshReads: an acknowledged write is lost. So it still catches its bug. |
+
 ## Signed revocations
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_revoked_node_cannot_keep_out_the_peers_that_come_late…`, and `with_no_controller_a_returning_node_takes_its_peers_word…` | The honest peers were given the revocation by a direct call, which leaves them no [proof](bug-K15-accusations-of-a-revoked-node.md) to show. | A controller tells them, and is gone before they dial. The faults and the demands are the same. | As strict as before, by a tester's reading of the diff. The faults, limits and assertions are unchanged, and the controller is gone before the peers dial. Their liar still uses the old message, which is now simply dropped. Lies in the new one are covered by `one_peer_that_knows_outweighs_any_number…`. |
+
 ## Waits and refusals while faults last
 
 | Test or judge | What was wrong | Now | Review |
@@ -821,6 +827,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `nodes_that_are_all_suddenly_far_apart…` | It was marked as one that may fail, while T18 was open. | It is word for word as it was before the mark. | As strict: the file and its workload are the same as before the mark. Its workload passed with five seeds. |
+
 ## Larger volumes, and sockets' names
 
 | Test or judge | What was wrong | Now | Review |
@@ -828,6 +835,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's history, and its last reading of all that was written | They knew only the first three extents of a volume. | They cover a larger one too, and its clones. The random runs have none. | As strict as before for volumes of up to three extents, and stricter for larger ones. Two judges still know only three extents: a revert's operation (`world/snapshots.rs`) and the one for refusals (`world/refusals.rs`). So a story must not yet revert a larger volume, or make its blocks unreadable. |
 | The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bug-T19-a-boot-storm-of-clones.md)). | As strict as before. Without the change, a read would get round the fault. |
 | `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bug-L46-another-clusters-socket.md)). | It reads the new name. | As strict as before: it reads the same number, and asserts the same. |
+
 ## A lost roster, and a seed of the wide model
 
 | Test or judge | What was wrong | Now | Review |
@@ -851,6 +859,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's last demand for progress | It took only a stopped node for [away](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Looser, as its row says: up to 21 s where it gave 10 s. By the diff it is no wider than the row, but that a first failure of progress of any kind is dropped once such a write-off has happened. A wait of that length is H27's remainder, and should be among the known issues. No judge of data has changed. |
 | The same | It let the operator trust disks if a stopped node had entries that no other had, and not if that node ran (seed 1400009063). | It does for both. The running one must be away as above, and want a write-off. | Looser, and no wider than its row, by the diff. It needs a dead drive, a stuck flush, a wish for a write-off and a log that is longer than every other. Progress is demanded again after the operator's word. |
 | The simulator's start of a node | It let the operator erase a node's only drive once rot had destroyed both its labels, and called the same refusal wrong on two such drives (seed 1400008273). | Both labels must be destroyed on every drive. | Sound, by the diff: every drive must be known to be damaged, with both labels spoiled. For one drive it is as before. |
+
 ## T5's mark
 
 | Test or judge | What was wrong | Now | Review |
@@ -869,6 +878,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The five fault tests with `can_stand_in` or `keeps_its_pace` in their names | They counted as light runs, and shared their cores. With a quarter of a core, the rebuild takes longer than the 5 s before the second node is killed. | Each reserves four threads. Their limits, timing and workloads are the same. | A tester accepted it, by the diff. |
+
 ## A key that was lost with the catalog
 
 | Test or judge | What was wrong | Now | Review |

@@ -1,6 +1,9 @@
 //! A drain or a removal says so if the other nodes can't do without that one.
 
-use baton_api::{Node, Severity};
+use std::time::Duration;
+use std::{fs, thread};
+
+use baton_api::{Node, NodeMode, Severity};
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::Value;
@@ -118,4 +121,26 @@ fn a_drained_node_is_not_counted_on_once_its_removal_has_begun() {
     [new, old].iter().for_each(|node| _ = cluster.baton(&format!("node drain {node}")).ok());
     cluster.api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Node>();
     cluster.baton("node drain n2").failed(4, "majority");
+}
+
+#[test]
+fn a_drain_that_is_being_checked_again_does_not_undo_an_undrain() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let [_, drained, paused] = idle_volume(&cluster, 1);
+    let call = |verb| api.post(&format!("nodes/{drained}/{verb}"), Value::Null);
+    call("drain").ok::<Node>();
+    cluster.process(&paused).pause().unwrap();
+    wait_until("it was missed", || status(api).degraded.count == 1);
+    let log = || fs::read_to_string(cluster.process("c1").log()).unwrap();
+    let begun = || log().matches("begun").count();
+    let before = begun();
+    thread::scope(|scope| {
+        scope.spawn(|| call("drain"));
+        wait_until("the check had begun", || begun() > before);
+        thread::sleep(Duration::from_millis(300));
+        cluster.process(&paused).resume().unwrap();
+        call("undrain").ok::<Node>();
+    });
+    assert_eq!(api.get(&format!("nodes/{drained}")).ok::<Node>().mode, NodeMode::Active);
 }

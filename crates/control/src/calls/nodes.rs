@@ -164,6 +164,12 @@ impl Controller {
             (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
                 return Ok(self.show_node(node).await);
             }
+            // It only looks again. A commit that met an undrain would be repeated, and undo that.
+            (NodeMode::Draining, NodeMode::Draining) => {
+                self.check_spare(&node, &roster).await?;
+                self.await_reports().await;
+                return self.node(name).await;
+            }
             (_, NodeMode::Draining) => self.check_spare(&node, &roster).await?,
             (_, NodeMode::Removing) => self.check_replaceable(&node, &roster).await?,
             _ => {}
