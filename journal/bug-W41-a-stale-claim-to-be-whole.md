@@ -14,8 +14,10 @@ When it is sent, it claims no more than the replica does then.
 
 ## Tests
 
-That seed, before other changes gave it another course. No test now fails without the fix. We tried 61 scenarios of 16 runs each, in which a drive hangs or fails at the end of a repair, and all passed without it.
+That seed, before other changes gave it another course. We tried 61 scenarios of 16 runs each, in which a drive hangs or fails at the end of a repair, and all passed without it.
 In the two that we traced, the store wrote the blocks elsewhere after 5 s, so the answer left before any write-off.
+
+`an_answer_that_has_waited_for_its_flush_does_not_call_a_copy_whole…` takes another way to the same state: the follower finds a rotten block while its drive is slow to write. It fails without the fix.
 
 ## Cost
 

@@ -21,6 +21,36 @@ fn the_scrub_repairs_flipped_bits_that_nobody_reads() {
     });
 }
 
+/// The follower's drive is slow to write and quick to read, so the damage is found before the flush ends.
+#[test]
+fn an_answer_that_has_waited_for_its_flush_does_not_call_a_copy_whole_that_no_longer_is() {
+    tell_in(&Shape { vms: vec![vec![[TARGET, 1, 2]]], ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.run_for(ms(8000))?;
+        world.spoil(&[1], LEAD, 800);
+        let slow = Ailments { bytes_per_s: Some(100_000), ..Ailments::default() };
+        world.inflict(Fault::Disk(1, slow), ms(2000));
+        world.request(Verb::Write, LEAD, EXTENT_SECTORS..EXTENT_SECTORS + 64);
+        drain(world, STALL_MAX)?;
+        world.run_for(ms(10))?;
+        assert!(world.claims_a_sound_copy(1, LEAD));
+
+        let is_damaged = |it: &World| !it.store(1).expect("it runs").is_sound(LEAD);
+        world.scrub(1, LEAD, Blocks { first: 100, count: 1 });
+        assert!(world.run_until(ms(200), is_damaged)?, "the damage was not found in time");
+        // No repair reaches it, and no append that it could answer afresh.
+        world.cut(&[TARGET, 2], &[1], ms(1500));
+        let (deadline, mut answers) = (world.now() + ms(1000), 0);
+        while let Some((from, _)) = world.run_until_sent(deadline - world.now(), Kind::Appended)? {
+            answers += usize::from(from == 1);
+            assert!(from != 1 || !world.claims_a_sound_copy(1, LEAD), "it calls its copy whole");
+        }
+        assert!(answers > 0 && is_damaged(world));
+        wait(world, ms(20_000), "the replicas are whole", is_whole)
+    });
+}
+
 #[test]
 fn a_read_that_meets_flipped_bits_on_the_target_is_answered_from_another_replica() {
     tell(|world| {
