@@ -13,17 +13,19 @@ The call was answered on the catalog's commit, as deletions were before [W17](bu
 The call waits until nodes have the revocation on their disks, by W17's rule: no complete rebuild could miss it. Otherwise it gets 503, though it is in force.
 A node that missed a rebuild, and knows of a revocation that the catalog lacks, makes the catalog old when it returns.
 
-**Still open:** one node is enough for another node's revocation, if no more answer. If the catalog is then lost, and that one is away for the rebuild, the revoked node is believed until it returns.
-The full rule would refuse the first of two revocations by which lost nodes are given up, and any revocation of a node in a cluster of three with one down.
+At first one node was enough for another node's revocation, so that lost nodes could be given up. A rebuild without that one node lost it, as the fix's author noted.
+Now the rule holds for nodes too. It counts the revoked nodes as present, since a rebuild that misses their revocations believes them. A 503 stops nobody from giving nodes up: the revocation is in force, and the error says so.
 
 ## Tests
 
-`a_revocation_is_not_confirmed_until_a_rebuild_would_find_it` and `a_revocation_that_a_rebuild_has_missed_is_back…`. Expected to fail: `a_nodes_revocation_that_only_an_absent_node_has_heard_of…`.
+`a_revocation_is_not_confirmed_until_a_rebuild_would_find_it` and `a_revocation_that_a_rebuild_has_missed_is_back…`. For nodes, `a_nodes_revocation_that_only_an_absent_node_has_heard_of…`, which was marked, and `a_nodes_revocation_is_not_confirmed_by_two_nodes_of_one_rack`.
 
 ## Cost
 
-A new command. A revocation takes up to 2 s. A host's or a controller's gets 503 while two of three nodes are down.
+A new command. A revocation takes up to 2 s. A host's or a controller's gets 503 while two of three nodes are down. A node's gets 503 until other nodes of two racks are up, so after the loss of two racks `baton cert revoke node` exits with 7, though it has worked.
 
 ## Review
 
 A tester reran the case, which passes, and read the change. It does not cover keys that are shut out: see W66 and H54.
+
+The rule for nodes: not yet reviewed.

@@ -1,7 +1,5 @@
 # W61 and W65: `baton status` gives the wrong reason why a node can't commit
 
-**W65 is open.**
-
 ## How they showed
 
 The author of a test for "it is out of space" found both, the first by reading.
@@ -19,12 +17,13 @@ A shard sends no report until its identity for this run is durable, and that tak
 
 A report says whether a drive has had an operation for over a second, and then the drive is the reason.
 
-None was tried for W65. Controllers act on a report's identity, so it needs a message of its own, as a write-off has.
+For W65, controllers already tell each other who is connected. If a node is, and one of its shards has said nothing on that connection, status says so, and points at its drives and their free space.
+A node that froze or lost power after it had spoken is still called down. `up` is false either way, so the table of nodes shows both as `down`.
 
 ## Tests
 
 `a_full_node_whose_drive_hangs_is_not_said_to_be_out_of_space`, which fails without the fix, and `a_node_that_cannot_commit_for_want_of_space_is_critical_and_goes_on_once_it_has_some`.
-Expected to fail: `a_node_that_cannot_commit_after_its_start_is_not_called_down`.
+For W65, `a_node_that_cannot_commit_after_its_start_is_not_called_down`, which was marked.
 
 ## Cost
 
@@ -33,3 +32,5 @@ A byte in each report.
 ## Review
 
 A tester read it, and found no fault in the new reason. In H57's state, where the logs have no room but the node is not counted as full, status still blames a drive.
+
+W65's fix: not yet reviewed.

@@ -16,17 +16,28 @@ The row of an owed confirmation goes with the catalog. Eras are numbers, and don
 
 After an incomplete rebuild, a deletion that finds nothing gets 503 if the nodes that answered are too few to confirm one. That ends the first.
 
-**The other two are open.** In the second, the same numbers can mean a use after the deletion, which must win. Left to try: give each era an id, and have a tombstone list the eras that its catalog descends from.
-For the third, a removal would have to hand its node's tombstones on. Revoking a removed node, as the guide says, avoids it.
+In the second, the same numbers can mean a use after the deletion, which must win. So the volume may come back, and the call no longer says otherwise.
+A deletion that is dated before the rebuild before last gets 503, until the absent nodes are back or revoked.
+
+For the third, the catalog lists the copies that moves have left on absent nodes. Before any removal ends, a node in each of three racks is given the tombstones of those that are deleted.
+
+## What is still open
+
+- **The second, if the two rebuilds share no node.** Their eras are then alike, and nothing in reach knows of the first. Refusing to confirm every deletion whose nodes are away would end it,
+  but also after the usual, single incomplete rebuild, where the guide has lost volumes deleted. Eras with ids would end it too, and change the formats. Dating by the clock would erase a volume in use if a clock were wrong.
+- **The third, if the catalog lacks that list,** as when it was lost before those removals too. Every removal would have to hand on every deletion that the cluster has ever made, each checked against its heir's copies.
+  That was weighed, and not built. Revoking a removed node, as the guide says, avoids it.
 
 ## Tests
 
-`a_repeated_deletion_is_not_confirmed_by_a_catalog_that_was_rebuilt_from_one_node`. Expected to fail, for the second: `a_deletion_after_an_incomplete_rebuild_from_a_backup_counts…`. The third has no test.
+In `partial_rebuilds.rs`, by way: `a_repeated_deletion_is_not_confirmed_by_…`, `a_deletion_is_not_confirmed_while_a_use_before_it_…` and `a_deletion_outlasts_the_removal_of_all_…`.
+Expected to fail: `a_deletion_counts_against_a_use_after_an_earlier_rebuild_that_shares_no_node` and `a_deletion_outlasts_a_lost_catalog_and_then_…`.
 
 ## Cost
 
-With such a catalog, even the deletion of a name that never was gets 503, until the absent nodes return or are revoked.
+With a catalog from too few nodes, even the deletion of a name that never was gets 503, until the absent nodes return or are revoked. So does that of a volume which two rebuilds have missed.
+A removal takes three more commands for each deleted volume that an absent node may hold, and waits until half of those nodes have obeyed.
 
 ## Review
 
-A tester reran the first way, for a volume and a snapshot, and both pass. The two that are open were not run again.
+A tester reran the first way, for a volume and a snapshot, and both pass. The fixes of the other two: not yet reviewed.

@@ -21,7 +21,13 @@ These were weighed, and not built:
 
 - **Give nothing to a key that differs from the catalog's.** The rightful machine has such a key after an abandoned join, after `baton cert issue`, and in a catalog from a backup.
 - **Take a key for the lost one only if its certificate is older than the join.** It would mend 2, and needs the join's time in the catalog.
+  A certificate does not even tell its age: all are valid from 1970, so that no clock can bar a member.
 - **Admit the successor only once a majority has saved the shut-out.** It would mend 1 and 4. But no machine could be replaced while two nodes are down, and nodes can be asked only about names.
+  It would also have to hold back every call and audit that gives a host an export, and not just its admission. The row of the succession goes with the shut-out, so nothing records that a wait is owed.
+
+A second reading, after [K20](bug-K20-a-revocation-that-no-node-had.md) was closed by answering 503, found no such way out here: the shut-out has no caller to answer.
+In 2 and 3 the controller sees a key other than the catalog's, exactly as it does for the rightful machine in `a_later_key_is_not_taken_…`. In 4 the nodes see just what they would if there had been no join.
+So each needs a new record, on the nodes or in the certificate, or a new wait. A wrong guess locks out the rightful machine for good, which is worse than this bug.
 
 ## Tests
 

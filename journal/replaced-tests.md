@@ -885,3 +885,12 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | `a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself` | Nothing. It passed by a guess that H54's fix took out. | It is marked as W66. The new machine is off when the old one starts, so that it fails at once. | Not yet reviewed. |
 | `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Stricter, by the diff: only the mark is gone. It was not run. |
+
+## Calls that are no longer confirmed too soon
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_deletion_is_confirmed_by_a_second_rack_or_once_the_lost_nodes_are_revoked` | It expected 200 for revocations that one rack alone had heard of, which is K20. | It expects 503, saying that they are in force. The deletion must still be confirmed after them. | Not yet reviewed. |
+| `a_deletion_after_an_incomplete_rebuild_from_a_backup_counts_against_a_use_before_it` | It was marked as W62, and expected the 204 that the fix refuses. | `a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it` has the same faults. The volume may be back only if no call got 204, and a repeat must then outlast a lost catalog. | Not yet reviewed. |
+| `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node` | Its deletion got 204, and is one that W62's fix does not confirm. | The volume must be gone from the lists, and the nodes told, with either answer. The rest is unchanged. | Not yet reviewed. |
+| `a_node_that_cannot_commit_after_its_start_is_not_called_down` | It was marked as W65. | The mark is off. It also checks the advice, and that a frozen node is still called down. | Not yet reviewed. |

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_plan::rebuild::{last_use, outweighs};
+use baton_plan::rebuild::{ERA_LEAP, last_use, outweighs};
 use baton_proto::admin::{Command, Deletion, Done};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Label, Party, ShardId, SnapshotId, State, VolumeId};
@@ -138,12 +138,32 @@ impl Deletions<'_> {
         if !is_heard {
             let (deletion, era) = Self::of(work)?;
             self.tell_all(deletion, era).await?;
+            self.check_dated(deletion, era).await?;
         }
         let mut transaction = self.catalog.transaction();
         transaction.delete(work);
         // Or else the reconciler does.
         drop(transaction.commit().await);
         Ok(())
+    }
+
+    /// A deletion that is [dated](Self::date) before the rebuild before last would lose to a use
+    /// between the two, of which absent nodes may know.
+    async fn check_dated(&self, deletion: Deletion, era: u64) -> Result<()> {
+        let previous = self.catalog.era().await?.saturating_sub(ERA_LEAP);
+        if matches!(deletion, Deletion::Volume(_)) || !outweighs(previous, era) {
+            return Ok(());
+        }
+        let rebuilt = self.catalog.get::<Rebuilt>("").await?;
+        let Some(rebuilt) = rebuilt.filter(|it| !it.report.missing.is_empty()) else {
+            return Ok(());
+        };
+        let roster = self.fleet.roster();
+        let is_awaited = |it: &Node| rebuilt.unlisted.contains(&it.id()) && !roster.is_revoked(it);
+        match roster.nodes_in_use().any(is_awaited) {
+            true => Err(Failure::Backdated),
+            false => Ok(()),
+        }
     }
 
     /// For a call that finds nothing to delete, and may be a repeat.

@@ -253,6 +253,16 @@ pub enum Failure {
          once nodes of two racks are up, or revoke those that are lost"
     )]
     Unrecorded(&'static str),
+    #[error(
+        "it is revoked, and you can go on as if this call had succeeded. But too few nodes have \
+         heard so, and a lost catalog could undo that; try again once nodes of two racks are up"
+    )]
+    UnrecordedRevocation,
+    #[error(
+        "it is deleted, but the nodes that the catalog's last rebuild went without could undo that; \
+         bring them back and rebuild it again, or revoke those that are lost, and then try again"
+    )]
+    Backdated,
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
     #[error(
@@ -288,6 +298,7 @@ impl Failure {
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             HungUp | Overtaken(..) | Unreturned(_) | Unrecorded(_) => Code::Unavailable,
+            UnrecordedRevocation | Backdated => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,

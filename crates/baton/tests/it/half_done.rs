@@ -171,10 +171,23 @@ fn a_revocation_that_a_rebuild_has_missed_is_back_with_the_node_that_knows_of_it
 
 #[test]
 fn a_nodes_revocation_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild() {
-    baton_known_bug::known_bug!("K20" fails with "it is let in again");
     let cluster = TestCluster::start();
     let is_confirmed = rebuild_without_the_node_that_knows_of_a_revocation(&cluster);
     assert!(!is_confirmed || is_revoked(&cluster.api, "n3"), "it is let in again");
+}
+
+/// The revoked node would pass for a second rack, in a rebuild without the first.
+#[test]
+fn a_nodes_revocation_is_not_confirmed_by_two_nodes_of_one_rack() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    let rack = |name| api.get(&format!("nodes/{name}")).ok::<Node>().rack;
+    assert_eq!(rack("n1"), rack("n4"));
+    kill(&cluster, &["n2"]);
+    assert_eq!(revoke(api, "node", "n3"), 503);
+    assert!(is_revoked(api, "n3"));
+    cluster.revive("n2");
+    wait_until("it was confirmed", || revoke(api, "node", "n3") == 200);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use baton_api::{self as api, CatalogState, DriveState, NodeMode, Problem, Severi
 use baton_proto::admin::{Report, Sample};
 use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use baton_proto::peer::Space;
-use baton_proto::{Party, VolumeId};
+use baton_proto::{Identity, Party, Role, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::catalog::CatalogError;
@@ -25,6 +25,8 @@ pub(super) const NAMED_MAX: usize = 8;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_FLUSH_US: u64 = 40_000;
 pub(super) const STUCK_FLUSH_US: u64 = 10_000_000;
+/// A node that has been away for less may have died since a peer last listed it as connected.
+const START_S: u64 = 5;
 const NEARLY_FULL_PERCENT: u64 = 85;
 
 /// Some volumes, by the reports.
@@ -358,9 +360,22 @@ impl Controller {
             .unwrap_or_default()
             .as_secs();
         let name = &node.name;
+        // A shard says nothing until it has made a commit. One that has frozen or lost power since
+        // it spoke is still linked, for as long as its connection seems open.
+        let is_starting = away_s >= START_S
+            && self.versions.is_connected(&Identity::new(Role::Node, name))
+            && node.running_shards().any(|shard| !self.links.is_up(Party::Shard(shard)));
+        let (state, remedy) = match is_starting {
+            true => (
+                "has connected, but has not reported",
+                "It has yet to read its logs and make a first commit: check its drives, and their \
+                 free space.",
+            ),
+            false => ("has been down", "Start it."),
+        };
         let advice = match self.upkeep.grace_s.checked_sub(away_s) {
             Some(left_s) if node.mode != NodeMode::Removing => format!(
-                "Start it. Otherwise its replicas are rebuilt elsewhere in {left_s} s, \
+                "{remedy} Otherwise its replicas are rebuilt elsewhere in {left_s} s, \
                  or at once after `baton node remove {name}`."
             ),
             _ => format!(
@@ -369,7 +384,9 @@ impl Controller {
                 node.rack
             ),
         };
-        warning(format!("node {name} in rack {} has been down for {away_s} s", node.rack), advice)
+        let is_due = away_s > self.upkeep.grace_s || node.mode == NodeMode::Removing;
+        let advice = if is_starting && is_due { format!("{remedy} {advice}") } else { advice };
+        warning(format!("node {name} in rack {} {state} for {away_s} s", node.rack), advice)
     }
 
     fn control_problems(&self) -> Vec<Problem> {

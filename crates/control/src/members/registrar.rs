@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use baton_proto::admin::{AdminMessage, Command, Done};
 use baton_proto::gateway::Gossip;
-use baton_proto::{HostId, Identity, Party, Role, Salvaged};
+use baton_proto::{HostId, Identity, NodeId, Party, Role, Salvaged};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify};
@@ -116,8 +116,6 @@ impl Registrar {
     }
 
     /// Waits until a revocation that has been committed would outlast the catalog.
-    ///
-    /// One node will do for another's, if no more answer: that is how lost nodes are given up.
     pub async fn confirm_revocation(&self, member: &Identity) -> Result<()> {
         let roster = self.fleet.roster();
         let is_revoked = |it: &Node| roster.revoked.contains(&Identity::new(Role::Node, &it.name));
@@ -133,21 +131,26 @@ impl Registrar {
         let nodes = roster.nodes.values().filter(|it| it.is_staying() && !is_revoked(it));
         let (mut asked, mut saved) =
             (nodes.map(saves).collect::<FuturesUnordered<_>>(), Vec::new());
-        if asked.is_empty() {
+        let is_node = member.role == Role::Node;
+        if asked.is_empty() && (!is_node || roster.nodes.is_empty()) {
             return Ok(());
         }
+        let would_outlast = |saved: &[NodeId]| match is_node {
+            true => roster.would_rebuild_hear_beside_revoked(saved.iter().copied()),
+            false => roster.would_rebuild_hear(saved.iter().copied()),
+        };
         let enough = async {
             while let Some(node) = asked.next().await {
                 saved.extend(node);
-                if node.is_some() && roster.would_rebuild_hear(saved.iter().copied()) {
+                if node.is_some() && would_outlast(&saved) {
                     return true;
                 }
             }
             false
         };
-        let is_enough = timeout(SAVING_TIME, enough).await == Ok(true);
-        match is_enough || (member.role == Role::Node && !saved.is_empty()) {
+        match timeout(SAVING_TIME, enough).await == Ok(true) {
             true => Ok(()),
+            false if is_node => Err(Failure::UnrecordedRevocation),
             false => Err(Failure::Unrecorded("revoked")),
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use baton_api::NodeMode;
 use baton_plan::rebuild;
 use baton_proto::admin::{AdminMessage, Recollection, Revocation};
-use baton_proto::{HostId, Identity, NodeId, RackId, Salvaged, ShardId, VolumeId};
+use baton_proto::{HostId, Identity, NodeId, RackId, Role, Salvaged, ShardId, VolumeId};
 
 use crate::catalog::rows::{Node, ReplacedKey, RosterVersion, Shard, Succession};
 
@@ -45,6 +45,10 @@ impl Roster {
         self.nodes.get(&shard.node).is_some_and(|node| node.mode == NodeMode::Active)
     }
 
+    pub fn is_revoked(&self, node: &Node) -> bool {
+        self.revoked.contains(&Identity::new(Role::Node, &node.name))
+    }
+
     /// The nodes that have not been removed.
     pub fn nodes_in_use(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|node| node.mode != NodeMode::Removed)
@@ -52,10 +56,18 @@ impl Roster {
 
     /// Whether a rebuild of the catalog that is called complete must hear one of these nodes.
     pub fn would_rebuild_hear(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        self.would_hear(nodes, self.revoked.iter().cloned().collect())
+    }
+
+    /// Likewise for a rebuild that has missed the revocations, and so believes the revoked nodes.
+    pub fn would_rebuild_hear_beside_revoked(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        self.would_hear(nodes, Vec::new())
+    }
+
+    fn would_hear(&self, nodes: impl Iterator<Item = NodeId>, revoked: Vec<Identity>) -> bool {
         // The disks of a node that is being removed are about to go.
         let keepers = nodes.filter(|id| self.nodes.get(id).is_some_and(Node::is_staying)).collect();
         let nodes = self.nodes.values().map(Node::listing).collect();
-        let revoked = self.revoked.iter().cloned().collect();
         let cluster = Recollection { nodes, revoked, ..Recollection::default() };
         !rebuild::Roster::could_do_without(cluster, &keepers)
     }

@@ -121,6 +121,14 @@ impl Versions {
         self.heard.lock().here.remove(member);
     }
 
+    /// To any controller. What a peer has said of that may be a few seconds old.
+    pub fn is_connected(&self, member: &Identity) -> bool {
+        let heard = self.heard.lock();
+        let fresh = heard.elsewhere.values().filter(|(at, _)| at.elapsed() < LIST_LIFE);
+        heard.here.contains_key(member)
+            || fresh.flat_map(|(_, builds)| builds).any(|(_, some)| some.contains(member))
+    }
+
     pub fn note_peer(&self, peer: ControlId, builds: Builds) {
         self.heard.lock().elsewhere.insert(peer, (Instant::now(), builds));
     }
