@@ -1,6 +1,6 @@
 # T27: a well disk's long queue is still paced for the sake of a slow one
 
-**Open.** It is what is left of [T25](bug-T25-pacing-for-a-slow-disk.md), and came with [T5's fix](bug-T5-a-hosts-narrow-link.md).
+It was what was left of [T25](bug-T25-pacing-for-a-slow-disk.md), and came with [T5's fix](bug-T5-a-hosts-narrow-link.md).
 
 ## How it showed
 
@@ -13,9 +13,24 @@ By reading: a disk is let off once it holds a request that is 5 s old. But a pac
 
 ## Fix
 
-None has been tried. Left to try: let a disk off that has had a backlog for that long, if its own path shows no queue.
-The pacing stays meanwhile. Without it a host's narrow link alone stalls disks for up to 40 s, and this takes two troubles at once.
+The pace is worked out for a queue of 32, so it now holds for just that many. A paced disk takes up to 36 pieces from its socket. While more than 32 wait, it sends as its credit allows, like a disk that is not paced.
+No queue then waits longer for other disks' sake than one of 32 does.
+
+| The well disk's longest wait, s, in one run of the tester's script | Before | After |
+| --- | --- | --- |
+| The agent stopped for 1 s in every 3, and 512 small reads | 16.1 | 1.6 |
+| For 2 s at a time, and 256 reads | 17.9 | 5.3 |
+| For 3 s in every 5, and 32 writes of 1 MiB | 17.6 | 7.5 |
+| Narrow paths to the slow disk's nodes, and 32 writes of 4 MiB | 15.9 | 3.9 |
 
 ## Test
 
-Expected to fail: `a_slow_disk_holds_up_no_long_queue_of_another_on_a_host_that_is_often_late`.
+`a_slow_disk_holds_up_no_long_queue_of_another_on_a_host_that_is_often_late` failed without the fix, at 12 s.
+
+## Cost
+
+A paced disk may hold 9 MiB of requests that it has yet to send, where it held four requests. On a narrow link, a VM with a deep queue or large requests is paced only in part, and takes more from the others.
+
+## Review
+
+Not yet reviewed.

@@ -88,7 +88,7 @@ The other failed without the second fix, and so did `a_connection_that_is_far_an
 - While a host is paced, its quick disks are slowed, to as few as 6 requests a second.
 - A path whose requests wait for over 250 ms carries four more pings a second.
 - A connection keeps BBR until it closes. BBR yields less to other traffic than CUBIC does.
-- The pace takes a VM's queue to hold 32 requests. A deeper one waits longer in proportion.
+- The pace takes a VM's queue to hold 32 requests. What waits beyond that is [not paced](bug-T27-a-long-queue-is-still-paced.md).
 
 ## Review
 
