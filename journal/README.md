@@ -132,7 +132,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [K10](bug-K10-unbounded-answers-of-hosts.md), [K11](bug-K11-names-with-one-id.md), [K12](bug-K12-forged-marker-in-a-rebuild.md),
   [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K15](bug-K15-accusations-of-a-revoked-node.md),
   [K16](bug-K16-revoking-a-namesake.md), [K17](bug-K17-rows-without-data.md), [K18](bug-K18-a-namesake-after-a-rebuild.md),
-  [K19](bug-K19-a-change-with-no-audit-line.md), [K20](bug-K20-a-revocation-that-no-node-had.md).
+  [K19](bug-K19-a-change-with-no-audit-line.md), [K20](bug-K20-a-revocation-that-no-node-had.md), [K21](bug-K21-an-invitation-outlives-its-token.md).
 - **Hangs and crashes:** [H1](bug-H1-a-store-deadlocks-on-space.md), [H2](bug-H2-floors-exceed-the-free-slabs.md), [H3](bug-H3-detours-use-up-the-slabs.md),
   [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
   [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
@@ -159,7 +159,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T17](bug-T17-a-backlog-of-long-writes.md), [T18](bug-T18-everyone-far.md), [T19](bug-T19-a-boot-storm-of-clones.md),
   [T20](bug-T20-a-clones-target-cut-from-its-source.md), [T21](bug-T21-a-start-read-block-by-block.md), [T22](bug-T22-reads-behind-a-switch.md),
   [T23](bug-T23-followers-forget-what-is-read.md), [T24](bug-T24-everyone-very-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md),
-  [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md).
+  [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md), [T28](bug-T28-an-abandoned-join-stops-renewals.md).
 
 ## Replaced
 

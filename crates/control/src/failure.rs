@@ -172,6 +172,11 @@ pub enum Failure {
          right, and otherwise revoke it, and replace the authority"
     )]
     OtherKey(Identity),
+    #[error(
+        "{0} has connected with another key than it last joined with: start the machine that \
+         joined, or `baton invite --again` the one that runs"
+    )]
+    EarlierKey(Identity),
     #[error("that key of {0} has been replaced, and is shut out: join with a new one")]
     ReplacedKey(Identity),
     #[error("authority {0} is still being replaced: wait for that, or retire it")]
@@ -291,9 +296,8 @@ impl Failure {
                 Code::NotFound
             }
             Exists(..) | HasJoined(_) => Code::Exists,
-            LoneController | Uncertified(_) | OtherKey(_) | Replacing(_) | Unreplaced(_) => {
-                Code::Conflict
-            }
+            LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
+            | Unreplaced(_) => Code::Conflict,
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,

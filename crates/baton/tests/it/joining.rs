@@ -105,3 +105,33 @@ fn only_an_admin_invites_and_never_by_accident_under_a_name_in_use() {
     cluster.baton("cert revoke host h2").ok();
     cluster.baton("invite h2 --as host --again").failed(4, "revoked");
 }
+
+#[test]
+fn an_invitation_ends_with_the_token_of_the_admin_who_made_it() {
+    let cluster = TestCluster::start();
+    let set_other_token = |token: &str| {
+        let path = cluster.dir().join("config/c1.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["admin_tokens"].as_table_mut().unwrap().insert("other".into(), token.into());
+        fs::write(&path, config.to_string()).unwrap();
+        cluster.process("c1").kill().unwrap();
+        cluster.revive("c1");
+    };
+    let leaked = &"a".repeat(32);
+    set_other_token(leaked);
+    let kept = invite(&cluster, json!({ "name": "m7", "roles": ["host"] }));
+    let by_thief = |name: &str| -> JoinToken {
+        let body = json!({ "name": name, "roles": ["host"] });
+        let answer = Api::new(&cluster.manifest().api, leaked).post("invitations", body);
+        answer.ok::<Invitation>().token.parse().unwrap()
+    };
+    let (unused, used) = (by_thief("m8"), by_thief("m9"));
+    let request = &new_key().request().unwrap();
+    join(&cluster, "host", "m9", &used.secret, request).ok::<Joined>();
+
+    set_other_token(&"b".repeat(32));
+    for JoinToken { name, secret, .. } in [unused, used] {
+        join(&cluster, "host", &name, &secret, request).refused(401, "token has changed");
+    }
+    join(&cluster, "host", "m7", &kept.secret, request).ok::<Joined>();
+}

@@ -336,3 +336,33 @@ fn a_replaced_controller_stops_and_its_successor_serves() {
     wait_until("it served", || apis[2].get("status").ok::<Status>().hosts_up == 2);
     apis[2].vm("vm", "h1", &["disk"], GIB);
 }
+
+#[test]
+fn machines_whose_names_were_joined_in_vain_are_certified_by_the_next_authority() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let load = Load::start(uri);
+    for name in ["h1", "h2", "n1"] {
+        join_again(&cluster, name, &cluster.dir().join(format!("new-{name}")), "127.9.9.9");
+    }
+    cluster.process("h2").kill().unwrap();
+    cluster.revive("h2");
+    cluster.baton("cert replace-authority --timeout 45").ok();
+    load.wait_for_writes(50);
+    load.stop().assert_on(uri);
+    cluster.api.vm("next", "h2", &["next"], GIB);
+}
+
+#[test]
+fn a_successor_is_certified_though_the_old_machine_has_connected_since_its_join() {
+    let cluster = TestCluster::start();
+    let new = Successor::join(&cluster, "h1");
+    cluster.process("h1").kill().unwrap();
+    cluster.revive("h1");
+    wait_until("the old machine was named", || has_shown_another_key(&cluster));
+    cluster.process("h1").kill().unwrap();
+    let _running = new.start();
+    wait_until("a key was shut out", || log(&cluster, "c1").contains("shut out a key"));
+    cluster.baton("cert replace-authority --timeout 45").ok();
+    assert!(!has_shown_another_key(&cluster));
+}

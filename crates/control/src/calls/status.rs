@@ -99,7 +99,7 @@ impl Controller {
             problems.extend(self.last_copy_problems().await);
             problems.extend(self.node_problems(&status.nodes));
             problems.extend(self.control_problems());
-            problems.extend(self.keys.issuer.problems(&roster.revoked));
+            problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problem());
         }
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));

@@ -652,6 +652,12 @@ pub struct Succession {
     pub lacks_one: bool,
 }
 
+impl Succession {
+    pub fn has(&self, key: &Fingerprint) -> bool {
+        self.key == *key || self.earlier.contains(key)
+    }
+}
+
 /// A key that is shut out for good, though its name is not.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplacedKey {
@@ -673,7 +679,7 @@ impl ReplacedKey {
 #[derive(Serialize, Deserialize)]
 pub struct Invitation {
     pub name: String,
-    /// Of the token's secret.
+    /// Of the token's secret, and of the token of the admin who invited.
     pub digest: Fingerprint,
     /// The roles that it is for, each with the key that has used it.
     pub keys: BTreeMap<Role, Option<Fingerprint>>,

@@ -117,6 +117,7 @@ impl Gate {
         }
         let query = request.uri().query().map(str::to_owned);
         let (caller, _wanted) = Caller::of(&mut request);
+        request.extensions_mut().insert(Admin(admin.clone()));
         // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
         let change = tokio::spawn(async move {
             let _turn = self.changes.enter().await?;
@@ -132,6 +133,10 @@ impl Gate {
         change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }
+
+/// Who holds the token with which a change is asked for.
+#[derive(Clone)]
+pub struct Admin(pub String);
 
 /// Reads a body before its call takes a turn, which a slow sender would hold up.
 async fn read_whole(request: Request, bytes_max: usize) -> Result<(Request, Bytes)> {

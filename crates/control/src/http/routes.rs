@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use baton_api::*;
 use baton_proto::Version;
 use baton_proto::admin::DriveCommand;
@@ -14,6 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::extract::{Body, Filtered, Label, Names, Options, Paged};
+use super::gate::Admin;
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 use crate::intent::Intent;
@@ -663,9 +664,10 @@ async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Resu
     responses((status = OK, body = Invitation)))]
 async fn invite(
     State(control): Control,
+    Extension(Admin(admin)): Extension<Admin>,
     Body(body): Body<NewInvitation>,
 ) -> Result<Json<Invitation>> {
-    repeat(|| control.keys.invitations.invite(&body)).await.map(Json)
+    repeat(|| control.keys.invitations.invite(&body, &admin)).await.map(Json)
 }
 
 /// Makes a machine's token useless. Members that have joined with it stay.

@@ -1,7 +1,8 @@
 //! Letting a new machine in.
 //!
 //! An admin invites one name, in certain roles. The token is good for one key in each role, for a
-//! short while, and under the present authority only. The catalog keeps just its digest.
+//! short while, under the present authority only, and while that admin's own token stays the same.
+//! The catalog keeps just its digest.
 //!
 //! A row is never deleted, since a late copy of the commit that made it would then make it again.
 
@@ -43,7 +44,8 @@ impl Invitations {
         Self { signer, catalog, config: config.clone(), seen: Mutex::default() }
     }
 
-    pub async fn invite(&self, new: &api::NewInvitation) -> Result<api::Invitation> {
+    pub async fn invite(&self, new: &api::NewInvitation, admin: &str) -> Result<api::Invitation> {
+        let admin_token = self.config.admin_tokens.get(admin).ok_or(Failure::Unauthorized)?;
         check_name(&new.name)?;
         let valid_for_s = new.valid_for_s.unwrap_or(VALID_DEFAULT_S);
         if new.roles.is_empty() || !(1..=VALID_MAX_S).contains(&valid_for_s) {
@@ -58,7 +60,7 @@ impl Invitations {
         let (secret, made_s) = (new_secret(), unix_s());
         let invitation = Invitation {
             name: new.name.clone(),
-            digest: Fingerprint::of(secret.as_bytes()),
+            digest: digest(&secret, admin_token),
             keys: new.roles.iter().map(|&role| (role.into(), None)).collect(),
             again: new.again,
             authority: authority.number(),
@@ -147,9 +149,12 @@ impl Invitations {
         check_name(&join.name)?;
         let member = Identity::new(join.role.into(), &join.name);
         let mut transaction = self.catalog.transaction();
+        let mut digests = self.config.admin_tokens.values().map(|it| digest(&join.secret, it));
         let mut invitation = (transaction.get::<Invitation>(&join.name).await?)
-            .filter(|invitation| invitation.digest == Fingerprint::of(join.secret.as_bytes()))
-            .ok_or(Failure::Uninvited("is unknown, or has been withdrawn or replaced"))?;
+            .filter(|invitation| digests.any(|it| it == invitation.digest))
+            .ok_or(Failure::Uninvited(
+                "is unknown, has been withdrawn or replaced, or is from an admin whose token has changed",
+            ))?;
         let signing = self.signer.read(&mut transaction).await?;
         if self.has_expired(&invitation, now_s) {
             self.end(transaction, invitation).await?;
@@ -279,6 +284,11 @@ impl Invitations {
     }
 }
 
+/// An invitation must not outlive the token that made it: a controller's is answered with all the tokens.
+fn digest(secret: &str, admin_token: &str) -> Fingerprint {
+    Fingerprint::of(format!("{} {admin_token}", Fingerprint::of(secret.as_bytes())).as_bytes())
+}
+
 fn new_secret() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
@@ -303,7 +313,7 @@ mod tests {
         Authority::generate().unwrap().issue(&me, path).unwrap();
         let config = json!({
             "name": "c1", "address": "127.0.0.1", "credentials": path, "data": path,
-            "port": 1, "api_port": 2, "metrics_port": 3, "admin_tokens": {},
+            "port": 1, "api_port": 2, "metrics_port": 3, "admin_tokens": { "admin": "token" },
         });
         let config = serde_json::from_value(config).unwrap();
         let signer = Signer::open(&config, Credentials::load(path).unwrap()).unwrap();
@@ -311,7 +321,8 @@ mod tests {
         let invitations = Invitations::new(&config, signer.into(), catalog);
 
         let new = json!({ "name": "h7", "roles": ["host"], "valid_for_s": valid_for_s });
-        let invited = invitations.invite(&serde_json::from_value(new).unwrap()).await.unwrap();
+        let new = serde_json::from_value(new).unwrap();
+        let invited = invitations.invite(&new, "admin").await.unwrap();
         let JoinToken { name, secret, .. } = invited.token.parse().unwrap();
         let request = Key::open(&path.join("h7")).unwrap().request().unwrap();
         let join = api::Join { role: api::Role::Host, name, secret, request };

@@ -2,7 +2,8 @@
 //!
 //! A member is *known* once the catalog has its key, and only that key is ever certified again
 //! under its name. So whoever has stolen an authority's key can't trade a forgery for a certificate
-//! from the next authority.
+//! from the next authority. Between a join with another key and that key's first connection, the
+//! name's earlier keys are known too.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -19,10 +20,10 @@ use parking_lot::Mutex;
 use super::problems::problems;
 use super::signer::Signer;
 use super::{is_listed, is_replaced};
-use crate::catalog::rows::{Holding, Host, Node, member_key};
+use crate::catalog::rows::{Holding, Host, Node, Succession, member_key};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result};
-use crate::members::{Links, Machine};
+use crate::members::{Links, Machine, Roster};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// How soon this controller learns what members have shown to the others, unless an authority is
@@ -65,6 +66,19 @@ impl Issuer {
         }
     }
 
+    /// A name may have been given to another key since the verdict.
+    fn judge_afresh_where_keys_differ(&self) {
+        let mut heard = self.heard.lock();
+        let holdings = self.holdings.lock();
+        for (member, heard) in heard.iter_mut() {
+            if let Some(Ok((holding, _))) = &heard.verdict
+                && holdings.get(member).is_some_and(|it| it.key != holding.key)
+            {
+                heard.verdict = None;
+            }
+        }
+    }
+
     /// Checks nothing, so that a member can't keep this controller busy by repeating itself.
     pub fn hear(&self, machine: Machine, member: Identity, certificates: Certificates) {
         let heard = Heard { machine, certificates: Arc::new(certificates), verdict: None };
@@ -101,6 +115,8 @@ impl Issuer {
             return Ok(Err(Failure::Uncertified(member.clone())));
         };
         let holding = Holding::new(&certificate, &its_trust);
+        // First, since this row goes as its earlier keys are replaced.
+        let succession = transaction.get::<Succession>(&member_key(member)).await?;
         if is_replaced(&mut transaction, member, holding.key).await? {
             return Ok(Err(Failure::ReplacedKey(member.clone())));
         }
@@ -111,8 +127,12 @@ impl Issuer {
         {
             known = None;
         }
+        let are_both_known =
+            |keys: [_; 2]| succession.as_ref().is_some_and(|it| keys.iter().all(|key| it.has(key)));
         match &known {
-            Some(known) if known.key != holding.key => {
+            Some(known)
+                if known.key != holding.key && !are_both_known([known.key, holding.key]) =>
+            {
                 return Ok(Err(Failure::OtherKey(member.clone())));
             }
             None if (holding.authority != trust.newest() || holding.expires_s <= unix_s())
@@ -164,6 +184,7 @@ impl Issuer {
             }
         }
 
+        self.judge_afresh_where_keys_differ();
         let unjudged = self.connected(|heard| heard.verdict.is_none().then_some(()));
         for some in unjudged.chunks(RECORDED_AT_ONCE) {
             join_all(some.iter().map(|(member, ())| self.enrol(member)).collect::<Vec<_>>()).await;
@@ -233,9 +254,12 @@ impl Issuer {
         })
     }
 
-    pub fn problems(&self, revoked: &BTreeSet<Identity>) -> Vec<api::Problem> {
+    pub fn problems(&self, Roster { revoked, successions, .. }: &Roster) -> Vec<api::Problem> {
         let impostors = self.connected(|heard| match &heard.verdict {
             Some(Err(failure @ Failure::OtherKey(_))) => Some(failure.clone()),
+            Some(Ok((Holding { member, key, .. }, _))) => (successions.get(member)?.earlier)
+                .contains(key)
+                .then(|| Failure::EarlierKey(member.clone())),
             _ => None,
         });
         let failures = impostors.into_iter().map(|(_, failure)| failure);
