@@ -34,7 +34,8 @@ fn an_answer_that_has_waited_for_its_flush_does_not_call_a_copy_whole_that_no_lo
         world.request(Verb::Write, LEAD, EXTENT_SECTORS..EXTENT_SECTORS + 64);
         drain(world, STALL_MAX)?;
         world.run_for(ms(10))?;
-        assert!(world.claims_a_sound_copy(1, LEAD));
+        let claims = world.claims_of_sound_copies(1);
+        assert!(claims > 0);
 
         let is_damaged = |it: &World| !it.store(1).expect("it runs").is_sound(LEAD);
         world.scrub(1, LEAD, Blocks { first: 100, count: 1 });
@@ -44,9 +45,9 @@ fn an_answer_that_has_waited_for_its_flush_does_not_call_a_copy_whole_that_no_lo
         let (deadline, mut answers) = (world.now() + ms(1000), 0);
         while let Some((from, _)) = world.run_until_sent(deadline - world.now(), Kind::Appended)? {
             answers += usize::from(from == 1);
-            assert!(from != 1 || !world.claims_a_sound_copy(1, LEAD), "it calls its copy whole");
         }
         assert!(answers > 0 && is_damaged(world));
+        assert_eq!(world.claims_of_sound_copies(1), claims, "it has called its copy whole");
         wait(world, ms(20_000), "the replicas are whole", is_whole)
     });
 }
