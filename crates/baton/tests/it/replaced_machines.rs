@@ -366,3 +366,31 @@ fn a_successor_is_certified_though_the_old_machine_has_connected_since_its_join(
     cluster.baton("cert replace-authority --timeout 45").ok();
     assert!(!has_shown_another_key(&cluster));
 }
+
+/// Paused processes can't be told from ones that are cut off.
+fn salvage_after_replacing(name: &str) {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    Client::connect(uri).unwrap().write(0, &[1; 4096]).unwrap();
+    cluster.api.wait_healthy("disk");
+    ["n1", "n2", "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
+    let new = Successor::join(&cluster, name);
+    let _running = new.start();
+    wait_until("a key was shut out", || log(&cluster, "c1").contains("shut out a key"));
+    if new.role == Role::Node {
+        wait_for_node_at(&cluster, &new.address);
+    }
+    let refusal = cluster.baton("volume salvage disk --node n3 --accept-data-loss");
+    assert!(refusal.stderr.contains("running: node n1, node n2, host h1."), "{refusal:?}");
+    refusal.failed(2, "--others-are-stopped");
+}
+
+#[test]
+fn a_salvage_does_not_take_a_nodes_successor_for_the_machine_that_may_be_running_on() {
+    salvage_after_replacing("n1");
+}
+
+#[test]
+fn a_salvage_does_not_take_a_hosts_successor_for_the_machine_that_may_be_running_on() {
+    salvage_after_replacing("h1");
+}

@@ -344,22 +344,35 @@ impl Controller {
     /// A majority of the old members and their owner, if all are out of touch. Nothing can tell them of
     /// the salvage, and nor does it reach them that they have been removed or revoked.
     async fn may_run_on(&self, volume: &Volume, survey: &Survey) -> Result<Vec<String>> {
-        if survey.silent.len() <= REPLICAS / 2 {
+        // Whoever answers for a node and has no copy may be another machine, which has taken its name.
+        let roster = self.fleet.roster();
+        let has_copy = |shard: &ShardId| survey.copies.iter().any(|it| it.0.node == shard.node);
+        let emptied = volume.placement.shards.iter().filter(|shard| !has_copy(shard));
+        let mut nodes = survey.silent.clone();
+        nodes.extend(emptied.map(|&shard| roster.node_name(shard)));
+        if nodes.len() <= REPLICAS / 2 {
             return Ok(Vec::new());
         }
         // A connection outlasts its path by some seconds.
-        let hosts = self.command_hosts(volume, Command::Exports).await?;
+        let silent = self.command_hosts(volume, Command::Exports).await?;
+        let has_had_another_machine = |host: &String| {
+            let member = Identity::new(Role::Host, host);
+            roster.replaced.iter().any(|it| it.member == member)
+                || roster.successions.contains_key(&member)
+        };
+        let mut hosts = self.hosts_of(volume).await?;
+        hosts.retain(|host| silent.contains(host) || has_had_another_machine(host));
         let mut hosts = Vec::from_iter(hosts.iter().map(|host| format!("host {host}")));
         // The catalog was rebuilt from a copy that may have missed an attachment.
         if self.catalog.get::<Hold>(&Hold::new(volume.id, Hold::UNKNOWN).key()).await?.is_some() {
             hosts.push("any host that the rebuilt catalog has missed".into());
         }
-        let nodes = survey.silent.iter().map(|node| format!("node {node}"));
+        let nodes = nodes.iter().map(|node| format!("node {node}"));
         Ok(if hosts.is_empty() { hosts } else { nodes.chain(hosts).collect() })
     }
 
-    /// To the volume's host, and to any that it is moving to. Returns those that don't answer.
-    async fn command_hosts(&self, volume: &Volume, command: Command) -> Result<Vec<String>> {
+    /// The volume's host, and any that it is moving to.
+    async fn hosts_of(&self, volume: &Volume) -> Result<Vec<String>> {
         let Some(name) = &volume.attachment else { return Ok(Vec::new()) };
         let Some(attachment) = self.catalog.get::<Attachment>(name).await? else {
             return Ok(Vec::new());
@@ -368,6 +381,12 @@ impl Controller {
         if let Some(id) = &attachment.migration {
             hosts.extend(self.catalog.get::<Migration>(id).await?.map(|it| it.to));
         }
+        Ok(hosts)
+    }
+
+    /// Returns those that don't answer.
+    async fn command_hosts(&self, volume: &Volume, command: Command) -> Result<Vec<String>> {
+        let hosts = self.hosts_of(volume).await?;
         let if_silent = async |host: &String| {
             let answer = self.links.command(Party::Host(HostId::named(host)), command.clone());
             let answer = tokio::time::timeout(HOST_PATIENCE, answer).await;
