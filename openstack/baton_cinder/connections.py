@@ -128,7 +128,10 @@ def _host(record):
 
 
 def _is_reserved(record):
-    return record.attach_status == VolumeAttachStatus.RESERVED
+    """Nova completes that of a shelved server. One that an older client has really attached has a mount point."""
+    is_blank = not (_host(record) or record.attached_host or record.mountpoint)
+    status = record.attach_status
+    return status == VolumeAttachStatus.RESERVED or (status == VolumeAttachStatus.ATTACHED and is_blank)
 
 
 def _may_stand_for(records, connection):
