@@ -1,0 +1,25 @@
+# T31: over a slow ssh, a guest's writes waited for the whole of post-copy
+
+## How it showed
+
+A tester made each connection to libvirt take 2.2 s. The guest's writes waited for 33 s.
+
+## Cause
+
+The watcher of [L33's fix](bug-L33-a-guest-runs-twice.md) gave each `virsh` 2 s, and so never had an answer.
+
+## Fix
+
+That limit doubles, up to 32 s, whenever neither end has answered within it.
+
+## Tests
+
+`a_guest_writes_during_post_copy_though_libvirt_is_slow_to_connect_to` failed without the fix.
+
+## Cost
+
+None. The writes still wait for up to three such connections.
+
+## Review
+
+Not yet reviewed.
