@@ -361,6 +361,11 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/drain", name)).await
     }
 
+    /// Fails unless the node is still draining, and may be.
+    pub async fn check_drain(&self, name: &str) -> Result<Node, Error> {
+        self.post(&path!("nodes/{}/drain", name), &crate::DrainOptions { if_draining: true }).await
+    }
+
     /// Ends a drain or a removal.
     pub async fn undrain_node(&self, name: &str) -> Result<Node, Error> {
         self.call(Method::POST, &path!("nodes/{}/undrain", name)).await

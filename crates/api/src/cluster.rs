@@ -5,6 +5,13 @@ use utoipa::ToSchema;
 
 use crate::{Migration, Versions, words};
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct DrainOptions {
+    /// Only check again a drain that is under way. If that has been ended, the answer is 409 `changed`.
+    pub if_draining: bool,
+}
+
 /// A storage node. The figures come from its shards' latest reports.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Node {

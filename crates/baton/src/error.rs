@@ -19,6 +19,11 @@ pub enum Error {
     /// What was asked for goes on, but we have stopped waiting.
     #[error("{0}")]
     Unfinished(String),
+    /// A repeat would find that volume in its way.
+    #[error(
+        "{cause}. Volume {name} may be left, without the image: delete it if so, and import again"
+    )]
+    MaybeLeft { name: String, cause: Box<Error> },
     #[error("a promise was broken")]
     Violated,
     #[error("part of the workload could not be carried out")]
@@ -48,6 +53,11 @@ pub enum Error {
 impl Error {
     pub fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::File { path: path.to_owned(), cause }
+    }
+
+    /// Whether what was asked for may have been done all the same.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.exit_code(), TRY_AGAIN | FAILED)
     }
 
     pub fn report(&self) -> ExitCode {

@@ -59,11 +59,19 @@ impl Import {
         let mut interruptions = Interruptions::catch()?;
         // Only a new volume is known to be all zeros, and is ours to delete if the copy fails.
         let run = unique("unfinished-import");
+        let maybe_left =
+            |cause| Error::MaybeLeft { name: self.name.clone(), cause: Box::new(cause) };
+        // So that a cluster which is out of reach leaves no doubt.
+        api.status().await?;
         let volume = match api.create_new_volume(&self.name, size, &run).await {
             Err(error) if error.code().map(Code::status) == Some(409) => {
                 return Err(Error::Conflict(format!("{} exists; import to a new name", self.name)));
             }
-            volume => volume?,
+            Err(error) => {
+                let error = Error::from(error);
+                return Err(if error.is_unanswered() { maybe_left(error) } else { error });
+            }
+            Ok(volume) => volume,
         };
         let bar = out.progress(format!("importing {}", self.name), needed, BYTES);
         let copy = async |uri: &str| {
@@ -75,6 +83,7 @@ impl Import {
         if let Err(error) = while_attached(api, &run, &volume, &self.host, copy).await {
             if let Err(left) = api.meaning(Meant::id(volume.id)).delete_volume(&self.name).await {
                 eprintln!("{} is incomplete, and could not be deleted: {left}", self.name);
+                return Err(maybe_left(error));
             }
             return Err(error);
         }

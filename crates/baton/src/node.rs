@@ -106,6 +106,7 @@ impl ClusterVerb {
                 let node = api.drain_node(&name).await?;
                 let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
                 let left = async |node: &Node| match node.targets {
+                    0 if node.mode == NodeMode::Removed => Ok(None),
                     0 => check_again(api, &name).await.map(|()| None),
                     left => Ok(Some(left)),
                 };
@@ -131,12 +132,12 @@ impl ClusterVerb {
 /// moment to hear from them.
 async fn check_again(api: &Client, name: &str) -> Result<(), Error> {
     for _ in 0..4 {
-        match api.drain_node(name).await {
+        match api.check_drain(name).await {
             Err(error) if error.code() == Some(Code::Unsafe) => {}
             checked => return Ok(checked.map(drop)?),
         }
     }
-    Ok(api.drain_node(name).await.map(drop)?)
+    Ok(api.check_drain(name).await.map(drop)?)
 }
 
 async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Result<(), Error> {

@@ -144,3 +144,19 @@ fn a_drain_that_is_being_checked_again_does_not_undo_an_undrain() {
     });
     assert_eq!(api.get(&format!("nodes/{drained}")).ok::<Node>().mode, NodeMode::Active);
 }
+
+#[test]
+fn a_drain_command_that_is_still_checking_does_not_undo_an_undrain() {
+    let cluster = TestCluster::start();
+    let mode = || cluster.api.get("nodes/n1").ok::<Node>().mode;
+    // The command's first call waits for that node's next report.
+    wait_until("all were up", || status(&cluster.api).nodes.iter().all(|it| it.up));
+    cluster.process("n2").pause().unwrap();
+    let ran = thread::scope(|scope| {
+        let command = scope.spawn(|| cluster.baton("node drain n1"));
+        wait_until("the drain had begun", || mode() == NodeMode::Draining);
+        cluster.api.post("nodes/n1/undrain", Value::Null).ok::<Node>();
+        command.join().unwrap()
+    });
+    assert_eq!(mode(), NodeMode::Active, "{ran:?}");
+}

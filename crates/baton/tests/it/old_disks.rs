@@ -116,6 +116,28 @@ fn a_reboot_beside_a_dead_node_waits_for_an_operator_who_is_told_the_risk() {
 }
 
 #[test]
+fn a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    kill(&cluster, &["n3", "n1", "c1"]);
+    cluster.forget_boot("n1");
+    cluster.process("c1").empty_data().unwrap();
+    ["c1", "n1"].into_iter().for_each(|name| cluster.revive(name));
+    let read = begin_read(&uri);
+    wait_until("the catalog was found out", || {
+        cluster.api.get("status").ok::<Status>().catalog == baton_api::CatalogState::Old
+    });
+    let ran = cluster.baton("node trust-disks --accept-data-loss");
+    assert!(ran.code != Some(0) && ran.stderr.contains("rebuild"), "{ran:?}");
+
+    let incomplete = || cluster.api.post("catalog/rebuild", json!({ "accept_incomplete": true }));
+    wait_until("it was rebuilt", || incomplete().status == 200);
+    wait_until("the doubt was seen", || !cluster.api.get("doubts").ok::<Doubts>().boots.is_empty());
+    cluster.baton("node trust-disks --accept-data-loss").ok();
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(1)));
+}
+
+#[test]
 fn the_status_names_the_clones_that_wait_with_their_source() {
     let cluster = TestCluster::with(Shape { nodes: 6, racks: 3, ..Shape::default() });
     let mut disk = Client::connect(&attach(&cluster)).unwrap();

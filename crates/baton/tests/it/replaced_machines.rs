@@ -394,3 +394,24 @@ fn a_salvage_does_not_take_a_nodes_successor_for_the_machine_that_may_be_running
 fn a_salvage_does_not_take_a_hosts_successor_for_the_machine_that_may_be_running_on() {
     salvage_after_replacing("h1");
 }
+
+#[test]
+fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_light() {
+    baton_known_bug::known_bug!("H58" fails with "the rightful machine is shut out");
+    let cluster = TestCluster::start();
+    replace_a_host_while_only_n3_is_up(&cluster);
+    rebuild_without_n3(&cluster);
+    let root = cluster.dir().join("old");
+    fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();
+    let folder = cluster.dir().join("credentials/h1");
+    std::os::unix::fs::symlink(folder, root.join("var/lib/baton/credentials/host")).unwrap();
+    join_again(&cluster, "h1", &root, &cluster.process("h1").entry().address.to_string());
+
+    cluster.revive("n3");
+    rebuild(&cluster);
+    cluster.process("h1").start().unwrap();
+    let is_up = || cluster.api.get("hosts/h1").body["up"] == true;
+    let is_refused = || log(&cluster, "c1").contains("refused it: the key has");
+    wait_until("it had dialled", || is_up() || is_refused());
+    assert!(!is_refused(), "the rightful machine is shut out");
+}

@@ -173,6 +173,16 @@ fn a_failed_import_or_export_overwrites_nothing_and_leaves_nothing() {
 }
 
 #[test]
+fn an_import_that_may_have_left_an_empty_volume_says_so_and_asks_for_no_plain_repeat() {
+    let cluster = TestCluster::start();
+    let image = cluster.dir().join("image");
+    fs::write(&image, [1; 8192]).unwrap();
+    ["n1", "n2"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
+    let import = format!("volume import disk {} --host h1", image.display());
+    cluster.baton(&import).failed(1, "disk may be left");
+}
+
+#[test]
 fn salvage_goes_on_from_one_replica_only_when_told_to_accept_the_loss() {
     let cluster = TestCluster::start();
     let written = Load::start(&cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).stop();

@@ -1,5 +1,5 @@
 //! Volumes that wait because a node has rebooted while another is away, and the operator's word that
-//! lets them go on. It all comes from the shards' reports, and so needs no catalog.
+//! lets them go on. It all comes from the shards' reports, and so needs no catalog once those count.
 
 use std::collections::BTreeSet;
 
@@ -9,10 +9,10 @@ use baton_proto::{Party, Reader, ShardId};
 use futures_util::future::join_all;
 
 use super::status::{critical, list, or_else};
-use crate::catalog::rows::VolumeName;
+use crate::catalog::rows::{RosterVersion, VolumeName};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
-use crate::members::Sighting;
+use crate::members::{Machine, Sighting};
 
 const RISK: &str = "If one of those disks lost its last writes in the reboot, as a drive that \
     ignores flushes or a restored backup does, going on loses acknowledged writes, and may let a \
@@ -32,11 +32,25 @@ impl Controller {
         }
     }
 
+    /// A node's reports count only once the catalog has agreed with them. Without one, to see no doubt is not to know of none.
+    pub async fn check_that_doubts_are_known(&self) -> Result<()> {
+        let sightings = self.fleet.sightings();
+        let is_unseen = |machine: &Machine| match machine {
+            Machine::Node(node) => sightings.iter().all(|(shard, _)| shard.node != *node),
+            _ => false,
+        };
+        if self.doubtful_shards().is_empty() && self.links.machines().iter().any(is_unseen) {
+            self.catalog.get::<RosterVersion>("").await?;
+        }
+        Ok(())
+    }
+
     /// Returns what was in doubt before.
     pub async fn trust_disks(&self, order: &api::TrustDisks) -> Result<api::Doubts> {
         if !order.accept_data_loss {
             return Err(Failure::Malformed(format!("{RISK} To go on, set `accept_data_loss`")));
         }
+        self.check_that_doubts_are_known().await?;
         let mut doubtful = self.doubtful_shards();
         let doubts = self.doubts().await;
         if let Some(boots) = &order.boots {

@@ -150,6 +150,20 @@ impl Controller {
         problems
     }
 
+    /// Changes nothing, and so can't undo an undrain.
+    pub async fn check_drain(&self, name: &str) -> Result<api::Node> {
+        let ended = || Failure::Changed("drain of node", name.to_owned());
+        let node: Node = self.row("node", name).await?;
+        if node.mode != NodeMode::Draining {
+            return Err(ended());
+        }
+        self.check_spare(&node, &*self.registrar.refresh().await?).await?;
+        self.await_reports().await;
+        Some(self.node(name).await?)
+            .filter(|it| it.mode == api::NodeMode::Draining)
+            .ok_or_else(ended)
+    }
+
     pub async fn set_node_mode(&self, name: &str, mode: NodeMode) -> Result<api::Node> {
         let mut transaction = self.catalog.transaction();
         // Two nodes that may each go, but not both, must not be let go at once.

@@ -479,8 +479,15 @@ async fn node(State(control): Control, Names([name]): Names<1>) -> Result<Json<N
 
 /// Starts to move a node's targets away, unless a volume would lose its majority with it.
 #[utoipa::path(post, path = "/v1/nodes/{name}/drain", params(("name" = String, Path)),
-    responses((status = OK, body = Node)))]
-async fn drain_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
+    request_body = Option<DrainOptions>, responses((status = OK, body = Node)))]
+async fn drain_node(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Options(options): Options<DrainOptions>,
+) -> Result<Json<Node>> {
+    if options.if_draining {
+        return repeat(|| control.check_drain(&name)).await.map(Json);
+    }
     repeat(|| control.set_node_mode(&name, NodeMode::Draining)).await.map(Json)
 }
 
@@ -553,8 +560,9 @@ async fn write_off(
 
 /// Lists the volumes that wait because a node has rebooted while another is away.
 #[utoipa::path(get, path = "/v1/doubts", responses((status = OK, body = baton_api::Doubts)))]
-async fn doubts(State(control): Control) -> Json<baton_api::Doubts> {
-    Json(control.doubts().await)
+async fn doubts(State(control): Control) -> Result<Json<baton_api::Doubts>> {
+    control.check_that_doubts_are_known().await?;
+    Ok(Json(control.doubts().await))
 }
 
 /// Lets those volumes go on. **If a disk lost writes in its reboot, acknowledged writes are lost.**

@@ -1,0 +1,25 @@
+# W74: an import said "safe to repeat", and left an empty volume in the repeat's way
+
+## How it showed
+
+A tester paused two nodes as an import created its volume. It exited with 7. The volume was then made, empty, and the repeat said that it existed.
+
+## Cause
+
+A creation that gets no answer may take effect, and the command passed its error on as it was.
+
+## Fix
+
+If a volume may be left, from that or from a deletion that failed, the command says so and exits with 1.
+
+## Tests
+
+`an_import_that_may_have_left_an_empty_volume_says_so_and_asks_for_no_plain_repeat` failed without the fix.
+
+## Cost
+
+An import asks for the status first, so that a cluster which is out of reach still gives 7. The volume has to be deleted by hand.
+
+## Review
+
+Not yet reviewed.
