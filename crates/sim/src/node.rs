@@ -243,10 +243,10 @@ impl Node {
                 self.drive(bay).into_iter().for_each(|mut it| it.replace(Image::default()));
                 self.open(approval, dice)
             }
-            // The same, if a sector beside them can't be read, on each of the node's drives.
+            // The same, if a sector beside them can't be read, on each drive that has not died.
             Err(error)
                 if matches!(error.downcast_ref(), Some(PoolError::NoDrive))
-                    && self.drives().all(|it| it.are_both_labels_spoiled())
+                    && self.drives().all(|it| it.is_dead() || it.are_both_labels_spoiled())
                     && self.drives.keys().all(|bay| self.damaged.contains(bay)) =>
             {
                 self.damaged.clear();
