@@ -28,8 +28,8 @@ So did the tester's script, which passes with it. Two older tests were [changed]
 ## Cost
 
 A new kind of record. A damaged block keeps its segment until it is repaired or overwritten. A drain still gives it up, as it does one at home, or it might never end.
-Enough such blocks stop the log: that is [H57](bug-H57-rotten-blocks-keep-the-log.md).
-A rotten page costs seven more reads. What is left is [L52](bug-L52-a-page-that-seems-rotten.md).
+Enough such blocks fill a node: that is [H57](bug-H57-rotten-blocks-keep-the-log.md).
+A rotten page costs seven more reads. What was left is [L52](bug-L52-a-page-that-seems-rotten.md).
 
 ## Review
 

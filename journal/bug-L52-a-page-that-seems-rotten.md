@@ -1,21 +1,36 @@
-# L52: a map page that only seems rotten is given up (open)
+# L52: a map page that only seemed rotten was given up
 
-## How it shows
+## How it showed
 
-A drive gives the same wrong bytes for a page in eight reads, and its label right between each two. The page is dropped, though it may be stored right. If all three replicas do so before any is repaired, the extent's older blocks get EIO for good.
-The author of [L50](bug-L50-wrong-reads-of-the-log.md)'s fix found it by reading. It is what that leaves.
+A drive gave the same wrong bytes for a page in eight reads, and its label right between each two. The page was dropped, though it was stored right. If all three replicas did so before any was repaired, the extent's older blocks got EIO for good.
+The author of [L50](bug-L50-wrong-reads-of-the-log.md)'s fix found it by reading.
 
-## Why it is open
+## Cause
 
-Those are the very answers of a drive on which the page has rotted. A drive that garbles any share of its reads, wherever they fall, gives them less than once in 20,000 tries.
+Those are the very answers of a drive on which the page has rotted, and a rotten page was dropped at once, with its blocks' homes.
 
-Such a page could be kept as unreadable, and the store's own tests of damage pass so. But a replica gives repair nothing of an extent whose page it still hopes to read, not even the later writes that need no page.
-By reading, real rot would then leave a volume flawed that is mended today, as in `a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too`. That has not been run.
-A fix needs a page that counts as dropped, keeps its place and its blocks' homes, and can be merged back in.
+## Fix
 
-## Test
+Such a page is kept, and each use of it tries the drive again. To repair it looks as a dropped one did: the replica asks for all that the page speaks for, gives others its later writes with a gap for the rest, and makes nobody wait.
+It is dropped only when
 
-`a_page_outlasts_a_drive_that_gives_the_same_wrong_bit_in_all_but_its_label`, marked as expected to fail.
+- other replicas' patches have shown that they have all that it may hold, but for what a clone's origin still keeps;
+- every block of the extent has been overwritten;
+- the store has gone back in time, and has yet to verify it, so that it may be another's; or
+- it holds up the drain of a drive, as with a damaged block.
+
+## Tests
+
+`a_page_outlasts_a_drive_that_gives_the_same_wrong_bit_in_all_but_its_label` was expected to fail. `a_page_outlasts_a_repair_from_a_replica_whose_page_seems_rotten_too_and_a_restart` adds a second replica,
+and `no_block_is_lost_though_a_map_page_seems_rotten_on_every_replica_for_a_while` has all three in the simulator. All fail without the fix.
+The four `a_page_that_seems_rotten…` tests show that keeping it stops no repair, overwrite or drain.
+
+## Cost
+
+No format has changed. So a restart forgets a rotten page that has not been repaired, until a read or the scrub finds it again.
+
+The rest is by reading, and needs a page that has truly rotted, and that the other replicas can't replace. Until its extent is overwritten or trimmed, a clone of it keeps its pin, its row may not sink, and the replica closes no gap in that extent.
+While pages seem rotten their blocks count as lost, as damaged ones do, so a move of such a replica still gives them up.
 
 ## Review
 

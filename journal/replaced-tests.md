@@ -894,3 +894,11 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | `a_deletion_after_an_incomplete_rebuild_from_a_backup_counts_against_a_use_before_it` | It was marked as W62, and expected the 204 that the fix refuses. | `a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it` has the same faults. The volume may be back only if no call got 204, and a repeat must then outlast a lost catalog. | Not yet reviewed. |
 | `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node` | Its deletion got 204, and is one that W62's fix does not confirm. | The volume must be gone from the lists, and the nodes told, with either answer. The rest is unchanged. | Not yet reviewed. |
 | `a_node_that_cannot_commit_after_its_start_is_not_called_down` | It was marked as W65. | The mark is off. It also checks the advice, and that a frozen node is still called down. | Not yet reviewed. |
+
+## Wrong reads, and drives that are all gone
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The simulator's start of a node | It called a refusal to start wrong on a node of which two drives had died, and both labels of the third were spoiled (seed 1600001691). | The operator replaces the drives if each is dead or has lost both labels. All must still be known to be damaged. | Not yet reviewed |
+| `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bug-L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | Not yet reviewed |
+| `rotten_blocks_all_over_the_log_hold_up_no_other_volume`, and its twin | They wrote on into a store that said that it was full, which no replica does. | Both fail if the store refuses writes, as well as if it hangs. The first is still marked as H57, and now must fail by a refusal. | Not yet reviewed |

@@ -93,6 +93,26 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
 }
 
 #[test]
+fn no_block_is_lost_though_a_map_page_seems_rotten_on_every_replica_for_a_while() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.run_for(ms(8000))?;
+        for node in 0..3 {
+            world.inflict(Fault::Kill(node), ms(1));
+            world.run_for(ms(1))?;
+        }
+        (0..3).for_each(|node| world.feign_rot(node, ms(5000)));
+        let has_met_one = |world: &World, node| {
+            world.shard(node).is_some_and(|it| it.store().inner.stats().damaged_pages > 0)
+        };
+        assert!(world.run_until(ms(4000), |w| (0..3).all(|node| has_met_one(w, node)))?);
+        // Repair tries again each minute for what nobody could give.
+        wait(world, ms(75_000), "the replicas are whole", is_whole)
+    });
+}
+
+#[test]
 fn a_read_waits_for_the_one_replica_that_still_has_its_block() {
     tell(|world| {
         world.request(Verb::Write, LEAD, 800..808);

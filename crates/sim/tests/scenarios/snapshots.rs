@@ -313,13 +313,25 @@ fn a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the
 
         world.spoil(&[0, 1], LEAD, 808);
         world.inflict(Fault::PowerOff(2), ms(6000));
-        wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))?;
+        // The fill can't end while the lost block may yet read right.
+        let lacks_only_that = |world: &World, pid| {
+            let store = world.store(pid).filter(|it| it.state(clone).is_some());
+            store.is_some_and(|it| {
+                !it.has_gaps(clone)
+                    && it.flawed_extents(clone) == 1
+                    && it.flaw(clone, 0).is_some_and(|flaw| flaw.damaged == [100])
+            })
+        };
+        wait(world, ms(20_000), "it has all else", |world| {
+            [4, 5, 7].into_iter().all(|pid| lacks_only_that(world, pid))
+        })?;
         world.delete_snapshot(snapshot.id);
         world.request(Verb::Read, clone, 808..816);
         drain(world, ms(1000))?;
         assert_eq!(world.refused_for_damage(), 1);
         [LEAD, clone].into_iter().for_each(|it| world.request(Verb::Write, it, 800..816));
-        drain(world, ms(1000))
+        drain(world, ms(1000))?;
+        wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))
     });
 }
 

@@ -754,6 +754,12 @@ impl View<'_> {
         self.extent.delta(block).filter(|slot| matches!(slot.place, Place::Log(_)))
     }
 
+    /// Whether the block is marked as damaged, but is still where it was, and may yet read right.
+    pub fn may_read_right(&self, block: u8) -> bool {
+        let has_place = self.in_log(block).is_some() || self.home(block).is_some();
+        self.damaged.contains(block) && self.slot(block).sum != 0 && has_place
+    }
+
     pub fn slots(&self) -> impl Iterator<Item = (u8, Slot)> {
         (0..=u8::MAX).map(|block| (block, self.slot(block)))
     }

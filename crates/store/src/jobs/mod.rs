@@ -283,7 +283,7 @@ impl Jobs {
     }
 
     pub fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.unreadable_extents(volume, extent).next() == Some(extent)
+        self.unreadable.has_any(volume, extent)
     }
 
     pub fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -305,6 +305,10 @@ impl Jobs {
         let Some(volume) = engine.index().get(job.key.0) else { return };
         let mut rows = job.rows(volume);
         rows.retain(|row| !self.can_spare_page(volume, &job, *row));
+        // A patch may show that a page is needless, and yet have no block for its row.
+        if let Task::Merge(..) = job.task {
+            rows.extend(self.unreadable.rotten_pages(job.key.0, job.key.1.extent()));
+        }
         for &row in &rows {
             let page = volume.map().extent(row).row.page;
             let Some(pointer) = page.filter(|it| !job.pages.have_tried(*it)) else { continue };
@@ -373,6 +377,7 @@ impl Jobs {
         if let Some(page) = &page {
             self.cache(engine, pointer, page.clone());
         }
+        let seems_rotten = data.is_some() && !failures.differ;
         for (mut job, row) in self.waiting.remove(&pointer).unwrap_or_default() {
             let key = (job.key.0, row);
             if engine.index().extent(key).is_none_or(|extent| extent.row.page != Some(pointer)) {
@@ -380,16 +385,25 @@ impl Jobs {
             } else if page.is_some() {
                 job.pages.add(pointer, page.clone());
                 self.resume(engine, job);
-            } else if data.is_some() && !failures.differ {
-                engine.stats_mut().damaged_pages += 1;
-                engine.record(Change::DropPage { key, is_replaced: false });
-                self.report_damage(key.0);
-                self.resume(engine, job);
             } else {
-                if self.unreadable.add_page(key, pointer, self.uptime) {
-                    self.report_unreadable(engine, key.0);
+                match self.unreadable.add_page(key, pointer, seems_rotten, self.uptime) {
+                    true if seems_rotten => {
+                        engine.stats_mut().damaged_pages += 1;
+                        self.report_damage(key.0);
+                    }
+                    true => self.report_unreadable(engine, key.0),
+                    false => {}
                 }
-                if let Task::GatherSnapshot(..) | Task::Merge(..) = job.task {
+                let can_do_without = match job.task {
+                    Task::GatherSnapshot(..) | Task::Merge(..) => true,
+                    Task::Gather(..) => seems_rotten,
+                    _ => false,
+                };
+                if seems_rotten && self.may_drop_page(engine, key, &job.task) {
+                    engine.record(Change::DropPage { key, is_replaced: false });
+                    self.unreadable.review(key, &engine.index().volume(key.0).view(row, None));
+                    self.resume(engine, job);
+                } else if can_do_without {
                     job.pages.add(pointer, None);
                     self.resume(engine, job);
                 } else {
@@ -397,6 +411,23 @@ impl Jobs {
                 }
             }
         }
+    }
+
+    /// Whether to give up a page that seems rotten, though it may be stored right. It goes once it is
+    /// needless, or if it may be another's, or holds up a drain.
+    fn may_drop_page<Q: Queue>(&mut self, engine: &Engine<Q>, key: ExtentKey, task: &Task) -> bool {
+        let (volume, row) = (engine.index().volume(key.0), key.1);
+        if let Task::Merge(_, patch) = task {
+            let vouched = patch::vouched_for(volume, row, patch);
+            if patch::can_rebuild_page(volume, row, self.unreadable.add_elsewhere(key, vouched)) {
+                return true;
+            }
+        }
+        let stored = volume.map().extent(row).row;
+        let mut units = stored.homes.into_iter().flatten().chain(stored.page.map(|it| it.unit));
+        patch::is_page_overwritten(volume, row)
+            || volume.replica().unverified.contains(row.0)
+            || units.any(|unit| !engine.lease().is_active(unit.drive))
     }
 
     /// A page that it needs can't be read, or its snapshot is gone.
@@ -556,12 +587,20 @@ impl Jobs {
                     let known = extent.deltas().map(|(block, _)| block).collect::<Bits>();
                     (*blocks, patch.has_unread) = (*blocks & (known | !extent.row.data), true);
                 }
+                // A borrower that took such a block for lost would let go of the snapshot.
+                patch.has_unread |= chosen.iter().any(|(row, blocks)| {
+                    let view = job.pages.view(volume, *row);
+                    blocks.iter().any(|block| view.may_read_right(block))
+                });
                 job.outline = Some(patch);
                 chosen
             }
             Task::Gather(_, want) => {
                 let (chosen, more_from) = patch::wanted(want, volume, &job.pages);
-                job.outline = Some(outline(want.clone(), more_from));
+                // Without a page, it has a gap for all that this speaks for.
+                let rows = job.rows(volume).into_iter().filter(|it| job.pages.lack(volume, *it));
+                let gaps = volume.gaps_without_pages(extent, rows);
+                job.outline = Some(Patch { gaps, ..outline(want.clone(), more_from) });
                 chosen
             }
             Task::Check(_, blocks) => vec![(row, *blocks & volume.map().extent(row).row.data)],

@@ -35,7 +35,11 @@ pub fn wanted(want: &Want, volume: &Volume, pages: &Pages) -> (Vec<(RowId, Bits)
         let choose = |(row, share): (RowId, Bits)| {
             let view = pages.view(volume, row);
             let new = share.iter().filter(|it| span.start < past_gaps && is_new(view.slot(*it)));
-            (row, new.collect::<Bits>() | (share & damaged))
+            let known = match pages.lack(volume, row) {
+                true => view.extent.deltas().map(|(block, _)| block).collect(),
+                false => Bits::ALL,
+            };
+            (row, (new.collect::<Bits>() | (share & damaged)) & known)
         };
         let more: Vec<_> =
             volume.holders(want.extent, Bits::ALL, span.clone()).map(choose).collect();
@@ -99,10 +103,34 @@ pub fn uncover<Q: Queue>(engine: &mut Engine<Q>, key @ (id, row): ExtentKey, pag
 
 /// Whether merging the patch would bring back all that is lost with that page.
 fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
+    covers_page(volume, row, patch) && has_no_worse_block(volume, row, patch)
+}
+
+/// The versions for which the patch could stand in for that page.
+pub fn vouched_for(volume: &Volume, row: RowId, patch: &Patch) -> Gaps {
+    if has_no_worse_block(volume, row, patch) { spoken_for(patch) } else { Gaps::new() }
+}
+
+/// Whether those versions, and what the volume's origin still keeps, are all that the page speaks for.
+pub fn can_rebuild_page(volume: &Volume, row: RowId, mut elsewhere: Gaps) -> bool {
+    let origin = volume.replica().state.snapshots.origin();
+    elsewhere.extend(origin.map(|it| it.version..it.version + 1));
+    difference(union(vec![volume.span_of_page(row)]), &elsewhere).is_empty()
+}
+
+/// Whether every block has a later version than the row's page can have.
+pub fn is_page_overwritten(volume: &Volume, row: RowId) -> bool {
+    let (extent, first) = (volume.map().extent(row), u64::from(row.extent()) * EXTENT_BLOCKS);
+    let blocks = volume.replica().state.size_blocks.saturating_sub(first).min(EXTENT_BLOCKS);
+    let is_later = |block| extent.delta(block).is_some_and(|it| it.version > extent.row.version);
+    (0..=u8::MAX).take(blocks as usize).all(is_later)
+}
+
+fn has_no_worse_block(volume: &Volume, row: RowId, patch: &Patch) -> bool {
     let damaged = volume.replica().flaws.damaged(row) & !hidden(volume, row);
     let is_no_worse =
         |(block, slot, _): (u8, Slot, _)| slot.place != Place::Damaged || damaged.contains(block);
-    covers_page(volume, row, patch) && blocks_for(volume, row, patch).all(is_no_worse)
+    blocks_for(volume, row, patch).all(is_no_worse)
 }
 
 /// Keeps the higher version of each block in each row, and of equal versions the better copy.

@@ -43,6 +43,10 @@ pub fn sink<Q: Queue>(
         return true;
     }
     let (view, copied) = (volume.view(row, page), copied(volume, row, below));
+    // A damaged block can't be copied, and its home may have the last good copy.
+    if copied.iter().any(|block| view.may_read_right(block)) {
+        return false;
+    }
     let held = view.slots().filter(|(block, _)| view.extent.held.contains(*block));
     let held = held.map(|(block, slot)| (block, view.in_log(block).unwrap_or(slot)));
     let (copies, slots): (Vec<_>, Vec<_>) =

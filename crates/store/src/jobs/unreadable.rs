@@ -3,11 +3,15 @@
 //! A read can fail and the next succeed, so such a copy is kept, and each read of it tries the drive
 //! again. Its extent counts as flawed, so that repair replaces it if another replica can. None of
 //! this is in the log: after a restart, a read or the scrub finds it out anew.
+//!
+//! A page that *seems rotten* is kept in the same way, since its drive may only be wrong for a while.
+//! But nobody waits for it: like a damaged block, it counts as lost for as long as it reads wrong.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_proto::{Extent, VolumeId};
+use baton_proto::peer::Gaps;
+use baton_proto::{Extent, VolumeId, union};
 
 use crate::bits::Bits;
 use crate::index::{PagePointer, Slot, View};
@@ -24,12 +28,18 @@ pub struct Unreadable(BTreeMap<(VolumeId, Extent, Layer), Copies>);
 #[derive(Default)]
 struct Copies {
     page: Option<(PagePointer, Duration)>,
+    /// Of that page, at its last read.
+    seems_rotten: bool,
+    /// The versions that other replicas have shown that they could give in its place.
+    elsewhere: Gaps,
     blocks: BTreeMap<u8, (Slot, Duration)>,
 }
 
 impl Copies {
+    /// Of the copies that are waited for.
     fn latest(&self) -> Option<Duration> {
-        self.blocks.values().map(|(_, since)| *since).chain(self.page.map(|(_, since)| since)).max()
+        let page = self.page.filter(|_| !self.seems_rotten).map(|(_, since)| since);
+        self.blocks.values().map(|(_, since)| *since).chain(page).max()
     }
 }
 
@@ -56,22 +66,47 @@ impl Unreadable {
         self.rows(volume, extent).filter(|(_, copies)| copies.page.is_some()).map(|(row, _)| row)
     }
 
+    /// Those of them whose pages seem rotten.
+    pub fn rotten_pages(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = RowId> {
+        let rows = self.rows(volume, extent);
+        rows.filter(|(_, it)| it.page.is_some() && it.seems_rotten).map(|(row, _)| row)
+    }
+
+    /// Other than pages that seem rotten.
+    pub fn has_any(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.rows(volume, extent).any(|(_, copies)| copies.latest().is_some())
+    }
+
     pub fn may_yet_read(&self, volume: VolumeId, extent: Extent, now: Duration) -> bool {
         let mut failures = self.rows(volume, extent).filter_map(|(_, copies)| copies.latest());
         failures.any(|since| now < since + PATIENCE)
     }
 
     /// Returns whether that is news.
-    pub fn add_page(&mut self, key: ExtentKey, page: PagePointer, now: Duration) -> bool {
-        let known = &mut self.0.entry(by_extent(key)).or_default().page;
-        let is_news = known.is_none_or(|(known, _)| known != page);
+    pub fn add_page(
+        &mut self,
+        key: ExtentKey,
+        page: PagePointer,
+        seems_rotten: bool,
+        now: Duration,
+    ) -> bool {
+        let copies = self.0.entry(by_extent(key)).or_default();
+        let is_news = copies.page.is_none_or(|(known, _)| known != page);
         if is_news {
-            *known = Some((page, now));
+            (copies.page, copies.elsewhere) = (Some((page, now)), Gaps::new());
         }
+        copies.seems_rotten = seems_rotten;
         is_news
     }
 
-    /// Likewise.
+    /// For a page that has been added. Returns all such versions so far.
+    pub fn add_elsewhere(&mut self, key: ExtentKey, versions: Gaps) -> Gaps {
+        let known = &mut self.0.entry(by_extent(key)).or_default().elsewhere;
+        *known = union([&known[..], &versions].concat());
+        known.clone()
+    }
+
+    /// Returns whether that is news.
     pub fn add_block(&mut self, key: ExtentKey, block: u8, slot: Slot, now: Duration) -> bool {
         let blocks = &mut self.0.entry(by_extent(key)).or_default().blocks;
         let is_news = blocks.get(&block).is_none_or(|(known, _)| *known != slot);
@@ -109,7 +144,7 @@ impl Unreadable {
     fn edit(&mut self, key: ExtentKey, change: impl FnOnce(&mut Copies)) {
         let Some(copies) = self.0.get_mut(&by_extent(key)) else { return };
         change(copies);
-        if copies.latest().is_none() {
+        if copies.page.is_none() && copies.blocks.is_empty() {
             self.0.remove(&by_extent(key));
         }
     }

@@ -1,15 +1,16 @@
 //! Drives that give wrong bytes for a while, though what they store is right.
 
+use std::ops::Range;
+
 use baton_core::store::{Flawed, Store};
-use baton_known_bug::known_bug;
 use baton_proto::Blocks;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::peer::{Content, Want};
+use baton_proto::peer::{Content, PatchBlock, Want};
 use baton_store::{Config, DriveState, Lack, Pool, Replayed, Roster};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
-use crate::damage::{FIRST, SECOND, VOLUME, pass_a_checkpoint, with_two_writes};
+use crate::damage::{FIRST, SECOND, VOLUME, find_page, pass_a_checkpoint, repair, with_two_writes};
 use crate::memory_disk::{Drive, MemoryDisk, MemoryQueue};
 use crate::rig::{Rig, block, payload, spec, write_entry};
 
@@ -71,7 +72,6 @@ fn a_page_outlasts_a_drive_that_gives_the_same_wrong_bit_in_every_read() {
 
 #[test]
 fn a_page_outlasts_a_drive_that_gives_the_same_wrong_bit_in_all_but_its_label() {
-    known_bug!("L52" fails with "the page is lost");
     assert_page_outlasts(|drive| {
         drive.garbles = Some(Box::new(|blocks, data| data[40] ^= u8::from(blocks.start > 0)));
     });
@@ -164,4 +164,78 @@ fn a_shard_whose_roots_read_as_zeros_does_not_pass_for_a_new_one() {
         drive.garbles = Some(Box::new(|_, data| data.fill(0)));
     });
     assert_eq!(replayed.lacks(), Some(Lack::All));
+}
+
+fn with_a_page_that_seems_rotten() -> Rig {
+    let mut rig = with_two_writes();
+    pass_a_checkpoint(&mut rig);
+    let mut rig = rig.lose_power();
+    let page = find_page(&rig.drive(), 10);
+    let flip =
+        move |blocks: Range<u64>, data: &mut [u8]| data[40] ^= u8::from(blocks.start == page);
+    rig.drive().garbles = Some(Box::new(flip));
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+    rig
+}
+
+#[test]
+fn a_page_outlasts_a_repair_from_a_replica_whose_page_seems_rotten_too_and_a_restart() {
+    let [mut rig, mut peer] = [(); 2].map(|()| with_a_page_that_seems_rotten());
+    let patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    rig.merge(VOLUME, patch);
+    assert!(!rig.store.is_sound(VOLUME) && !rig.store.may_yet_read(VOLUME, 0));
+    rig.rest(40);
+    rig.flush();
+    let mut rig = rig.restart(|drive| drive.garbles = None).unwrap();
+    assert!(rig.read(VOLUME, SECOND) == Ok(payload(20, 4)), "the page is lost");
+    repair(&mut peer, &mut rig);
+    assert_eq!(peer.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_page_that_seems_rotten_is_a_gap_to_repair_which_still_gets_the_later_writes() {
+    let mut rig = with_a_page_that_seems_rotten();
+    let (gaps, version) = (rig.store.next_flaw(VOLUME, 0).unwrap().gaps, rig.next_index(VOLUME));
+    rig.write(VOLUME, Blocks { first: 0, count: 1 }, 30);
+    let all = Vec::from_iter(Some(1..version + 1));
+    let patch = rig.gather(VOLUME, Want { extent: 0, gaps: all, damaged: vec![5], from: 0 });
+    assert_eq!((patch.gaps, patch.applied), (gaps, version));
+    let content = Content::Data(payload(30, 1));
+    assert_eq!(patch.blocks, [PatchBlock { block: 0, version, content }]);
+}
+
+#[test]
+fn a_page_that_seems_rotten_goes_once_all_its_blocks_are_overwritten() {
+    let [mut rig, mut peer] = [(); 2].map(|()| with_a_page_that_seems_rotten());
+    (0..256).step_by(64).for_each(|first| rig.write(VOLUME, Blocks { first, count: 64 }, 500));
+    repair(&mut rig, &mut peer);
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(500, 4)));
+}
+
+#[test]
+fn a_page_that_seems_rotten_holds_up_no_drain() {
+    let mut rig = with_a_page_that_seems_rotten();
+    rig.pool.add(spec(1, MemoryDisk::new(2))).unwrap();
+    rig.pool.set_draining("0", true).unwrap();
+    let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
+    rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+}
+
+#[test]
+fn a_page_that_seems_rotten_is_rebuilt_from_two_replicas_that_each_lack_another_write() {
+    let (mut rig, mut peer) = (with_a_page_that_seems_rotten(), with_two_writes());
+    let second = peer.next_index(VOLUME) - 1;
+    // Repair asks again whenever what it wants has changed.
+    for missed in [second - 1, second, second - 1] {
+        let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+        patch.gaps.push(missed..missed + 1);
+        patch.blocks.retain(|it| it.version != missed);
+        rig.merge(VOLUME, patch);
+        if rig.store.is_sound(VOLUME) {
+            break;
+        }
+    }
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }

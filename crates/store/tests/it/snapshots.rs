@@ -543,3 +543,29 @@ fn a_block_in_the_log_that_was_taken_for_damaged_keeps_its_place_and_its_mark_as
     it.rig.rest(3);
     assert_eq!(it.rig.read(VOLUME, later), Ok(payload(it.last_fill, 1)));
 }
+
+#[test]
+fn a_block_at_home_that_reads_wrong_for_a_while_outlasts_the_deletion_of_a_snapshot() {
+    for is_marked_first in [false, true] {
+        let mut it = Volume::new(Rig::tiny());
+        it.write(Blocks { first: 0, count: 4 });
+        let (id, later) = (it.take(), Blocks { first: 1, count: 1 });
+        it.write(later);
+        it.rig.rest(10);
+        it.rig = it.rig.lose_power();
+        let stored = it.rig.drive().platter.clone();
+        let places = it.rig.drive().find(&crate::rig::block(it.last_fill));
+        places.iter().for_each(|at| it.rig.drive().flip_bit(*at));
+        assert!(!is_marked_first || it.rig.read(VOLUME, later).is_err());
+        it.delete(id);
+        it.rig.rest(10);
+        for at in places {
+            it.rig.drive().platter.blocks.insert(at, stored.blocks[&at].clone());
+        }
+        let patch = it.rig.gather(VOLUME, it.rig.store.next_flaw(VOLUME, 0).unwrap());
+        it.rig.merge(VOLUME, patch);
+        assert!(it.rig.read(VOLUME, later) == Ok(payload(it.last_fill, 1)), "the block is lost");
+        it.rig.wait_until("the layers to sink", |store| store.stats().sinking_layers == 0);
+        assert_eq!(it.rig.read(VOLUME, later), Ok(payload(it.last_fill, 1)));
+    }
+}

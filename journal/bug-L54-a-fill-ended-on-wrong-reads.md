@@ -1,0 +1,27 @@
+# L54: a clone or a revert lost what its source's drives had only read wrong
+
+## How it showed
+
+For 5 s, three drives flipped one bit in every block that they read, and a snapshot was cloned meanwhile. The snapshot recovered, but 96 of 256 reads of the clone got EIO for good. A tester found it.
+
+## Cause
+
+A lender's answer was final once no replica could give a block. But since [L43](bug-L43-garbled-reads.md) such a block is kept, and may come back. The clone counted as filled, and let go of the snapshot.
+
+## Fix
+
+A loan is not final while one of its blocks is marked as damaged, and still has its sum and its place on the lender. The clone takes the other blocks and asks again, as for those that [can't be read](bug-L5-clones-lost-unreadable-blocks.md).
+
+## Test
+
+`a_clone_loses_nothing_that_its_sources_drives_have_only_read_wrong` fails without the fix. One older test demanded that such a fill end, and was [changed](replaced-tests.md#wrong-reads-and-drives-that-are-all-gone).
+
+## Cost
+
+If a block has truly rotted on every replica of the source, the fill stalls until the clone overwrites that block, or until `baton volume write-off --fill`.
+
+By reading, a lender that never had the block, because it was rebuilt or caught up while all others read it wrong, still calls its answer final.
+
+## Review
+
+Not yet reviewed.
