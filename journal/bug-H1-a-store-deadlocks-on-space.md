@@ -4,6 +4,8 @@
 
 Three nodes at 88% full stopped committing for good, with no fault. With flushes of a second it took under a minute, and happened at 60% too. A restart did not always cure it.
 
+The outside check found it, in the review that made the list.
+
 ## Cause
 
 Only a commit frees space, and a commit needs a whole slab. The pool kept slabs only for a log that was *shorter* than its floor. So while write-back was slow, long logs and

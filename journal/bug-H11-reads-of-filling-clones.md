@@ -4,6 +4,8 @@
 
 A read of a lost or rotten block of a filling clone fetched it 3,000 times a second, for ever. A target that could not reach the source held its reads, though both followers were full. A revert never ended after a part-built salvage.
 
+The review that made the list found it.
+
 ## Cause
 
 To avoid a false EIO, f5624b6 retried every such read for as long as the volume had an origin, but the origin was never asked again. An unfilled extent came only from the origin. And any gap held up the end of a fill.

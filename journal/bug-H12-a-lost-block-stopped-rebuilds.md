@@ -4,6 +4,8 @@
 
 One block was bad on the replicas that were left. The learner never became a voter, so the volume stayed at two.
 
+The review that made the list found it.
+
 ## Cause
 
 The learner could not ask the dead member, so its repair was put off for ever.

@@ -4,6 +4,8 @@
 
 With a bad sector under any header since the checkpoint, or just after the log's end, the node exited at each start: "can't open the store". It asked for no write-off.
 
+The review that made the list found it.
+
 ## Cause
 
 Replay passed every failed read up, and the node gave up. The simulator hid that, by erasing a damaged drive that would not open.

@@ -4,6 +4,8 @@
 
 One of two drives was drained on each of two nodes, and pulled with no `drive remove`. Both nodes waited for a write-off. Given one, both renewed their shards, and the volume had no majority.
 
+The review that made the list found it.
+
 ## Cause
 
 In a pool of two, a root counts once it is on either drive. So the drained one might have had the only copy of the latest, and nothing on the other could deny that.

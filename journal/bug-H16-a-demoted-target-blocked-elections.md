@@ -4,6 +4,8 @@
 
 A target had been moved out and could not hand over. One link broke. It had no majority, and the two voters that reached each other elected nobody.
 
+The review that made the list found it.
+
 ## Cause
 
 The voter that it still reached went on following it, and so refused the other's pre-vote.

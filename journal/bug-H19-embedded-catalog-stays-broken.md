@@ -4,6 +4,8 @@
 
 After its disk had been full for a moment, every change got 503 until the controller was restarted. After a kill or a power cut in its first start, it never started again.
 
+The review that made the list found it.
+
 ## Cause
 
 redb refuses everything after one I/O error, until it is opened again. It also refuses a file whose creation was cut short.

@@ -5,6 +5,8 @@
 After `cores` was raised on a node that had once been full, no shard made its first commit. So too after `capacity` was lowered, or split over a drive that had been added.
 And one shard's growing index stopped the trims of the others.
 
+The review that made the list found it.
+
 ## Cause
 
 A shard could take a slab only if more were free than all the other shards lacked of their floors. Nothing kept that sum below the free slabs. Over its `capacity`, a drive had no free slab at all.

@@ -4,6 +4,8 @@
 
 etcd was emptied under running controllers, and the catalog rebuilt. A connected host with no export was not in it, and each migration there got 503.
 
+The review that made the list found it.
+
 ## Cause
 
 A host was admitted only as it joined, and its connection had not broken.

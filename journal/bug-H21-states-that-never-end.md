@@ -4,6 +4,8 @@
 
 A VM could not be moved off a host that died while it was given a disk. A disk that lost every replica during a migration locked the VM's other disks for ever. No rebuild was complete after a lost volume had been deleted and its nodes revoked.
 
+The review that made the list found it.
+
 ## Cause
 
 A migration waited for the joining disk, which needed the host. Every step of a migration needed every disk, and a deletion needed the detach. A rebuild counted revoked nodes as absent for a deleted volume.

@@ -4,6 +4,8 @@
 
 The leader's port 7401 was cut off, and a node died. Its replicas were not rebuilt, though two controllers could have done that.
 
+The review that made the list found it.
+
 ## Cause
 
 The office was kept on a commit to etcd alone.

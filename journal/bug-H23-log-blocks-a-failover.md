@@ -4,6 +4,8 @@
 
 With its log blocked, an agent stopped all of its VMs at the first lost node.
 
+The review that made the list found it.
+
 ## Cause
 
 The I/O thread wrote to stderr itself. Shards and controllers did the same.

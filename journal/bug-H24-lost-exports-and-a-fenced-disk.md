@@ -5,6 +5,8 @@
 After one disk's salvage and the loss of the agent's folder, the VM's other disks got no socket. Tests then showed that a client which came while `accept` failed was never taken,
 and that no device was presented again while a disk had no majority.
 
+The review that made the list found it.
+
 ## Cause
 
 A new export with any fenced disk was taken for a late command, and removed for good. A listener's event comes once, and nothing tried again. Devices were presented only once every session was open.

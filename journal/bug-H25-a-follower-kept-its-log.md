@@ -1,10 +1,12 @@
 # H25: a follower kept the end of a log in memory
 
-This is only part of H25. The panic in `GET /v1/status` has another cause.
+This is only part of H25. The panic in `GET /v1/status` has [another cause](bug-H25-status-underflow.md).
 
 ## How it showed
 
 In seed 23007769, a shard at rest held on to log entries.
+
+The review that made the list found it.
 
 ## Cause
 

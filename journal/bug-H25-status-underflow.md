@@ -2,7 +2,9 @@
 
 ## How it showed
 
-Once, in a controller's log, while hosts were joining. The other part of H25, a follower's log in memory, is not dealt with here.
+Once, in a controller's log, while hosts were joining. The other part of H25, a follower's log in memory, has [its own file](bug-H25-a-follower-kept-its-log.md).
+
+The review that made the list found it.
 
 ## Cause
 

@@ -4,6 +4,8 @@
 
 A thin device took roots and no new blocks for half a minute. The log then held every slab, and never committed again. Beside a sound drive, a log with a long checkpoint stopped after twelve detours.
 
+The review that made the list found it.
+
 ## Cause
 
 Each detour took a slab, and the one that it left was kept until its whole segment went. Each root that succeeded cleared the failing drive of suspicion, so every new segment began there, and took one of the root's twelve detours.

@@ -4,6 +4,8 @@
 
 600 disks of one host that each read 1 MiB were never answered, with no fault at all. Nor were 336 long writes after a glitch, or 250 questions about the block status of a scattered GiB.
 
+The review that made the list found it.
+
 ## Cause
 
 A connection was closed once 96 MiB waited on it, and the agent then sent everything again. Nothing kept a backlog below that.

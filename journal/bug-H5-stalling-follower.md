@@ -4,6 +4,8 @@
 
 One follower was held up for over 250 ms about once a second. When the target then fell silent, no other was elected until the stalls ended.
 
+The review that made the list found it.
+
 ## Cause
 
 After each stall of its own, a shard began every peer's silence afresh. The same stalls made it wait up to 2 s for a peer, so it never lost one, and refused every pre-vote.

@@ -4,6 +4,8 @@
 
 A node's only drive hung. No volume anywhere could be salvaged, none could be created on that node, one that had left it was never repaired again, and no other node's removal ended.
 
+The review that made the list found it.
+
 ## Cause
 
 A shard answers a command only after a flush, and answers pings all along. A controller waited for as long as the pings were answered.

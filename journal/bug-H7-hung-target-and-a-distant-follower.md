@@ -4,6 +4,8 @@
 
 With one follower 200 ms away, the target's only drive hung. Both followers found it sick, but reads waited until the drive came back.
 
+The review that made the list found it.
+
 ## Cause
 
 The target answered each pre-vote with an append, which made the candidate a follower again before the distant voter's grant came. Appends were ignored only for the first 300 ms of the sickness.

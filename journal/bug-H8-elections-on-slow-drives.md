@@ -4,6 +4,8 @@
 
 With 700 ms for each operation on every drive, a volume whose target had crashed elected no other for 47 s, and with 900 ms for over a minute.
 
+The review that made the list found it.
+
 ## Cause
 
 An election was allowed 300 to 450 ms, whatever its two flushes took. So the candidate had begun the next by the time that the vote came.

@@ -4,6 +4,8 @@
 
 A guest wrote a qcow2 header to its disk, which was exported and imported: the copy held the admin token. An image imported with `--format qcow2` became another VM's live disk.
 
+The review that made the list found it.
+
 ## Cause
 
 Import probed the format, and qemu-img opens whatever a header names as its backing file or data file.

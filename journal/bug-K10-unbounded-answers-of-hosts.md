@@ -4,6 +4,8 @@
 
 A socket path of 900 kB made a migration's row too large to change, and one of 3 MiB failed every rebuild. A made-up volume had a rebuild refused. An answer that just fitted a frame closed a connection between controllers once it was wrapped.
 
+The review that made the list found it.
+
 ## Cause
 
 A controller took whatever a host sent, and passed on whatever bore a peer's tag.

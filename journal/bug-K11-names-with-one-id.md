@@ -4,6 +4,8 @@
 
 A host was invited under a name with the same id as h1, and read h1's volumes.
 
+The review that made the list found it.
+
 ## Cause
 
 An id is a CRC of the name, and nodes know a member by nothing else. Only a later registration compared ids, and the nodes never ask about that.

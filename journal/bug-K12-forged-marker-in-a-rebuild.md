@@ -4,6 +4,8 @@
 
 A host sent markers with the ids of others' snapshots on its own volume. After a rebuild, that volume was part of one of them.
 
+The review that made the list found it.
+
 ## Cause
 
 A rebuild grouped a snapshot's parts by id alone.

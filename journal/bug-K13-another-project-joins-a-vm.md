@@ -4,6 +4,8 @@
 
 A tenant attached its own volume under a victim's instance UUID. The victim could then not be attached elsewhere, and a write to the tenant's volume could fence it.
 
+The review that made the list found it.
+
 ## Cause
 
 Cinder checks only the volume's owner, and the driver named Baton's attachment after the instance alone.

@@ -4,6 +4,8 @@
 
 A late copy of an invitation's commit brought it back after its withdrawal. A token that had been refused as expired was taken once the controller's clock was set back.
 
+The review that made the list found it.
+
 ## Cause
 
 A withdrawal deleted the row, which is just what the late copy expected to find. An expiry was only ever a comparison with the calendar.

@@ -4,6 +4,8 @@
 
 A hostile destination claimed a VM's second disk and not its lead. The abort succeeded. The host went on writing to that disk after it was detached, and read what the next VM wrote to it.
 
+The review that made the list found it.
+
 ## Cause
 
 An abort only withdrew its offers, and ignored `TooLate` from any disk but the lead. No later call released that generation, and a former owner reads until it is released.

@@ -4,6 +4,8 @@
 
 During a forced replacement, a thief with the old key posed as a controller, and had a controller or a node trust an authority of the thief's own. It read a VM's disk afterwards, and `status` was clean.
 
+The review that made the list found it.
+
 ## Cause
 
 A member took `Certify`, `Revoked` and `Directory` from any controller's certificate, on any connection, and so did a controller. Any list of authorities passed. Connections were closed only if the oldest authority's number changed.

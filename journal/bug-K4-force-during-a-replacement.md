@@ -4,6 +4,8 @@
 
 A replacement of authority 1 by 2 was waiting for a dead host when key 2 leaked. `--force` retired only 1, and exited with 0.
 
+The review that made the list found it.
+
 ## Cause
 
 The command joined a replacement that was under way, with or without `--force`.

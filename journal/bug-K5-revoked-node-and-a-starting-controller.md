@@ -4,6 +4,8 @@
 
 A revoked node got in while a controller started, or while a restored catalog waited for its rebuild. It reported a generation near the last, and the counter followed it.
 
+The review that made the list found it.
+
 ## Cause
 
 The controller answered members before it had read the revocations, handled what they had said after it had closed their connections, and kept the highest reported generation for life.

@@ -4,6 +4,8 @@
 
 A node that was down at a revocation accepted the revoked node before a controller's news had come. One forged `Salvaged` then stopped a volume. With no controller up, it relayed a revoked host's writes to a target that knew better.
 
+The review that made the list found it.
+
 ## Cause
 
 Shards began to accept while the node was still dialling a controller. Revocations never passed between nodes, and a target did not look at a relay's origin.

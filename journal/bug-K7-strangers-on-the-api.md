@@ -4,6 +4,8 @@
 
 900 connections with unfinished headers grew a controller by 360 MiB, and silent ones stayed open for ever.
 
+The review that made the list found it.
+
 ## Cause
 
 The API had no limit on its connections, their headers or their idle time.

@@ -4,6 +4,8 @@
 
 128 unfinished greetings of a revoked host grew a node by 1.1 GiB, and 8,000 questions about block status by 316 MiB. 24 NBD connections to one disk made an agent hold 785 MiB.
 
+The review that made the list found it.
+
 ## Cause
 
 A greeting could be as long as any message. Block status weighed nothing in a shard's budget. An agent counted neither a write that was still arriving nor a reply that was unread.

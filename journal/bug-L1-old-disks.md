@@ -5,6 +5,8 @@
 One replica lagged, one went back by a few writes, and the third was away. The first two elected a target, and served old data. If what was forgotten was a switch, the fenced source could write again.
 One flipped bit in the last commit was enough, and so was a power cut with one drive that ignores flushes.
 
+The review that made the list found it, and so did the outside check.
+
 ## Cause
 
 A disk was cleared once its witnesses' marks were borne. Those are stale: by 50 ms at a peer, by a second at one that has restarted, and by a whole outage at the catalog.

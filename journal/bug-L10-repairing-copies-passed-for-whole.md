@@ -4,6 +4,8 @@
 
 A follower that was repairing damage was reported as current. An old disk that was still being verified met a write-off's bar. A follower that a revert had left unfilled said that it was whole.
 
+The review that made the list found it.
+
 ## Cause
 
 A replica's flag fell only at the end of a pass of repair. A copy's report said nothing of verification.

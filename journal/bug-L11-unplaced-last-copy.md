@@ -4,6 +4,8 @@
 
 A volume was salvaged from a leftover, on a node where it was not placed. That node restarted with a drive late, and the leader approved the write-off at once. The same befell such a leftover before the salvage.
 
+The review that made the list found it.
+
 ## Cause
 
 A write-off weighed only the volumes that were placed on the node, or moving from it. The catalog had no record of any other copy.

@@ -4,6 +4,8 @@
 
 The catalog was rebuilt while the drives of a volume's three nodes hung. They were restarted, each with a drive late, and all three write-offs were approved. If the drives just recovered, the catalog stayed current without the volume.
 
+The review that made the list found it.
+
 ## Cause
 
 Only nodes that answered nothing were awaited. These answered the one question that needs no disk. And an awaited node was found out only by its mark, as it connected.

@@ -4,6 +4,8 @@
 
 A follower went down with an acknowledged write that it had not applied. After 20 elections and the loss of the target's disk it had the only copy, and dropped it.
 
+The review that made the list found it.
+
 ## Cause
 
 A snapshot remembered 16 epochs, so the follower could not tell that its entry had been committed.

@@ -4,6 +4,8 @@
 
 Two calls named one node each, and both got 200. If those nodes could not reach each other, the VM was attached to the lower history. Its writes were set aside when they met.
 
+The review that made the list found it.
+
 ## Cause
 
 The call that lost the race in the catalog started again, found its copy set aside by the winner, and took itself for an order to go back to it.

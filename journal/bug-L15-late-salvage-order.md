@@ -4,6 +4,8 @@
 
 An order reached its node 6 s late, after a reboot. The other two replicas were back by then, and were set aside with their new writes.
 
+The review that made the list found it.
+
 ## Cause
 
 The order named the time of the shard's latest report. The clock starts again at a boot, so that time seemed to be in the future, and its age was taken as zero.

@@ -5,6 +5,8 @@
 Of two overlapping backups, one exited with 0 and left an empty file. Tests then showed the same of two exports to one file, that two imports shared one volume,
 that the first backup to end closed another's export, and that SIGHUP left a half-written import.
 
+The review that made the list found it.
+
 ## Cause
 
 All runs used one `.partial` name, and renamed it over whatever was there. A creation may be repeated, so each import took the volume for its own. SIGHUP was not caught.

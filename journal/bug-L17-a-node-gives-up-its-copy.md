@@ -10,6 +10,8 @@ Each of these cost one node's copy, or its last commit, with no write-off or wit
 4. `drive add` took a folder inside another drive. The outer then held a stranger's file, could not be opened, and was written off.
 5. Seed 31007157: a power cut just after a write-off would have emptied a shard whose checkpoint was on that drive.
 
+The review that made the list found it.
+
 ## Cause
 
 1. A start read everything once.

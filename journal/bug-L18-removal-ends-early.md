@@ -4,6 +4,8 @@
 
 Found by reading. While the leader made its last check, the node was undrained, given a replica, and removed again. It was then marked as removed, so that it could be switched off for good.
 
+That was in the review that made the list.
+
 ## Cause
 
 The node's row was read after the checks, and compared by value. It had been changed, and changed back.

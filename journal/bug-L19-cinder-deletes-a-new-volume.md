@@ -4,6 +4,8 @@
 
 After an outage of 35 s, Cinder showed volumes as available that Baton lacked. With one call a few seconds late, a volume that was in use was disconnected and erased.
 
+The review that made the list found it.
+
 ## Cause
 
 Cinder schedules a failed creation again, and only then calls `delete_volume` to clear up. The two ran side by side, and the driver deleted by name.

@@ -4,6 +4,8 @@
 
 After an old disk had cost a volume its last entries, the old target returned with those applied. It caught up from its own index, counted as current, and served zeros for a later write.
 
+The review that made the list found it.
+
 ## Cause
 
 Below what a follower has committed, the Raft library and catch-up compared indexes, and never epochs.

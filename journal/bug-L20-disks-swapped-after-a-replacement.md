@@ -4,6 +4,8 @@
 
 A guest had one disk unplugged and another plugged in. After its next migration it read and wrote two disks in each other's place, and every command had succeeded.
 
+The review that made the list found it.
+
 ## Cause
 
 QEMU matches devices by PCI address. The printed options had none, so the destination gave them out in the attachment's order, while the source had put the new disk in the hole.

@@ -4,6 +4,8 @@
 
 The copy fenced the guest while it was still at the source, and wrote old data over writes that had been acknowledged. The script exited with 0.
 
+The review that made the list found it.
+
 ## Cause
 
 The script passed the option on, and libvirt mirrors every writable disk. The two ends of a volume have different sockets, so they don't look shared.

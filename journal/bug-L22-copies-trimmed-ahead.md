@@ -4,6 +4,8 @@
 
 A guest wrote data to a new place and trimmed the old. A full follower got the trim and not the write. A salvage from it needed no flag, and the data was in neither place.
 
+The review that made the list found it.
+
 ## Cause
 
 The copy's report noted versions beyond its log, but the salvage's choice and order never read that.

@@ -4,6 +4,8 @@
 
 A clone was filling from a snapshot whose volume was salvaged, from a copy that lacked the clone's pin. The snapshot's deletion reached the new target first, and the clone lost all that it had yet to copy.
 
+The review that made the list found it.
+
 ## Cause
 
 The pins were committed again only after the salvage, by the same call. A deletion that was waiting for a target came before them.

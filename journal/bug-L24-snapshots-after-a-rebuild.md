@@ -4,6 +4,8 @@
 
 A catalog was rebuilt while the copy with a snapshot was set aside. A salvage from that copy then erased the snapshot. And a salvaged copy that had a snapshot but not its label lost it at the next rebuild.
 
+The review that made the list found it.
+
 ## Cause
 
 That the catalog lacked a snapshot was taken as proof of its deletion. But a rebuild sees only each volume's present history. And a salvage did not commit labels again.

@@ -4,6 +4,8 @@
 
 On a file system that keeps only what POSIX promises, a power cut took a new controller's whole catalog. A test then showed the same of an exported image, and of a backup in a new folder.
 
+The review that made the list found it.
+
 ## Cause
 
 A file's name is durable only once its folder has been flushed, and a new folder's only once its parent has.

@@ -4,6 +4,8 @@
 
 The old disk won an election with the laggard, and the owner's word stopped it. The whole replica returned with a lower epoch, and could never win. A salvage that named no node took the old copy.
 
+The outside check found it, in the review that made the list.
+
 ## Cause
 
 The old disk had been allowed to begin an epoch.

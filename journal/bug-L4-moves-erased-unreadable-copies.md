@@ -4,6 +4,8 @@
 
 One drive on each of a volume's nodes failed, and the operator removed those nodes. After 31 s the volume had moved, and every block got EIO for good, though the drives came back intact.
 
+The review that made the list found it.
+
 ## Cause
 
 One flag meant both "repair can do no more" and "this copy is whole". After 30 s the sources sent their unreadable blocks as damaged, the new replicas gave up, and the old ones were retired on that flag.

@@ -4,6 +4,8 @@
 
 The source's three drives failed reads for a minute, and recovered. A clone that was filling then got EIO for ever.
 
+The review that made the list found it.
+
 ## Cause
 
 Repair had one verdict for a block that is lost and for one that can't be read just now. After 30 s the lenders gave such blocks as lost, the clone counted as filled, and its pin ended.

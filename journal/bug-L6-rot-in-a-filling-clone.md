@@ -4,6 +4,8 @@
 
 The target had filled an extent and the followers had not. A block rotted on the target. After a rolling restart, or in a clone of that clone, it got EIO for ever, though the source had three good copies.
 
+The review that made the list found it.
+
 ## Cause
 
 Only an unfilled extent was ever borrowed. A peer's damaged block closed the origin's gap, the pin ended, and repair took the unfilled followers' answers for proof that nobody had the block.

@@ -5,6 +5,8 @@
 After a power cut, or a write that a drive had lost, a replica served what had been in a block's place before: an overwritten version,
 or a deleted volume's data. It took only blocks with the same CRC-32C. All blocks that end with their own have, as ext4's first block does.
 
+The review that made the list found it.
+
 ## Cause
 
 A plain CRC-32C of the tenant's bytes was all that told a block, a frame's payload or a direct unit from the bytes that it replaced.

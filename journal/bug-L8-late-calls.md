@@ -6,6 +6,8 @@ A caller sent `DELETE /v1/volumes/disk` or a revert to a controller that was pau
 the name, or the old one was written to. The first controller then carried out its copy, and erased that. A detach, a snapshot's deletion, a limit
 and a write-off ran late in the same way. A late discard or salvage acted on whatever a later salvage had left.
 
+The review that made the list found it.
+
 ## Cause
 
 Every call looked its object up by name, afresh in each of its tries. Nothing asked whether the caller was still there.

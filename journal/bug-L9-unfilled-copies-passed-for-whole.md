@@ -5,6 +5,8 @@
 A clone was salvaged from a copy with no data, which was listed as whole. The two full copies returned, and were erased within 3 s. Reads then hung.
 With no salvage, a replaced disk was rebuilt empty from an unfilled target, beside a full replica.
 
+The review that made the list found it.
+
 ## Cause
 
 An unfilled extent was no flaw, since the origin keeps it safe. Nothing that judged a copy counted it, and a replica filled only from its origin.

@@ -13,3 +13,11 @@ Those writes must wait, and the agent takes no more of a disk's requests while i
 ## Fix
 
 None but the documents'. QEMU has one connection to a disk, on which a read stands behind writes that have not been taken. To reach it the agent would have to take all that a guest cares to send, and its memory is bounded.
+
+## Cost
+
+None, since no code was changed.
+
+## Review
+
+There is no change to review.

@@ -4,6 +4,8 @@
 
 A VM's second disk was on absent nodes. After `--accept-incomplete` its host was sent an export without that disk, and closed it. A migration then moved only the first.
 
+The review that made the list found it.
+
 ## Cause
 
 An export replaces a host's whole list, and the rebuilt attachment had only the disks that were found. Nothing recorded that it might have more.

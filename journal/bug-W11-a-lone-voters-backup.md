@@ -4,6 +4,8 @@
 
 The backup named one voter. It elected itself with no witness, and served old data beside the true target.
 
+The review that made the list found it.
+
 ## Cause
 
 "All of its peers have vouched" is true of no peers.

@@ -4,6 +4,8 @@
 
 Two nodes were cut off, and the volume was salvaged from the third and attached afresh. The agent restarted, and reached the old two first. Its VM got EPERM from then on.
 
+The review that made the list found it.
+
 ## Cause
 
 A restarted agent knows no epoch, so it believes any target. The old one had never heard of the new grant, and called it fenced. That answer is final.

@@ -4,6 +4,8 @@
 
 A target could not read an extent's map, and one block was bad on both other replicas. All of that MiB got EIO. By reading, so did a block that only a learner had.
 
+The review that made the list found it.
+
 ## Cause
 
 A patch with one bad block could not replace the page, and was dropped whole. Learners were not among repair's sources.

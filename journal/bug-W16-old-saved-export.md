@@ -4,6 +4,8 @@
 
 A volume grew, and its agent restarted with its latest save damaged. Data past the old end then got EINVAL for good.
 
+The review that made the list found it.
+
 ## Cause
 
 The agent fell back on the save before. Controllers compared only generations, and so saw nothing to send.

@@ -4,6 +4,8 @@
 
 Cinder connected to an attached volume on the VM's own host, as for a forced upload. When it disconnected, the VM lost the volume.
 
+The review that made the list found it.
+
 ## Cause
 
 Cinder's own use has no record. The driver took the one record for that host, the VM's, for the caller's.

@@ -4,6 +4,8 @@
 
 With one controller's clock 30 s slow, a migration from h1 to h2 was listed as h2 and then h1.
 
+The review that made the list found it.
+
 ## Cause
 
 Events were sorted by the time at which each controller had recorded them.

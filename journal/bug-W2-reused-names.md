@@ -5,6 +5,8 @@
 A snapshot of a new volume was answered with that of a deleted namesake. A migration of a new attachment was answered with an old one of that id, so `finish` moved nothing. A clone of a new snapshot was answered with the old one's.
 A forced rebuild brought a deleted snapshot back, and the next of that name was answered with it.
 
+The review that made the list found it.
+
 ## Cause
 
 A repeat was told by names alone. And a rebuild dropped the old catalog's record of deletions that no log had yet.

@@ -5,6 +5,8 @@
 The checker was given an acknowledged write, and a read-back that got EIO. It found no violation. So `baton bench` would print
 "PASSED: every promise held", and exit with 0.
 
+The review that made the list found it.
+
 ## Cause
 
 The checker judged only the data of reads that succeeded. An error was counted in the report's `errors`, which only our own tests looked at.

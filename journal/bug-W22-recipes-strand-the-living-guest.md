@@ -4,6 +4,8 @@
 
 In post-copy, virsh lost touch with the destination, and the script aborted, though the guest ran there. With plain QEMU, the guide said to finish a migration whose destination had died while loading.
 
+The review that made the list found it.
+
 ## Cause
 
 The script took a guest that the source lists for one that can run there. QEMU's source says "completed" once it has sent everything, unless it has a return path.

@@ -4,6 +4,8 @@
 
 While the VM's host was down, Cinder kept the old size, in `error_extending`, and the volume had the new one.
 
+The review that made the list found it.
+
 ## Cause
 
 The call answers 503 until the host has been told, though the volume has grown. The driver took that for a failure.

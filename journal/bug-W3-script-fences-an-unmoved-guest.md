@@ -4,6 +4,8 @@
 
 With `--help` among the options, the script took the disks from the running guest and exited with 0. It also exited with 1, "aborted or never began", while its migration was open.
 
+The review that made the list found it.
+
 ## Cause
 
 It took virsh's success for a move, and ignored an abort that failed.

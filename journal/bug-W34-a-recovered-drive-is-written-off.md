@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`a_drive_that_is_away_on_every_node_at_once_loses_nothing` failed once an unrelated change had shifted its timing. Nothing was lost, but a drive that worked was called failed, and needed an operator.
+`a_drive_that_is_away_on_every_node_at_once_loses_nothing` failed once an unrelated change had shifted its timing, so the project's own test found it. Nothing was lost, but a drive that worked was called failed, and needed an operator.
 
 ## Cause
 

@@ -4,6 +4,8 @@
 
 The destination's first write switched a VM, and its lead volume was salvaged before a controller had looked. `abort` answered 200, though the destination owned the other disk. The first fix of K2 made that worse: the abort then took that disk from the destination.
 
+The review that made the list found it.
+
 ## Cause
 
 A salvage forgets all owners, so the lead's silence passed for an abort. The other disks' `TooLate` was ignored, or put down to a hostile host.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`a_rebuild_that_loses_its_controller_half_way…` failed once in the full suite. Just after a rebuild, the list of attachments had a VM on the host that it had left.
+`a_rebuild_that_loses_its_controller_half_way…` failed once in the full suite, so the project's own test found it. Just after a rebuild, the list of attachments had a VM on the host that it had left.
 
 ## Cause
 

@@ -4,6 +4,8 @@
 
 A restored controller first heard a node that had been down since the backup, or the backup was from just before a power cut. The catalog passed for current, and closed every newer export.
 
+The review that made the list found it.
+
 ## Cause
 
 An export was closed because the catalog lacked it. And a node's mark can be a minute old after a power cut.

@@ -4,6 +4,8 @@
 
 Two volumes had one name. The rebuild renamed the one in use, called it probably deleted, and closed its VM's disk. A volume that had once been renamed lost its VM at every later rebuild.
 
+The review that made the list found it.
+
 ## Cause
 
 The name went to the later `created_ms`, by two controllers' clocks. A renamed volume was taken for a deleted one. And its label kept the old name.

@@ -4,6 +4,8 @@
 
 A migration was aborted, and the catalog rebuilt. A job that was replayed began it anew, and its `finish` took the disks from the source. A migration that a controller with a slow clock had ended was forgotten within seconds.
 
+The review that made the list found it.
+
 ## Cause
 
 A volume's log dropped a migration's label with its grant. And the leader compared its own clock with another's.

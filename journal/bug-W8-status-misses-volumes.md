@@ -4,6 +4,8 @@
 
 With all three of a volume's nodes down or emptied, it was not listed as unavailable. With etcd gone, `migrations` was empty and nothing said why. With etcd full, all was `ok`.
 
+The review that made the list found it, and so did the outside check.
+
 ## Cause
 
 Only surviving replicas reported a volume. Failed reads were turned into empty lists. And the catalog was judged by a read alone.

@@ -4,6 +4,8 @@
 
 A replica was being moved off a node, and still voted there. Another of the volume's nodes was out. The drain was accepted, and I/O was held once the node stopped.
 
+The review that made the list found it.
+
 ## Cause
 
 The check knew only the volumes that were placed on the node, and a move changes the placement first.

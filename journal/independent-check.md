@@ -8,7 +8,7 @@ The simulator and the benchmark were written by those who wrote the system, and 
 
 ## Options
 
-Tests of our own are quicker, and can aim at a line of code. [`check/`](../check) was written from the brief, the documents and the binary alone, and shares no code with Baton. Six readers in turn have listed the
+Tests of our own are quicker, and can aim at a line of code. [`check/`](../check) was written from the requirements, the documents and the binary alone, and shares no code with Baton. Six readers in turn have listed the
 promises afresh and added faults. Its README lists the promises, how each is checked, and what is left out.
 
 It can fail. Besides the doctored records in `check/tests`, two nodes were paused for 11.5 s with no outage entered (257 stalls reported), and every disk was put back by 4 s (886 lost writes or stale reads, and

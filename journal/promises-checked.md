@@ -52,7 +52,7 @@ H36 has been fixed since. Testers who read the code found more than this check d
 | A10 | `GET /v1/volumes/NAME` comes from the replicas, and `current` means up to date. | kept |
 | A11 | `baton up` on an existing folder brings back the same data and attachments, and `argv` restarts a process. | kept (p-up-again); broken across builds: H36 |
 | A12 | A grown volume has its new size on a new connection, and zeros there; limits hold. | kept (growth, and an IOPS limit) |
-| A13 | What INTERFACE.md lists stays as it is. | kept |
+| A13 | The agreed interface (commands, calls and files) stays as it is. | kept |
 | S1 | A snapshot is whole or absent, and no part of a spoiled attempt is left. | kept (p-space) |
 | S2 | Taking one pauses no I/O. One of a single volume needs no host. | kept |
 | S3 | A clone is usable at once, starts with its snapshot's data, and outlives the snapshot and its volume. | kept |
