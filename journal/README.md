@@ -81,11 +81,13 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.
 - [Replaced tests](replaced-tests.md): each test that was changed after it failed, and the verdict on it.
+- [What the fixes cost](what-the-fixes-cost.md): speed before and after them, and each one's price.
 - [Fresh readers](review.md): what those who wrote none of the code found in it.
 
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The README](../README.md#known-issues) lists those that are open, wholly or in part. [The random runs](random-runs.md) checked the fixes together.
+"The review that made the list" of bugs was of f5624b6. H37 is in H17's file, and no bug has the id H26.
 
 - **Lost data:** [L1](bug-L1-old-disks.md), [L2](bug-L2-diverged-replicas.md), [L3](bug-L3-the-whole-replica-never-took-over.md),
   [L4](bug-L4-moves-erased-unreadable-copies.md), [L5](bug-L5-clones-lost-unreadable-blocks.md), [L6](bug-L6-rot-in-a-filling-clone.md),

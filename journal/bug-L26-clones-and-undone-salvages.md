@@ -4,6 +4,7 @@
 
 A source was salvaged from a copy that lacked the snapshot. Its clone took every block for lost, and ended its fill.
 The other two nodes returned with the snapshot, and the operator could go back to their copies, but the clone would never ask again.
+A reviewer of the fixes of L5 and L9 found it.
 
 ## Cause
 
