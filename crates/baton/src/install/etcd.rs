@@ -34,6 +34,8 @@ struct Members {
 
 #[derive(Deserialize)]
 struct Member {
+    #[serde(rename = "ID")]
+    id: u64,
     /// Empty until it has started.
     #[serde(default)]
     name: String,
@@ -66,9 +68,18 @@ impl<'a> Etcd<'a> {
     pub fn join(&self, authority: &Authority, urls: &[String]) -> Result<Vec<String>, Error> {
         issue(self.0.paths(), authority, self.0.name(), self.0.address())?;
         let (own, start) = (self.url(PEER_PORT), Instant::now());
-        let add = || match self.etcdctl(urls, &["list"])? {
-            members if members.iter().any(|it| it.peer_urls.contains(&own)) => Ok(members),
-            _ => self.etcdctl(urls, &["add", self.0.name(), "--peer-urls", &own]),
+        let is_blank = fs::exists(self.0.paths().at(DATA).join("member")).is_ok_and(|it| !it);
+        // An earlier machine's member would keep this one out, and its id is of no use without its data.
+        let is_predecessor = |it: &&Member| is_blank && it.name == self.0.name();
+        let add = || {
+            let mut members = self.etcdctl(urls, &["list"])?;
+            if let Some(earlier) = members.iter().find(is_predecessor) {
+                members = self.etcdctl(urls, &["remove", &format!("{:x}", earlier.id)])?;
+            }
+            match members.iter().any(|it| it.peer_urls.contains(&own)) {
+                true => Ok(members),
+                false => self.etcdctl(urls, &["add", self.0.name(), "--peer-urls", &own]),
+            }
         };
         let members = loop {
             match add() {
@@ -78,7 +89,7 @@ impl<'a> Etcd<'a> {
                 result => break result?,
             }
         };
-        let spell = |Member { name, peer_urls }: &Member| {
+        let spell = |Member { name, peer_urls, .. }: &Member| {
             let name = if peer_urls.contains(&own) { self.0.name() } else { name };
             peer_urls.iter().map(|url| format!("{name}={url}")).collect::<Vec<_>>()
         };

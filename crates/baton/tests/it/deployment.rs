@@ -7,6 +7,7 @@ use std::process::Command;
 
 use baton_api::{Attachment, Status};
 use baton_nbd_client::Client;
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -410,4 +411,42 @@ fn every_metric_that_an_alert_uses_is_served() {
     for metric in used {
         assert!(names.contains(&metric), "no process serves {metric}");
     }
+}
+
+/// c3 loses what is in that folder, and joins again. etcd must then do without c2.
+fn join_a_controller_again(lost: &str, new_address: Option<&str>) {
+    let mut site = Site::with_three_controllers();
+    // Each controller has two processes.
+    site.running.drain(4..6).for_each(|it| _ = it.end_with(Signal::KILL));
+    fs::remove_dir_all(site.path(lost)).unwrap();
+    let old = site.machines.remove("c3").unwrap();
+    let machine = new_address.map_or(old, |address| site.add_machine("new", address));
+    let mut invited = None;
+    wait_until("it was invited", || {
+        invited = Some(site.baton("invite c3 --as control --again"));
+        invited.as_ref().is_some_and(|it| it.code == Some(0))
+    });
+    site.set_up(&machine, "c3", &invited.unwrap().ok().replace("baton join", "join")).ok();
+    site.start_units(machine, "c3");
+    let api = format!("--api https://{}:7400", new_address.unwrap_or("10.0.0.3"));
+    wait_until("it answered", || site.baton(&format!("cert list {api}")).code == Some(0));
+
+    site.running.drain(2..4).for_each(|it| _ = it.end_with(Signal::KILL));
+    let create = format!("volume create disk --size 1G {api}");
+    wait_until("two members made a majority", || site.baton(&create).code == Some(0));
+}
+
+#[test]
+fn a_controller_joins_again_on_a_blank_machine_with_its_member_of_etcd() {
+    join_a_controller_again("c3", None);
+}
+
+#[test]
+fn a_controller_joins_again_at_another_address_with_its_member_of_etcd() {
+    join_a_controller_again("c3", Some("10.0.0.4"));
+}
+
+#[test]
+fn a_controller_that_has_lost_all_its_credentials_gets_those_for_etcd_too() {
+    join_a_controller_again("c3/var/lib/baton/credentials", None);
 }

@@ -309,3 +309,18 @@ fn a_salvage_asks_for_more_if_the_old_host_and_a_majority_may_be_running_on() {
     kill(&cluster, &["n1", "n2", "h1"]);
     cluster.baton(&format!("{command} --others-are-stopped")).ok();
 }
+
+#[test]
+fn a_second_salvage_asks_for_more_if_the_only_voter_may_be_running_on_with_its_host() {
+    let cluster = TestCluster::start();
+    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
+    cluster.api.wait_healthy("disk");
+    kill(&cluster, &["n2", "n3"]);
+    cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
+    reconnect(&cluster, "disk").write(0, &[2; 4096]).unwrap();
+    ["n1", "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
+    ["n2", "n3"].into_iter().for_each(|name| cluster.revive(name));
+    let refusal = cluster.baton("volume salvage disk --node n2 --accept-data-loss");
+    assert!(refusal.stderr.contains("running: node n1, host h1."), "{refusal:?}");
+    refusal.failed(2, "--others-are-stopped");
+}

@@ -350,7 +350,12 @@ impl Controller {
         let emptied = volume.placement.shards.iter().filter(|shard| !has_copy(shard));
         let mut nodes = survey.silent.clone();
         nodes.extend(emptied.map(|&shard| roster.node_name(shard)));
-        if nodes.len() <= REPLICAS / 2 {
+        // A salvaged volume has one voter, until its others have been built.
+        let has_healed = |(_, copy): &Found| {
+            copy.id.salvages() >= volume.salvages && copy.voters.len() >= REPLICAS
+        };
+        let has_all_voters = volume.salvages == 0 || survey.copies.iter().any(has_healed);
+        if nodes.len() <= if has_all_voters { REPLICAS / 2 } else { 0 } {
             return Ok(Vec::new());
         }
         // A connection outlasts its path by some seconds.
