@@ -157,6 +157,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H52](bug-H52-a-start-never-looked-again.md), [H53](bug-H53-a-bar-that-keeps-rising.md), [H54](bug-H54-the-rightful-machine-is-locked-out.md),
   [H55](bug-H55-a-refused-trim-blocked-the-log.md), [H56](bug-H56-a-full-folder-and-the-count-of-shards.md), [H57](bug-H57-rotten-blocks-keep-the-log.md),
   [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H62](bug-H62-a-controller-cannot-join-again.md).
+  [H55](bug-H55-a-refused-trim-blocked-the-log.md), [H56](bug-H56-a-full-folder-and-the-count-of-shards.md), [H57](bug-H57-rotten-blocks-keep-the-log.md), [H65](bug-H65-an-answer-from-a-dying-drive.md),
+  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),
