@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_proto::limits::EXTENT_BLOCKS;
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock};
 use baton_proto::{Extent, Index, VolumeId};
 
@@ -18,12 +18,20 @@ use crate::index::{Place, Slot, difference};
 
 const PATCHES_MAX: usize = 512;
 /// In all of them together.
-const BLOCKS_MAX: usize = 16 * EXTENT_BLOCKS as usize;
+const BYTES_MAX: usize = 16 * EXTENT_BLOCKS as usize * (size_of::<PatchBlock>() + BLOCK_BYTES);
 const LIFE: Duration = Duration::from_secs(10);
 
-/// Oldest first, each with the store's uptime when it came.
+/// Oldest first.
 #[derive(Default)]
-pub struct Kept(VecDeque<(VolumeId, Duration, Arc<Patch>)>);
+pub struct Kept(VecDeque<Held>);
+
+struct Held {
+    key: (VolumeId, Extent),
+    /// The store's uptime when it came.
+    since: Duration,
+    bytes: usize,
+    patch: Arc<Patch>,
+}
 
 /// Those of one extent.
 #[derive(Default)]
@@ -42,27 +50,31 @@ impl Kept {
         if self.0.len() == PATCHES_MAX {
             self.0.pop_front();
         }
+        let data = patch.blocks.iter().filter(|it| matches!(it.content, Content::Data(_)));
+        let bytes = patch.blocks.len() * size_of::<PatchBlock>() + data.count() * BLOCK_BYTES;
+        let key = (volume, patch.want.extent);
         // A read may need several. The largest goes first, so that many reads' small ones can gather.
-        let size = |it: &(_, _, Arc<Patch>)| it.2.blocks.len();
-        while self.0.iter().map(size).sum::<usize>() + patch.blocks.len() > BLOCKS_MAX
-            && let Some(largest) = (0..self.0.len()).rev().max_by_key(|&at| size(&self.0[at]))
+        // Those that have gathered for this extent go last, since its read is about to use them.
+        let goes_first = |it: &Held| (it.key != key || it.bytes >= bytes, it.bytes);
+        while self.0.iter().map(|it| it.bytes).sum::<usize>() + bytes > BYTES_MAX
+            && let Some(at) = (0..self.0.len()).rev().max_by_key(|&at| goes_first(&self.0[at]))
         {
-            self.0.remove(largest);
+            self.0.remove(at);
         }
-        self.0.push_back((volume, uptime, Arc::new(patch)));
+        self.0.push_back(Held { key, since: uptime, bytes, patch: Arc::new(patch) });
     }
 
     pub fn expire(&mut self, uptime: Duration) {
-        while self.0.pop_front_if(|(_, since, _)| uptime - *since >= LIFE).is_some() {}
+        while self.0.pop_front_if(|it| uptime - it.since >= LIFE).is_some() {}
     }
 
     pub fn forget(&mut self, volume: VolumeId) {
-        self.0.retain(|(its, ..)| *its != volume);
+        self.0.retain(|it| it.key.0 != volume);
     }
 
     pub fn overlay(&self, volume: VolumeId, extent: Extent) -> Overlay {
-        let its = self.0.iter().filter(|(its, _, it)| (*its, it.want.extent) == (volume, extent));
-        Overlay(its.map(|(.., patch)| patch.clone()).collect())
+        let its = self.0.iter().filter(|it| it.key == (volume, extent));
+        Overlay(its.map(|it| it.patch.clone()).collect())
     }
 }
 
@@ -97,4 +109,53 @@ pub fn outranks(block: &PatchBlock, own: Slot, is_readable: bool) -> bool {
 
 fn rank(block: &PatchBlock) -> (Index, bool) {
     (block.version, block.content != Content::Damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::Payload;
+    use baton_proto::peer::Want;
+
+    use super::*;
+
+    const ORIGIN: Index = 1;
+    const MISSED: Index = 5;
+
+    fn data() -> Content {
+        Content::Data(Payload::new(vec![7; BLOCK_BYTES].into()))
+    }
+
+    fn add(kept: &mut Kept, extent: Extent, version: Index, count: usize, content: &Content) {
+        let block = |block| PatchBlock { block, version, content: content.clone() };
+        let blocks = (0..=u8::MAX).take(count).map(block).collect();
+        let gaps = Vec::from_iter(Some(version..version + 1));
+        let want = Want { extent, gaps, ..Want::default() };
+        let patch = Patch { want, applied: version, blocks, ..Patch::default() };
+        kept.add(VolumeId(1), patch, Duration::ZERO);
+    }
+
+    fn can_read(kept: &Kept, extent: Extent) -> bool {
+        let gaps = vec![ORIGIN..ORIGIN + 1, MISSED..MISSED + 1];
+        kept.overlay(VolumeId(1), extent).narrow(gaps).is_empty()
+    }
+
+    #[test]
+    fn the_origins_patch_does_not_push_out_the_members_that_the_same_read_needs() {
+        let (mut kept, data) = (Kept::default(), data());
+        (1..200).for_each(|earlier| add(&mut kept, earlier, MISSED, 32, &data));
+        add(&mut kept, 0, MISSED, 64, &data);
+        add(&mut kept, 0, ORIGIN, 256, &data);
+        assert!(can_read(&kept, 0));
+    }
+
+    #[test]
+    fn patches_of_trims_gather_for_many_reads_at_once() {
+        let (mut kept, data) = (Kept::default(), data());
+        (64..264).for_each(|earlier| add(&mut kept, earlier, MISSED, 32, &Content::Zeros));
+        (0..64).for_each(|extent| add(&mut kept, extent, MISSED, 100, &Content::Zeros));
+        for extent in 0..64 {
+            add(&mut kept, extent, ORIGIN, 256, &data);
+            assert!(can_read(&kept, extent), "extent {extent}");
+        }
+    }
 }
