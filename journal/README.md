@@ -159,6 +159,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H62](bug-H62-a-controller-cannot-join-again.md).
   [H55](bug-H55-a-refused-trim-blocked-the-log.md), [H56](bug-H56-a-full-folder-and-the-count-of-shards.md), [H57](bug-H57-rotten-blocks-keep-the-log.md), [H65](bug-H65-an-answer-from-a-dying-drive.md),
   [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md).
+  [H59](bug-H59-a-shelved-server.md),
+  [H60](bug-H60-a-full-node-and-a-deleted-snapshot.md), [H63](bug-H63-a-full-node-misses-trims.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),
@@ -168,7 +170,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T20](bug-T20-a-clones-target-cut-from-its-source.md), [T21](bug-T21-a-start-read-block-by-block.md), [T22](bug-T22-reads-behind-a-switch.md),
   [T23](bug-T23-followers-forget-what-is-read.md), [T24](bug-T24-everyone-very-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md),
   [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md), [T28](bug-T28-an-abandoned-join-stops-renewals.md),
-  [T29](bug-T29-held-writes-need-a-controller.md), [T30](bug-T30-a-starved-agent-and-long-reads.md), [T31](bug-T31-a-slow-connection-to-libvirt.md).
+  [T29](bug-T29-held-writes-need-a-controller.md), [T30](bug-T30-a-starved-agent-and-long-reads.md), [T31](bug-T31-a-slow-connection-to-libvirt.md),
+  [T32](bug-T32-patches-push-each-other-out.md).
 
 ## Replaced
 

@@ -205,6 +205,113 @@ fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() 
     });
 }
 
+fn request_everywhere(world: &mut World, verb: Verb) -> Verdict {
+    for volume in world.volumes() {
+        world.request(verb, volume, 0..3 * EXTENT_SECTORS);
+    }
+    drain(world, STALL_MAX)
+}
+
+fn space_of_the_small_disk(world: &World) -> Space {
+    world.shard(2).expect("it runs").report().health.space
+}
+
+/// Node 2 holds some of the data, and has been spared the rest.
+fn overfill_a_small_disk(world: &mut World) -> Verdict {
+    let small = Ailments { free_bytes: Some(6 << 20), ..Ailments::default() };
+    rest(world)?;
+    world.inflict(Fault::Disk(2, small), FOREVER);
+    for _ in 0..2 {
+        request_everywhere(world, Verb::Write)?;
+        world.run_for(ms(3000))?;
+    }
+    assert!(space_of_the_small_disk(world) >= Space::Scarce);
+    Ok(())
+}
+
+fn snapshot_every_volume(world: &mut World) -> Verdict {
+    for volume in world.volumes() {
+        let count = world.snapshots().len();
+        world.take_snapshot(volume, false);
+        wait(world, ms(5000), "it is taken", |world| world.snapshots().len() > count)?;
+    }
+    Ok(())
+}
+
+fn delete_every_snapshot(world: &mut World) -> Verdict {
+    world.snapshots().into_iter().for_each(|(_, it)| world.delete_snapshot(it.id));
+    let has_none = |world: &World, volume| {
+        world.state(volume).is_some_and(|state| state.snapshots.kept().is_empty())
+    };
+    wait(world, ms(5000), "they go", |it| it.volumes().into_iter().all(|v| has_none(it, v)))
+}
+
+fn see_the_small_disk_recover(world: &mut World) -> Verdict {
+    wait(world, ms(20_000), "it has room", |it| space_of_the_small_disk(it) == Space::Ample)?;
+    wait(world, ms(10_000), "it catches up", is_whole)
+}
+
+#[test]
+fn a_replica_that_is_behind_for_want_of_room_gains_it_though_snapshots_come_and_go() {
+    for trims_first in [false, true] {
+        tell(|world| {
+            overfill_a_small_disk(world)?;
+            snapshot_every_volume(world)?;
+            if trims_first {
+                request_everywhere(world, Verb::Trim)?;
+            }
+            delete_every_snapshot(world)?;
+            if !trims_first {
+                request_everywhere(world, Verb::Trim)?;
+            }
+            see_the_small_disk_recover(world)
+        });
+    }
+}
+
+#[test]
+fn a_full_replica_gains_room_once_a_snapshot_that_it_holds_is_deleted() {
+    tell(|world| {
+        snapshot_every_volume(world)?;
+        overfill_a_small_disk(world)?;
+        delete_every_snapshot(world)?;
+        request_everywhere(world, Verb::Trim)?;
+        see_the_small_disk_recover(world)
+    });
+}
+
+#[test]
+fn a_full_replica_gains_room_by_trims_that_came_while_it_was_down() {
+    baton_known_bug::known_bug!("H63" fails with "it has room");
+    tell(|world| {
+        overfill_a_small_disk(world)?;
+        world.inflict(Fault::Kill(2), ms(3000));
+        world.run_for(ms(1000))?;
+        request_everywhere(world, Verb::Trim)?;
+        world.run_for(ms(5000))?;
+        see_the_small_disk_recover(world)
+    });
+}
+
+#[test]
+fn a_full_replica_that_was_down_when_a_snapshot_was_deleted_gains_room_by_later_trims() {
+    tell(|world| {
+        overfill_a_small_disk(world)?;
+        snapshot_every_volume(world)?;
+        world.inflict(Fault::Kill(2), ms(8000));
+        world.run_for(ms(1000))?;
+        delete_every_snapshot(world)?;
+        world.run_for(ms(12_000))?;
+        let installed = |it: &World| it.shard(2).expect("it runs").stats().snapshots_installed;
+        let before = installed(world);
+        request_everywhere(world, Verb::Write)?;
+        world.run_for(ms(3000))?;
+        assert_eq!(installed(world), before, "it skips ahead though nothing has changed");
+        request_everywhere(world, Verb::Trim)?;
+        see_the_small_disk_recover(world)
+    });
+}
+
 #[test]
 fn a_full_disks_doubt_ends_so_that_a_later_restart_beside_a_dead_node_holds_nothing_up() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };

@@ -105,6 +105,9 @@ impl Target {
     /// Answers whoever sent the entry that has just been applied.
     pub(super) fn acknowledge(&mut self, cx: &mut Context, group: &mut Group, outcome: Outcome) {
         let index = group.applied;
+        if group.state(cx).snapshots.changed_at() == index {
+            self.followers.tell_of_snapshots(cx, group);
+        }
         match group.log().get(index).map(|entry| &entry.record) {
             Some(&Record::Zero { blocks, .. }) if outcome == Outcome::Applied => {
                 self.followers.tell_of_trim(cx, group, blocks);

@@ -277,6 +277,20 @@ impl Followers {
         }
     }
 
+    /// The entry just applied has changed which of the volume's snapshots are kept. Those that are
+    /// spared the log take no trim until they know of that, so they skip ahead before the next one.
+    pub fn tell_of_snapshots(&mut self, cx: &mut Context, group: &mut Group) {
+        for follower in &mut self.all {
+            // Until one has answered, we can't tell which extents it lacks.
+            if follower.standing == Standing::Spared
+                && follower.life.is_some()
+                && follower.progress(group).next_idx <= group.applied
+            {
+                follower.send_snapshot(cx, group);
+            }
+        }
+    }
+
     /// It has just been applied. Those that are spared the log need it most.
     pub fn tell_of_trim(&self, cx: &mut Context, group: &Group, blocks: Blocks) {
         let snapshots_changed_at = group.state(cx).snapshots.changed_at();

@@ -109,7 +109,12 @@ impl Follower {
             ProgressState::Snapshot => self.applied < self.snapshot_since,
             _ => progress.next_idx <= base,
         };
-        if needs_snapshot && !matches!(self.standing, Standing::Spared | Standing::Behind) {
+        let may_have_one = match self.standing {
+            // It frees no room until it knows which of the volume's snapshots are kept.
+            Standing::Spared => self.applied < group.state(cx).snapshots.changed_at(),
+            standing => standing != Standing::Behind,
+        };
+        if needs_snapshot && may_have_one {
             self.send_snapshot(cx, group);
         }
     }
