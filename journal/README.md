@@ -131,6 +131,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [W67](bug-W67-a-rebuild-forgets-a-drain.md), [W68](bug-W68-a-late-check-undoes-an-undrain.md), [W69](bug-W69-a-running-drain-undoes-an-undrain.md),
   [W70](bug-W70-the-cure-kills-a-guest-in-post-copy.md), [W71](bug-W71-a-guest-that-is-still-arriving.md), [W72](bug-W72-a-successor-answers-for-the-old-machine.md),
   [W73](bug-W73-no-doubts-without-a-catalog.md), [W74](bug-W74-an-import-leaves-an-empty-volume.md), [W76](bug-W76-a-lone-voter-may-run-on.md).
+  [W73](bug-W73-no-doubts-without-a-catalog.md), [W74](bug-W74-an-import-leaves-an-empty-volume.md), [W75](bug-W75-a-given-up-call-makes-it-again.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
@@ -161,6 +162,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md).
   [H59](bug-H59-a-shelved-server.md),
   [H60](bug-H60-a-full-node-and-a-deleted-snapshot.md), [H63](bug-H63-a-full-node-misses-trims.md).
+  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H61](bug-H61-a-rebuild-waits-for-a-witness.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),

@@ -225,6 +225,12 @@ pub enum Failure {
          the call. To go on without them, set accept_incomplete (--accept-incomplete)"
     )]
     Incomplete(String, String),
+    #[error(
+        "the catalog can't be rebuilt whole: {0}. Every known member has answered, so repeat the call. If \
+         this lasts, disks have been lost, or a rebooted node waits for a catalog to vouch for its \
+         own. To go on with the disks as they are, set accept_incomplete (--accept-incomplete)"
+    )]
+    IncompleteWithAll(String),
     #[error("the call is taking long, and may yet take effect; repeat it")]
     TimedOut,
     #[error(transparent)]
@@ -298,7 +304,7 @@ impl Failure {
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
             | Unreplaced(_) => Code::Conflict,
-            NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
+            NoAuthority(_) | Pki(_) | Incomplete(..) | IncompleteWithAll(_) => Code::Unavailable,
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             HungUp | Overtaken(..) | Unreturned(_) | Unrecorded(_) => Code::Unavailable,

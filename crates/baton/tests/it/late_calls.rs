@@ -326,6 +326,43 @@ fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk_beside_one_that_is
     assert!(write.join().unwrap());
 }
 
+/// Returns the answer to a plain rebuild, once every member has been heard.
+fn rebuild_beside_a_reboot_and_an_empty_disk(cluster: &TestCluster) -> (u16, String) {
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    api.wait_healthy("disk");
+    ["c1", "n2", "n3"].into_iter().for_each(|name| cluster.process(name).kill().unwrap());
+    ["c1", "n3"].into_iter().for_each(|name| cluster.process(name).empty_data().unwrap());
+    cluster.forget_boot("n2");
+    ["c1", "n3", "n2"].into_iter().for_each(|name| cluster.revive(name));
+    wait_until("all had answered", || {
+        let report = api.send("POST", "catalog/rebuild", r#"{"dry_run":true}"#).body;
+        report["nodes"] == 3 && report["absent"] == json!([])
+    });
+    let answer = std::cell::RefCell::new((0, String::new()));
+    wait_until("the rebuild had ended", || {
+        let it = api.send("POST", "catalog/rebuild", "{}");
+        let body = it.body.to_string();
+        let has_ended = it.status == 200 || body.contains("rebuilt whole");
+        answer.replace((it.status, body));
+        has_ended
+    });
+    answer.into_inner()
+}
+
+#[test]
+fn a_rebuild_that_all_have_answered_does_not_ask_for_absent_nodes() {
+    let (status, body) = rebuild_beside_a_reboot_and_an_empty_disk(&TestCluster::start());
+    assert!(status == 200 || !body.contains("Absent: none"), "{body}");
+}
+
+#[test]
+fn a_rebuild_beside_a_reboot_and_an_empty_disk_needs_no_operators_word() {
+    baton_known_bug::known_bug!("H61" fails with "it is refused");
+    let (status, body) = rebuild_beside_a_reboot_and_an_empty_disk(&TestCluster::start());
+    assert_eq!(status, 200, "it is refused: {body}");
+}
+
 /// Stops the controller to copy its catalog, or to put the copy back and have it rebuilt.
 fn copy_catalog(cluster: &TestCluster, is_restoring: bool) {
     let controller = cluster.process("c1");

@@ -213,3 +213,38 @@ fn the_command_line_names_what_it_means() {
         });
     }
 }
+
+/// A repeat at another controller may have made the same thing meanwhile, and a call have deleted it.
+#[test]
+fn a_call_whose_caller_hangs_up_while_it_waits_for_the_nodes_makes_nothing() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "db");
+    api.snapshot("base", &["db"]);
+    let lines = || {
+        let log = fs::read_to_string(cluster.process("c1").log()).unwrap();
+        log.lines().filter(|it| it.contains("audit") && it.contains("late")).count()
+    };
+    let from = json!({ "snapshot": "base", "volume": "db" });
+    for (kind, body) in [
+        ("snapshots", json!({ "name": "late", "volumes": ["db"] })),
+        ("volumes", json!({ "name": "late", "from": from })),
+    ] {
+        api.wait_healthy("db");
+        let (nodes, before) = (["n1", "n2", "n3"].map(|it| cluster.process(it)), lines());
+        nodes.iter().for_each(|node| node.pause().unwrap());
+        let (token, body) = (cluster.token(), body.to_string());
+        let request = format!(
+            "POST /v1/{kind} HTTP/1.1\r\nHost: baton\r\nAuthorization: Bearer {token}\r\n\
+             Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let mut stream = TcpStream::connect(cluster.api().replace("http://", "")).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        wait_until("it had begun", || lines() > before);
+        drop(stream);
+        nodes.iter().for_each(|node| node.resume().unwrap());
+        wait_until("it had ended", || lines() > before + 1);
+        assert_eq!(api.get(&format!("{kind}/late")).status, 404, "it is among the {kind}");
+    }
+}

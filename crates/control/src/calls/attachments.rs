@@ -17,6 +17,7 @@ use crate::catalog::rows::{Volume, Work, event};
 use crate::controller::Controller;
 use crate::controller::repeat;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::http::Caller;
 use crate::intent::Intent;
 
 impl Controller {
@@ -249,6 +250,7 @@ impl Controller {
             });
         }
         let grant = grant(&attachment.host, generation);
+        Caller::check_current()?;
         transaction.put(&Exported { grant, attachment: attachment.name.clone() });
         record_unsettled(transaction, attachment).await
     }

@@ -36,6 +36,7 @@ use crate::catalog::Transaction;
 use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, Disk, DiskStage, Migration, Volume};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::http::Caller;
 
 /// A migration needs two. The rest is for those that an orchestrator has yet to clear away.
 const CONNECTIONS_PER_VOLUME_MAX: usize = 8;
@@ -184,6 +185,7 @@ impl Controller {
             let migration = api::NewMigration { id, attachment: vm, to, hold_writes: false };
             // A volume that is not one of the disks can join only when they have moved.
             attachment.connections.extend(is_disk.then_some(new));
+            Caller::check_current()?;
             self.record_migration(&mut transaction, attachment, &migration).await?;
             return if is_disk { Ok(()) } else { Err(CONTENDED) };
         } else if !is_disk {
@@ -193,6 +195,7 @@ impl Controller {
             attachment.connections.push(new);
             return self.record_joining(&mut transaction, &mut attachment, &[row.name]).await;
         }
+        Caller::check_current()?;
         attachment.connections.push(new);
         transaction.put(&attachment);
         Ok(transaction.commit().await?)

@@ -20,6 +20,7 @@ use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::http::Caller;
 use crate::intent::Intent;
 use crate::members::Described;
 use crate::paging;
@@ -124,6 +125,7 @@ impl Controller {
         transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false, era });
         volume.placed().iter().for_each(|placed| transaction.put(placed));
         transaction.put(&Work::Creation.on(name));
+        Caller::check_current()?;
         transaction.commit().await?;
         Ok(volume)
     }

@@ -34,6 +34,10 @@ pub struct Socket(Weak<Mutex<TcpStream>>, Place);
 #[derive(Clone)]
 pub struct Caller(Weak<Socket>);
 
+tokio::task_local! {
+    static CURRENT: Caller;
+}
+
 impl Socket {
     /// The request has an admin's token.
     pub fn vouch_for(request: &Request) {
@@ -56,6 +60,17 @@ impl Caller {
         let caller = Self(Arc::downgrade(&wanted));
         request.extensions_mut().insert(caller.clone());
         (caller, wanted)
+    }
+
+    /// Runs this caller's change.
+    pub async fn serve<T>(self, change: impl Future<Output = T>) -> T {
+        CURRENT.scope(self, change).await
+    }
+
+    /// Comes just before a change makes something. If its caller has gone, a repeat may have made
+    /// that already, and another call have deleted it.
+    pub fn check_current() -> Result<()> {
+        CURRENT.try_with(Self::check).unwrap_or(Ok(()))
     }
 
     pub fn check(&self) -> Result<()> {

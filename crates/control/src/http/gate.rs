@@ -125,7 +125,7 @@ impl Gate {
             // It may take effect though this controller does not live to answer it.
             let body = String::from_utf8_lossy(&body);
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, "begun");
-            let response = next.run(request).await;
+            let response = caller.serve(next.run(request)).await;
             let status = response.status().as_u16();
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, status);
             Ok(response)

@@ -113,9 +113,12 @@ impl Parts {
         let may_go_on = options.accept_incomplete || surveyed.contents.rests_on_hosts;
         if !report.missing.is_empty() && !may_go_on {
             report.absent.truncate(NAMED_MAX);
-            let absent =
-                if report.absent.is_empty() { "none".into() } else { report.absent.join(", ") };
-            return Err(Failure::Incomplete(report.missing.remove(0), absent));
+            let missing = report.missing.remove(0);
+            return Err(match report.absent.is_empty() && report.nodes > 0 {
+                true => Failure::IncompleteWithAll(missing),
+                false if report.absent.is_empty() => Failure::Incomplete(missing, "none".into()),
+                false => Failure::Incomplete(missing, report.absent.join(", ")),
+            });
         }
         report.outcome = RebuildOutcome::Rebuilt;
         let unfinished = surveyed.note_uses(&self.targets).await;

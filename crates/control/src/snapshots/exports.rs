@@ -14,6 +14,7 @@ use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Pinned, Snapshot, SnapshotExport, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::http::Caller;
 use crate::intent::Intent;
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,6 +53,7 @@ impl Exports<'_> {
                     transaction.commit().await?;
                 }
                 let export = plan?;
+                Caller::check_current()?;
                 transaction.put(&Pinned { grant: export.grant(), snapshot: name.to_owned() });
                 snapshot.exports.push(export);
                 record(&mut transaction, &snapshot).await?;

@@ -38,6 +38,7 @@ use crate::catalog::rows::{
 use crate::catalog::{Catalog, Counter, Transaction};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::http::Caller;
 use crate::intent::Intent;
 use crate::members::{Fleet, Links, Registrar, Targets};
 use crate::metrics::SnapshotMetrics;
@@ -119,6 +120,8 @@ impl<'a> Snapshots<'a> {
                 self.record(&mut transaction, &new.name, &mut volumes, &states).await?
             }
         };
+        // The record may have been slow to commit. Without markers, the reconciler undoes it.
+        Caller::check_current()?;
         let ordered = async { self.order(taker?, snapshot.id, &volumes).await }.await;
         match self.conclude(transaction, snapshot, &volumes).await? {
             Some(snapshot) => Ok(shown(snapshot, &HashMap::new())),
@@ -242,6 +245,7 @@ impl<'a> Snapshots<'a> {
             exports: Vec::new(),
         };
         transaction.put(&snapshot);
+        Caller::check_current()?;
         transaction.put(&Work::Snapshot.on(name));
         transaction.commit().await?;
         Ok(snapshot)
