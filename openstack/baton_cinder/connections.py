@@ -91,7 +91,7 @@ class Connections:
         has_left = host not in (None, siblings.get("host")) and siblings.get("host") not in map(_host, records)
         for connection in siblings["connections"]:
             if connection["volume"] != volume.name and (has_left or connection["host"] != siblings["host"]):
-                its = [it for it in records if it.volume.name == connection["volume"]]
+                its = [it for it in records if it.volume.name == connection["volume"] and not _is_shelved(it)]
                 if not _may_stand_for(its, connection):
                     self._delete_leftover(connection)
 
@@ -119,8 +119,9 @@ def _records_of(volume):
 
 
 def _records_of_users(volume):
-    """While Cinder writes an image to it, the VM's reservation only keeps its place."""
-    return [it for it in _records_of(volume) if not (volume.status == "downloading" and _is_reserved(it))]
+    """While Cinder copies an image to it or from it, the VM's reservation only keeps its place."""
+    keeps_place = {"downloading": _is_reserved, "uploading": _is_shelved}.get(volume.status)
+    return [it for it in _records_of(volume) if not (keeps_place and keeps_place(it))]
 
 
 def _host(record):
@@ -128,10 +129,13 @@ def _host(record):
 
 
 def _is_reserved(record):
-    """Nova completes that of a shelved server. One that an older client has really attached has a mount point."""
+    return record.attach_status == VolumeAttachStatus.RESERVED or _is_shelved(record)
+
+
+def _is_shelved(record):
+    """Nova completes a shelved server's reservation. What an older client has really attached has a mount point."""
     is_blank = not (_host(record) or record.attached_host or record.mountpoint)
-    status = record.attach_status
-    return status == VolumeAttachStatus.RESERVED or (status == VolumeAttachStatus.ATTACHED and is_blank)
+    return record.attach_status == VolumeAttachStatus.ATTACHED and is_blank
 
 
 def _may_stand_for(records, connection):

@@ -1,0 +1,25 @@
+# H64: once Cinder had borrowed a shelved server's volume, the server could not return
+
+## How it showed
+
+A tester of [H59's fix](bug-H59-a-shelved-server.md), which had caused it, lent such a volume as for an upload. Its connection stayed, and the server's other volume was refused on every other host.
+
+## Cause
+
+The shelved record names no host, so the loan was made in the VM's name, and the record then stood for that connection.
+
+## Fix
+
+A shelved record stands for no connection when another of the VM's volumes is connected. During an upload it only keeps its place, and the loan is an attachment by itself.
+
+## Tests
+
+`test_a_shelved_server_returns_though_cinder_has_borrowed_one_of_its_volumes` failed without the fix. No test has a real upload, for want of Glance.
+
+## Cost
+
+None.
+
+## Review
+
+Not yet reviewed.
