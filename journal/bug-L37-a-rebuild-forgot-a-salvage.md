@@ -17,7 +17,8 @@ The count is kept even for a volume that is left out. A controller tells nodes o
 
 Each node keeps the counts in its directory's file. If the catalog is lost, and every node that has been up since the salvage is away, nothing in reach knows of it.
 The old history is then served until one of them returns, as in W13.
-**That part is open, and no fix is possible:** what is in reach is then the same, byte for byte, as if there had been no salvage, and the operator has asked to go on without the rest.
+**That part is open, and no fix is possible:** what is in reach is then the same, byte for byte, as if there had been no salvage. If the volume had yet to heal, that can be one node, and the rebuild then asks for no flag.
+A host that still exports the volume is a witness, since [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md). To wait for every node would make each rebuild after a node's death incomplete, and the operator could only accept that.
 Expected to fail: `a_rebuild_of_an_empty_catalog_serves_no_history_that_only_absent_nodes_know_to_be_over`.
 
 ## Tests

@@ -42,7 +42,7 @@ pub enum CatalogError {
     Unconfirmed,
     #[error(
         "the catalog is empty or old ({0}), so nothing is changed: run `baton catalog rebuild` \
-         (POST /v1/catalog/rebuild). Running VMs are not affected"
+         (POST /v1/catalog/rebuild)"
     )]
     Old(String),
     #[error("a row of the catalog's {table} is unreadable ({why}); run the version that wrote it")]

@@ -61,7 +61,7 @@ async fn hear(controller: &Controller, id: NodeId) -> Result<()> {
         knows_more = knows_more
             || controller.catalog.get::<VolumeName>(&volume.to_string()).await?.is_none();
     }
-    if knows_more {
+    if knows_more || knows_of_a_salvage(controller, party).await? {
         // Unless it has been rebuilt again meanwhile.
         transaction.commit().await?;
         let why = format!("node {} knows more than it does", node.name);
@@ -77,6 +77,24 @@ async fn hear(controller: &Controller, id: NodeId) -> Result<()> {
     rebuilt.unlisted.remove(&id);
     transaction.put(&rebuilt);
     Ok(transaction.commit().await?)
+}
+
+/// Of one that the catalog lacks.
+async fn knows_of_a_salvage(controller: &Controller, node: Party) -> Result<bool> {
+    let mut after = VolumeId::default();
+    loop {
+        let answer = controller.links.command_if_alive(node, Command::Salvaged { after }).await;
+        let Some(Ok(Done::Salvaged(page))) = answer else { return Err(Failure::TimedOut) };
+        let Some(last) = page.last().filter(|last| last.volume > after) else { return Ok(false) };
+        after = last.volume;
+        let known = controller.registrar.refresh().await?;
+        for news in page.iter().filter(|it| known.salvages.get(&it.volume) < Some(&it.count)) {
+            let name = controller.catalog.get::<VolumeName>(&news.volume.to_string()).await?;
+            if name.is_some_and(|name| !name.deleted) {
+                return Ok(true);
+            }
+        }
+    }
 }
 
 /// A volume is back if only absent nodes knew of its deletion, and may be in use. Its tombstones must

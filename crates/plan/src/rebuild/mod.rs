@@ -264,6 +264,9 @@ impl Survey {
         }
         let rests_on_hosts = missing.is_empty() && roster.absent().next().is_none();
         missing.extend(self.unknown_exports(&volumes));
+        if absent > 0 {
+            missing.extend(self.later_exports(&volumes));
+        }
         let mut attachments = attachments::gather(&volumes, sockets, &mut notes);
         let is_settled = |id: &VolumeId| {
             self.deleted.contains(id) || volumes.get(id).is_some_and(|volume| volume.is_confirmed)
@@ -347,6 +350,22 @@ impl Survey {
             Some(format!(
                 "host {name} exports volume {first}{more}, which no node that answers has"
             ))
+        })
+    }
+
+    /// A line for each volume that a host exports under a generation which its log has never had.
+    fn later_exports(&self, volumes: &Volumes) -> impl Iterator<Item = String> {
+        let exports = self.exports.values().flatten();
+        let disks = exports.flat_map(|it| it.volumes.iter().map(|id| (id, it.generation.0)));
+        let later = disks.filter_map(|(id, generation)| {
+            let volume = volumes.get(id).filter(|it| it.is_confirmed)?;
+            (generation > highest_given(&volume.state)).then_some(&volume.name)
+        });
+        BTreeSet::from_iter(later).into_iter().map(|name| {
+            format!(
+                "a host has a later attachment of volume {name} than its replicas know of, so it \
+                 may have been salvaged on an absent node"
+            )
         })
     }
 
