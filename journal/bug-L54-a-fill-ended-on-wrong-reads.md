@@ -14,7 +14,7 @@ A loan is not final while one of its blocks is marked as damaged, and still has 
 
 ## Test
 
-`a_clone_loses_nothing_that_its_sources_drives_have_only_read_wrong` fails without the fix. One older test demanded that such a fill end, and was [changed](replaced-tests.md#wrong-reads-and-drives-that-are-all-gone).
+`a_clone_loses_nothing_that_its_sources_drives_have_only_read_wrong` fails without the fix. Two older tests demanded that such a fill end, and were [changed](replaced-tests.md#wrong-reads-and-drives-that-are-all-gone).
 
 ## Cost
 

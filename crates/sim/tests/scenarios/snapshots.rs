@@ -274,12 +274,24 @@ fn a_patch_that_reaches_a_frozen_layer_is_caught() {
     tell(repair_behind_snapshots);
 }
 
+/// That is as far as a fill gets while its source's copies of the block may yet read right.
+fn lacks_only_block_100(world: &World, clone: VolumeId, shards: [Pid; 3]) -> bool {
+    shards.into_iter().all(|pid| {
+        world.store(pid).filter(|it| it.state(clone).is_some()).is_some_and(|it| {
+            !it.has_gaps(clone)
+                && it.flawed_extents(clone) == 1
+                && it.flaw(clone, 0).is_some_and(|flaw| flaw.damaged == [100])
+        })
+    })
+}
+
 #[test]
 fn a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other() {
     tell(|world| {
         let snapshot = take_before_an_overwrite(world, &[0, 1, 2])?;
         let clone = clone(world, LEAD, snapshot, CLONE_SHARDS)?;
-        wait(world, ms(5000), "it is filled", |world| is_filled(world, clone))?;
+        let has_all_else = |world: &World| lacks_only_block_100(world, clone, CLONE_SHARDS);
+        wait(world, ms(5000), "it has all else", has_all_else)?;
         world.wait_until_attached()?;
         world.delete_snapshot(snapshot.id);
         for (verb, volume, sectors, refusals) in [
@@ -292,7 +304,7 @@ fn a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other(
             drain(world, ms(1000))?;
             assert_eq!(world.refused_for_damage(), refusals);
         }
-        Ok(())
+        wait(world, ms(5000), "it is filled", |world| is_filled(world, clone))
     });
 }
 
@@ -313,18 +325,8 @@ fn a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the
 
         world.spoil(&[0, 1], LEAD, 808);
         world.inflict(Fault::PowerOff(2), ms(6000));
-        // The fill can't end while the lost block may yet read right.
-        let lacks_only_that = |world: &World, pid| {
-            let store = world.store(pid).filter(|it| it.state(clone).is_some());
-            store.is_some_and(|it| {
-                !it.has_gaps(clone)
-                    && it.flawed_extents(clone) == 1
-                    && it.flaw(clone, 0).is_some_and(|flaw| flaw.damaged == [100])
-            })
-        };
-        wait(world, ms(20_000), "it has all else", |world| {
-            [4, 5, 7].into_iter().all(|pid| lacks_only_that(world, pid))
-        })?;
+        let has_all_else = |world: &World| lacks_only_block_100(world, clone, [4, 5, 7]);
+        wait(world, ms(20_000), "it has all else", has_all_else)?;
         world.delete_snapshot(snapshot.id);
         world.request(Verb::Read, clone, 808..816);
         drain(world, ms(1000))?;
