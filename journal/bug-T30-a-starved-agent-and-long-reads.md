@@ -1,4 +1,4 @@
-# T30: an agent with 2% of a CPU kept long reads waiting for over 10 s
+# T30: an agent with 2% of a CPU kept long reads waiting for over 10 s (open in part)
 
 ## How it showed
 
@@ -10,11 +10,11 @@ It seems to be [T27's](bug-T27-a-long-queue-is-still-paced.md): each piece of su
 
 ## Fix
 
-T27's. With it, the longest waits in four runs were 4 to 6 s.
+T27's. With it, 28 of 29 runs waited 4 to 9.3 s, and one on busy cores 10.1 s. That is ten turns of 20 ms, and nothing more was tried.
 
 ## Tests
 
-T27's. It has none of its own.
+T27's. What is left has none: the simulator's agents need no CPU, and with real processes it shows in one run of 29.
 
 ## Cost
 
