@@ -10,7 +10,7 @@ A tester followed the guide for a lost machine, and for lost credentials. On a b
 
 ## Fix
 
-A machine with no data of etcd's first removes the member that has its name. Credentials for etcd are made if they are missing.
+A machine with no data of etcd's first removes the member that has its name, unless that [still runs](bug-H66-a-join-removes-a-running-member.md). Credentials for etcd are made if they are missing.
 
 ## Tests
 
@@ -18,7 +18,7 @@ Three in `deployment.rs`, which use `join_a_controller_again`, failed without th
 
 ## Cost
 
-The old machine's member of etcd is removed at the join, even if that is then abandoned.
+The old machine's member of etcd must be stopped, and is removed at the join.
 
 ## Review
 

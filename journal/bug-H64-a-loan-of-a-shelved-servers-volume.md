@@ -10,15 +10,15 @@ The shelved record names no host, so the loan was made in the VM's name, and the
 
 ## Fix
 
-A shelved record stands for no connection when another of the VM's volumes is connected. During an upload it only keeps its place, and the loan is an attachment by itself.
+A shelved record stands for no connection when another of the VM's volumes is connected.
 
 ## Tests
 
-`test_a_shelved_server_returns_though_cinder_has_borrowed_one_of_its_volumes` failed without the fix. No test has a real upload, for want of Glance.
+`test_a_shelved_server_returns_though_cinder_has_borrowed_one_of_its_volumes` failed without the fix.
 
 ## Cost
 
-None.
+None. The loan's connection stays until the volume or its server is next connected.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# H65: `trust-disks` did not end the wait for a node whose drive died after its answer
+# H65: `trust-disks` did not end the wait for a node whose drive died after its answer (open)
 
 ## How it showed
 
@@ -9,18 +9,10 @@ That wait is [expected](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left).
 
 The replica that had the answer backed no shorter log. Only the answers of nodes that were out of touch could be waived, and this one ran, though it could not flush a vote.
 
-## Fix
+## What was tried
 
-A peer that has flushed nothing for 3 s counts as away here too. The replica reports that it waits, and the operator's word sets that peer's answer aside. Without that word no replica acts differently.
+A peer that had flushed nothing for 3 s counted as away too. That could [lose a write](bug-L57-a-word-waives-a-slow-node.md), which is worse, so it was undone. The word would have to name the nodes that it gives up.
 
 ## Test
 
-That seed, which fails without the fix. There is no staged scenario, so a change that re-rolls the seeds will leave this untested.
-
-## Cost
-
-`baton status` may name `trust-disks` beside a peer whose flushes merely take over 3 s. The command risks what it always has.
-
-## Review
-
-Not yet reviewed.
+Expected to fail: `an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer`, which runs that seed. A change that re-rolls the seeds voids it.

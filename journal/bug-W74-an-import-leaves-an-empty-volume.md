@@ -18,7 +18,7 @@ If a volume may be left, from that or from a deletion that failed, the command s
 
 ## Cost
 
-An import asks for the status first, so that a cluster which is out of reach still gives 7. The volume has to be deleted by hand.
+An import [looks for the name](bug-W78-a-good-volume-taken-for-a-leftover.md) first, so that a cluster which is out of reach still gives 7. The volume has to be deleted by hand.
 
 ## Review
 

@@ -902,4 +902,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's start of a node | It called a refusal to start wrong on a node of which two drives had died, and both labels of the third were spoiled (seed 1600001691). | The operator replaces the drives if each is dead or has lost both labels. All must still be known to be damaged. | Not yet reviewed |
 | `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bug-L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | Not yet reviewed |
 | `a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other` | The same demand. | The same change, with its own 5 s for each wait. | Not yet reviewed |
-| `rotten_blocks_all_over_the_log_hold_up_no_other_volume`, and its twin | They wrote on into a store that said that it was full, which no replica does. | Both fail if the store refuses writes, as well as if it hangs. The first is still marked as H57, and now must fail by a refusal. | Not yet reviewed |
+
+## A replica that was still behind
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` | It killed a node as soon as its volumes were healthy, and demanded that nothing be repaired. On a busy machine 4 MiB were, once, presumably since that node was still behind. | It first waits until the replicas are level. | Not yet reviewed |

@@ -119,9 +119,8 @@ def _records_of(volume):
 
 
 def _records_of_users(volume):
-    """While Cinder copies an image to it or from it, the VM's reservation only keeps its place."""
-    keeps_place = {"downloading": _is_reserved, "uploading": _is_shelved}.get(volume.status)
-    return [it for it in _records_of(volume) if not (keeps_place and keeps_place(it))]
+    """While Cinder writes an image to it, the VM's reservation only keeps its place."""
+    return [it for it in _records_of(volume) if not (volume.status == "downloading" and _is_reserved(it))]
 
 
 def _host(record):

@@ -61,12 +61,15 @@ impl Import {
         let run = unique("unfinished-import");
         let maybe_left =
             |cause| Error::MaybeLeft { name: self.name.clone(), cause: Box::new(cause) };
-        // So that a cluster which is out of reach leaves no doubt.
-        api.status().await?;
+        let exists = || Error::Conflict(format!("{} exists; import to a new name", self.name));
+        // So that no volume which was there before is taken for a leftover.
+        match api.volume(&self.name).await {
+            Err(error) if error.code().map(Code::status) == Some(404) => {}
+            Err(error) => return Err(error.into()),
+            Ok(_) => return Err(exists()),
+        }
         let volume = match api.create_new_volume(&self.name, size, &run).await {
-            Err(error) if error.code().map(Code::status) == Some(409) => {
-                return Err(Error::Conflict(format!("{} exists; import to a new name", self.name)));
-            }
+            Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
             Err(error) => {
                 let error = Error::from(error);
                 return Err(if error.is_unanswered() { maybe_left(error) } else { error });

@@ -126,7 +126,10 @@ impl Exports {
             }
             Command::HeldExports => {
                 let held = |export: Export| HeldExport {
-                    attachment: export.attachment.clone(),
+                    attachment: match export.snapshot {
+                        Some(_) => format!("{}{}", HeldExport::OF_SNAPSHOT, export.attachment),
+                        None => export.attachment.clone(),
+                    },
                     generation: export.grant.generation,
                     socket: frontend.socket(export.grant.generation).display().to_string(),
                     volumes: export.volumes.iter().map(|volume| volume.id).collect(),

@@ -142,11 +142,20 @@ pub struct HeldCopy {
 /// One of a host's exports.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldExport {
-    /// Or the snapshot's name.
+    /// Or the snapshot's name, after [`Self::OF_SNAPSHOT`].
     pub attachment: String,
     pub generation: Generation,
     pub socket: String,
     pub volumes: Vec<VolumeId>,
+}
+
+impl HeldExport {
+    /// No name has a slash.
+    pub const OF_SNAPSHOT: &str = "snapshot/";
+
+    pub fn is_of_snapshot(&self) -> bool {
+        self.attachment.starts_with(Self::OF_SNAPSHOT)
+    }
 }
 
 /// The public part of a member's credentials, in PEM.

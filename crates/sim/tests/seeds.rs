@@ -182,3 +182,9 @@ fn a_disk_that_is_trusted_after_a_reboot_is_caught() {
 fn a_disk_that_goes_on_behind_its_bookmark_is_caught() {
     assert_caught(Bug::BookmarkIsIgnored, Promise::NoAmnesia);
 }
+
+#[test]
+fn an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer() {
+    baton_known_bug::known_bug!("H65" fails with "a move has not ended");
+    assert_all_hold(Clusters::Any, [1700018684].into_par_iter());
+}

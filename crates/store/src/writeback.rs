@@ -12,7 +12,7 @@
 //! room they go there instead, in long writes, and most are overwritten before they move again. The
 //! cold log's oldest segment is emptied in the same way as the log's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -55,8 +55,6 @@ pub struct WriteBack {
     batch: Option<Batch>,
     /// Segments with blocks that could be neither written home nor logged again, and when to retry.
     stuck: BTreeMap<u64, Time>,
-    /// Those of them with a block that is marked as damaged. No repair may ever come for it.
-    damaged: BTreeSet<u64>,
     rest_until: Time,
     /// The blocks that had been written to the store, and when that last changed.
     activity: (u64, Time),
@@ -264,22 +262,16 @@ impl WriteBack {
     fn conclude<Q: Queue>(&mut self, now: Time, batch: Batch, engine: &mut Engine<Q>) {
         let Batch { segments, left_blocks, .. } = batch;
         for segment in segments.clone() {
-            self.damaged.remove(&segment);
             if is_empty(segment, engine) {
                 engine.stats_mut().written_back_segments += 1;
                 engine.note_segment_empty(segment);
                 self.stuck.remove(&segment);
             } else {
                 self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
-                self.damaged.extend(has_damage(segment, engine).then_some(segment));
             }
         }
-        let log = ..engine.lease().geometry().segment(COLD_START);
-        engine.set_stuck_segments(self.stuck.range(log).count() as u64);
-        engine.set_damaged_segments(
-            self.damaged.len() as u64,
-            self.damaged.range(log).count() as u64,
-        );
+        let stuck = self.stuck.range(..engine.lease().geometry().segment(COLD_START));
+        engine.set_stuck_segments(stuck.count() as u64);
         // Logging the same blocks again frees nothing, so it must not go on at full speed.
         if 2 * left_blocks > (segments.end - segments.start) * engine.lease().geometry().slab_blocks
         {
@@ -582,16 +574,6 @@ fn is_empty<Q: Queue>(segment: u64, engine: &Engine<Q>) -> bool {
             .flat_map(|logged| logged.places())
             .map(|(_, place)| place);
         !deltas.chain(entries).any(is_here)
-    })
-}
-
-fn has_damage<Q: Queue>(segment: u64, engine: &Engine<Q>) -> bool {
-    let addresses = engine.lease().geometry().addresses(segment);
-    engine.referrers(segment..segment + 1).into_iter().any(|(id, row)| {
-        let Some(volume) = engine.index().get(id) else { return false };
-        let (view, damaged) = (volume.view(row, None), volume.replica().flaws.damaged(row));
-        let mut marked = damaged.iter().filter_map(|block| view.in_log(block));
-        marked.any(|slot| lies_in(slot.place, &addresses).is_some())
     })
 }
 

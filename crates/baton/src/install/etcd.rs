@@ -41,6 +41,8 @@ struct Member {
     name: String,
     #[serde(rename = "peerURLs")]
     peer_urls: Vec<String>,
+    #[serde(default, rename = "clientURLs")]
+    client_urls: Vec<String>,
 }
 
 impl<'a> Etcd<'a> {
@@ -74,6 +76,14 @@ impl<'a> Etcd<'a> {
         let add = || {
             let mut members = self.etcdctl(urls, &["list"])?;
             if let Some(earlier) = members.iter().find(is_predecessor) {
+                // It may be the inviter's only way in, or be needed for a majority.
+                if self.etcdctl(&earlier.client_urls, &["list"]).is_ok() {
+                    return Err(Error::Conflict(format!(
+                        "the old machine's member of etcd still runs at {}: stop it, have another \
+                         controller invite this one, and join again",
+                        earlier.client_urls.join(", ")
+                    )));
+                }
                 members = self.etcdctl(urls, &["remove", &format!("{:x}", earlier.id)])?;
             }
             match members.iter().any(|it| it.peer_urls.contains(&own)) {
@@ -83,7 +93,7 @@ impl<'a> Etcd<'a> {
         };
         let members = loop {
             match add() {
-                Err(_) if start.elapsed() < ADD_PATIENCE => {
+                Err(Error::Program(..)) if start.elapsed() < ADD_PATIENCE => {
                     std::thread::sleep(Duration::from_secs(1))
                 }
                 result => break result?,
@@ -95,6 +105,33 @@ impl<'a> Etcd<'a> {
         };
         self.start("existing", &members.iter().flat_map(spell).collect::<Vec<_>>())?;
         Ok([self.url(CLIENT_PORT)].into_iter().chain(urls.iter().cloned()).collect())
+    }
+
+    /// For a machine that has its config. If its member has been removed meanwhile, it makes a new one.
+    pub fn rejoin(
+        machine: &'a Machine,
+        authority: &Authority,
+        urls: &[String],
+    ) -> Result<(), Error> {
+        let (etcd, paths) = (Self(machine), machine.paths());
+        let has_address = paths.controller_config()?.address == machine.address();
+        if !has_address || !fs::read_to_string(paths.at(SETTINGS)).is_ok_and(|it| it.contains(DATA))
+        {
+            return Ok(());
+        }
+        if !paths.etcd_client_credentials().join("cert.pem").exists() {
+            issue(paths, authority, machine.name(), machine.address())?;
+        }
+        let (own, data) = (etcd.url(PEER_PORT), paths.at(DATA));
+        let members = etcd.etcdctl(urls, &["list"])?;
+        if !members.iter().any(|it| it.peer_urls.contains(&own) && !it.name.is_empty()) {
+            if data.exists() {
+                let aside = data.with_extension(format!("removed-{}", unix_s()));
+                fs::rename(&data, aside).map_err(Error::file(&data))?;
+            }
+            etcd.join(authority, urls)?;
+        }
+        Ok(())
     }
 
     fn etcdctl(&self, urls: &[String], words: &[&str]) -> Result<Vec<Member>, Error> {

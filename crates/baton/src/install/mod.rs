@@ -184,11 +184,10 @@ impl Join {
             if let Some(secrets) = &joined.secrets {
                 Authority::from_pem(&secrets.authority)?.save(&folder)?;
             }
-            let for_etcd = joined.secrets.as_ref().and_then(|it| it.etcd_authority.as_ref());
-            let has_lost_those = paths.config(role).exists()
-                && !paths.etcd_client_credentials().join("cert.pem").exists();
-            if let Some(authority) = for_etcd.filter(|_| has_lost_those) {
-                etcd::issue(paths, &Authority::from_pem(authority)?, machine.name(), address)?;
+            if let Some(ControllerSecrets { etcd_authority: Some(pem), etcd, .. }) = &joined.secrets
+                && paths.config(role).exists()
+            {
+                Etcd::rejoin(&machine, &Authority::from_pem(pem)?, etcd)?;
             }
             match joined.secrets {
                 // One that joins again keeps its settings.

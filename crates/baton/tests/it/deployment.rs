@@ -450,3 +450,38 @@ fn a_controller_joins_again_at_another_address_with_its_member_of_etcd() {
 fn a_controller_that_has_lost_all_its_credentials_gets_those_for_etcd_too() {
     join_a_controller_again("c3/var/lib/baton/credentials", None);
 }
+
+#[test]
+fn a_controllers_successor_takes_no_member_of_etcd_away_that_still_runs() {
+    let site = Site::with_three_controllers();
+    let (machine, join) =
+        (site.add_machine("new", "10.0.0.4"), site.invite("c1", "control --again"));
+    site.set_up(&machine, "new", &join).failed(4, "still runs");
+    site.baton("volume create disk --size 1G").ok();
+}
+
+#[test]
+fn a_controller_that_has_its_name_back_has_a_member_of_etcd_again() {
+    let mut site = Site::with_three_controllers();
+    let stop = |site: &mut Site, first: usize| {
+        site.running.drain(first..first + 2).for_each(|it| _ = it.end_with(Signal::KILL));
+    };
+    let join = |site: &mut Site, machine, folder, address| {
+        let invite = "invite c3 --as control --again";
+        wait_until("etcd had a leader", || site.baton(invite).code == Some(0));
+        site.set_up(&machine, folder, &site.invite("c3", "control --again")).ok();
+        site.start_units(machine, folder);
+        let list = format!("cert list --api https://{address}:7400");
+        wait_until("it answered", || site.baton(&list).code == Some(0));
+        let health = format!("etcdctl --endpoints https://{address}:2379 endpoint health");
+        let keys = "c1/var/lib/baton/credentials/etcd";
+        let keys = format!("--cacert {keys}/ca.pem --cert {keys}/cert.pem --key {keys}/key.pem");
+        wait_until("its etcd answered", || site.run(&format!("{health} {keys}")).code == Some(0));
+    };
+    stop(&mut site, 4);
+    let (old, new) = (site.machines.remove("c3").unwrap(), site.add_machine("new", "10.0.0.4"));
+    join(&mut site, new, "new", "10.0.0.4");
+    let last = site.running.len() - 2;
+    stop(&mut site, last);
+    join(&mut site, old, "c3", "10.0.0.3");
+}

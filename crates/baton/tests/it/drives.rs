@@ -19,6 +19,7 @@ use crate::harness::{
     Answer, BATON, GIB, Load, MIB, TestCluster, Written, fetch, noise, run, temporary_folder,
     wait_until,
 };
+use crate::salvaged_snapshots::wait_until_level;
 use crate::stale_calls::{abandon, assert_changed};
 
 const BLOCK: u64 = 4096;
@@ -807,6 +808,8 @@ fn cores_go_up_and_down_across_restarts_and_no_replica_is_lost() {
     let shard_of =
         |volume: &Volume| volume.replicas.iter().find(|it| it.node == "n1").unwrap().shard;
     let mut tenants = Tenants::fill(&cluster, 2, 16 * MIB);
+    // A healthy replica may be a little behind, and that would be repaired.
+    tenants.names.iter().for_each(|name| wait_until_level(&cluster.api, name));
 
     set_cores(4);
     wait_for_shards((4, 0));

@@ -6,15 +6,17 @@ use std::process::Stdio;
 use std::thread;
 
 use baton_api::{CatalogState, Node, Status};
-use baton_local::Role;
+use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use baton_net::{Credentials, Directory};
 use serde_json::{Value, json};
 
-use crate::control_edges::{kill, revive};
+use crate::control_edges::{kill, nodes_of, revive};
 use crate::etcd::{Etcd, cluster_on};
 use crate::half_done::lose_catalog;
-use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
+use crate::harness::{
+    BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, post, wait_until,
+};
 
 /// The new machine.
 struct Successor {
@@ -414,4 +416,30 @@ fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_l
     let is_refused = || log(&cluster, "c1").contains("refused it: the key has");
     wait_until("it had dialled", || is_up() || is_refused());
     assert!(!is_refused(), "the rightful machine is shut out");
+}
+
+#[test]
+fn a_salvage_takes_no_successor_for_a_node_that_the_volume_is_moving_from() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let api = &cluster.api;
+    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    (0..256).for_each(|at| disk.write(at << 20, &vec![1; 1 << 20]).unwrap());
+    api.wait_healthy("disk");
+    let [stays, cut_off, leaves] = <[String; 3]>::try_from(nodes_of(api, "disk")).unwrap();
+    let spare = ["n1", "n2", "n3", "n4"]
+        .into_iter()
+        .find(|it| ![&stays, &cut_off, &leaves].map(String::as_str).contains(it));
+    let spare = cluster.process(spare.unwrap());
+    post(&spare.url("/faults/disk-delay?ms=900"));
+    api.post(&format!("nodes/{leaves}/remove"), Value::Null).ok::<Node>();
+    wait_until("the move had begun", || api.volume("disk").replicas.len() > 3);
+    [&cut_off, &leaves, "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
+    let new = Successor::join(&cluster, &leaves);
+    let _running = new.start();
+    wait_until("its successor was up", || {
+        let node = api.get(&format!("nodes/{leaves}")).ok::<Node>();
+        node.up && node.address.starts_with(&format!("{}:", new.address))
+    });
+    let salvage = format!("volume salvage disk --node {stays} --accept-data-loss");
+    cluster.baton(&salvage).failed(2, "--others-are-stopped");
 }

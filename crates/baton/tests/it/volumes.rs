@@ -183,6 +183,17 @@ fn an_import_that_may_have_left_an_empty_volume_says_so_and_asks_for_no_plain_re
 }
 
 #[test]
+fn an_import_without_a_catalog_takes_no_volume_for_its_leftover() {
+    let cluster = TestCluster::start();
+    let image = cluster.dir().join("image");
+    fs::write(&image, [1; 8192]).unwrap();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    assert_eq!(cluster.api.send("POST", "catalog/distrust", "").status, 204);
+    let ran = cluster.baton(&format!("volume import disk {} --host h1", image.display()));
+    assert!(ran.code != Some(0) && !ran.stderr.contains("may be left"), "{ran:?}");
+}
+
+#[test]
 fn salvage_goes_on_from_one_replica_only_when_told_to_accept_the_loss() {
     let cluster = TestCluster::start();
     let written = Load::start(&cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).stop();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_api::{Exports, MigrationState};
 use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume, HeldExport};
-use baton_proto::{Generation, Grant, HostId, Party, VolumeId};
+use baton_proto::{Generation, Grant, HostId, Party};
 use futures_util::future::{join_all, join3};
 
 use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume};
@@ -203,7 +203,7 @@ impl Controller {
         held.retain(|export| unwanted.remove(&export.generation));
         let close = async |export: &HeldExport| {
             let grant = Grant { generation: export.generation, host };
-            if self.is_over(grant, &export.volumes).await? {
+            if self.is_over(grant, export).await? {
                 self.unexport(grant).await;
             }
             Ok(())
@@ -211,9 +211,9 @@ impl Controller {
         join_all(held.iter().map(close).collect::<Vec<_>>()).await.into_iter().collect()
     }
 
-    async fn is_over(&self, grant: Grant, volumes: &[VolumeId]) -> Result<bool> {
+    async fn is_over(&self, grant: Grant, export: &HeldExport) -> Result<bool> {
         let mut are_deleted = true;
-        for id in volumes.iter().take(DISKS_MAX) {
+        for id in export.volumes.iter().take(DISKS_MAX) {
             let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
             if name.as_ref().is_some_and(|name| name.deleted) {
                 continue;
@@ -226,6 +226,17 @@ impl Controller {
             // A volume can be deleted before its grant's release, and a salvage ends all grants.
             let salvaged = self.fleet.roster().salvages.get(id).copied().unwrap_or(0);
             let is_current = !is_nameless(&name) && state.salvages() >= salvaged;
+            // The log has never had this grant, so a node that the rebuild missed may have a later history.
+            if is_current
+                && !export.is_of_snapshot()
+                && grant.generation > state.ownership.highest
+                && let Some(Rebuilt { report, unlisted, .. }) = self.catalog.get("").await?
+                && !unlisted.is_empty()
+                && grant.generation.0 <= report.ids_above
+            {
+                let why = format!("a host has a later attachment of volume {name}");
+                return self.continuity.condemn(why).await.map(|()| false);
+            }
             if !is_current || !state.ownership.may_read(grant) {
                 return Ok(state.snapshots.pin_of(grant).is_none());
             }

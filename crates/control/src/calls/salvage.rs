@@ -29,6 +29,8 @@ struct Survey {
     copies: Vec<Found>,
     /// The nodes that should hold a replica, and have not answered.
     silent: BTreeSet<String>,
+    /// The shards that should hold one.
+    expected: Vec<ShardId>,
 }
 
 enum Outlook {
@@ -51,7 +53,7 @@ pub fn extent_bytes(extents: u64) -> u64 {
 impl Controller {
     pub async fn copies(&self, name: &str) -> Result<api::Copies> {
         let volume: Volume = self.row("volume", name).await?;
-        let Survey { copies, silent } = self.survey(&volume).await?;
+        let Survey { copies, silent, .. } = self.survey(&volume).await?;
         let mut copies: Vec<_> = copies.iter().map(|found| self.show_copy(found)).collect();
         copies.sort_by_key(|copy| (copy.node.clone(), copy.shard, copy.id));
         Ok(api::Copies { copies, silent: silent.into_iter().collect(), revision: volume.revision })
@@ -180,7 +182,7 @@ impl Controller {
 
     /// No node has a copy, and each that should have one has said so, or has been given up.
     pub(super) async fn is_lost_for_good(&self, volume: &Volume) -> Result<bool> {
-        let Survey { copies, silent } = self.survey(volume).await?;
+        let Survey { copies, silent, .. } = self.survey(volume).await?;
         Ok(copies.is_empty() && !silent.iter().any(|node| self.may_return(node)))
     }
 
@@ -347,7 +349,7 @@ impl Controller {
         // Whoever answers for a node and has no copy may be another machine, which has taken its name.
         let roster = self.fleet.roster();
         let has_copy = |shard: &ShardId| survey.copies.iter().any(|it| it.0.node == shard.node);
-        let emptied = volume.placement.shards.iter().filter(|shard| !has_copy(shard));
+        let emptied = survey.expected.iter().filter(|shard| !has_copy(shard));
         let mut nodes = survey.silent.clone();
         nodes.extend(emptied.map(|&shard| roster.node_name(shard)));
         // A salvaged volume has one voter, until its others have been built.
@@ -410,9 +412,9 @@ impl Controller {
         expected.extend(&volume.leaving);
         let shards: Vec<_> = roster.nodes.values().flat_map(|node| node.running_shards()).collect();
         let asked: Vec<_> = shards.iter().map(|&shard| self.copies_on(shard, volume.id)).collect();
-        let mut survey = Survey { copies: Vec::new(), silent: BTreeSet::new() };
+        let mut survey = Survey { copies: Vec::new(), silent: BTreeSet::new(), expected };
         for (&shard, answer) in shards.iter().zip(join_all(asked).await) {
-            if answer.is_none() && expected.contains(&shard) {
+            if answer.is_none() && survey.expected.contains(&shard) {
                 survey.silent.insert(roster.node_name(shard));
             }
             survey.copies.extend(answer.into_iter().flatten().map(|copy| (shard, copy)));

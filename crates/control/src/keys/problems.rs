@@ -85,7 +85,11 @@ pub fn problems<'a>(
         );
     }
     for failure in failures.take(NAMED_MAX) {
-        warn(failure.to_string(), "Its certificate is not renewed until then.");
+        let advice = match failure {
+            Failure::EarlierKey(_) => "It counts as before until then.",
+            _ => "Its certificate is not renewed until then.",
+        };
+        warn(failure.to_string(), advice);
     }
     problems
 }

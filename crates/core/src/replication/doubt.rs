@@ -24,7 +24,7 @@ use super::group::Group;
 use crate::context::Context;
 use crate::peers::Touch;
 use crate::store::Vote;
-use crate::tuning::{ANSWER_TIME, STUCK_AFTER, backoff};
+use crate::tuning::{ANSWER_TIME, backoff};
 
 /// How far an operator's word moves the epoch on: past any that the disk may have forgotten, and far
 /// less than a salvage does.
@@ -189,19 +189,17 @@ impl Doubt {
         let is_sure = |it: &Member| {
             is_here(it) && self.copy_of_voter(it).is_some_and(|copy| !copy.is_in_doubt)
         };
-        let can_help = |it: &Member| is_here(it) && !is_stuck(cx, it.shard);
         // One whose promotion is in the log would hold the volume up as soon as the others went on.
         let mut roles = survey.members.iter().chain(&survey.pending);
         is_quorum(survey.members, is_here)
             && !is_quorum(survey.members, is_sure)
             && roles.any(|it| it.id == group.me && it.is_voter())
-            && (!self.is_informed() || !survey.members.iter().all(can_help))
+            && (!self.is_informed() || !survey.members.iter().all(is_here))
     }
 
     /// Takes an operator's word that the members who are away know of nothing more.
     pub fn waive(&mut self, cx: &mut Context, group: &mut Group) {
-        self.answers
-            .retain(|&shard, _| cx.peers.touch(shard) > Touch::Lost && !is_stuck(cx, shard));
+        self.answers.retain(|&shard, _| cx.peers.touch(shard) > Touch::Lost);
         let own = group.remembered(cx);
         if !self.is_informed() {
             // If an epoch were used twice, nothing would tell the two histories apart.
@@ -296,13 +294,6 @@ impl Group {
             ..remembered(self.state(cx), vote, unapplied)
         }
     }
-}
-
-/// A peer whose log takes nothing is as good as away: whatever it has answered, it can't be elected
-/// to hand that on.
-fn is_stuck(cx: &Context, shard: ShardId) -> bool {
-    let flush_us = cx.peers.get(shard).map_or(0, |peer| peer.health().flush_us);
-    u128::from(flush_us) >= STUCK_AFTER.as_micros()
 }
 
 /// Answers for a shard on which the volume has no running replica. Of a copy in quarantine, only

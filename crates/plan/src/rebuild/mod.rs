@@ -355,11 +355,12 @@ impl Survey {
 
     /// A line for each volume that a host exports under a generation which its log has never had.
     fn later_exports(&self, volumes: &Volumes) -> impl Iterator<Item = String> {
-        let exports = self.exports.values().flatten();
+        // A snapshot's export leaves no trace in the log when it ends.
+        let exports = self.exports.values().flatten().filter(|it| !it.is_of_snapshot());
         let disks = exports.flat_map(|it| it.volumes.iter().map(|id| (id, it.generation.0)));
         let later = disks.filter_map(|(id, generation)| {
             let volume = volumes.get(id).filter(|it| it.is_confirmed)?;
-            (generation > highest_given(&volume.state)).then_some(&volume.name)
+            (generation > volume.state.ownership.highest.0).then_some(&volume.name)
         });
         BTreeSet::from_iter(later).into_iter().map(|name| {
             format!(

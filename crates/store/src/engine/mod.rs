@@ -58,8 +58,6 @@ pub struct Engine<Q: Queue> {
     garbage_since: Option<Time>,
     /// The log's segments that are kept only for blocks that can't be read or moved.
     stuck_segments: u64,
-    /// How many segments damaged blocks keep: in both logs, and among those.
-    damaged_segments: (u64, u64),
     /// No empty segment is left before this one, unless another has been emptied since.
     released_before: Option<u64>,
     /// The position of the latest change, other than to a drive's mark.
@@ -131,7 +129,6 @@ impl<Q: Queue> Engine<Q> {
             garbage,
             garbage_since,
             stuck_segments,
-            damaged_segments: (0, 0),
             released_before: None,
             changed,
             stats,
@@ -588,11 +585,6 @@ impl<Q: Queue> Engine<Q> {
         self.stuck_segments = count;
     }
 
-    /// Those `in_log` are among the stuck ones, and the others are the cold log's.
-    pub fn set_damaged_segments(&mut self, all: u64, in_log: u64) {
-        self.damaged_segments = (all, in_log);
-    }
-
     /// Lets go of the empty segments before this one, which replay no longer needs.
     pub fn release_segments(&mut self, before: u64) {
         if self.released_before.replace(before) == Some(before) {
@@ -747,8 +739,7 @@ impl<Q: Queue> Engine<Q> {
     fn demand(&self) -> Demand {
         Demand {
             promised_slabs: self.log.promised_slabs(),
-            stuck_slabs: self.stuck_segments - self.damaged_segments.1,
-            damaged_slabs: self.damaged_segments.0,
+            stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.segments().count(),
             is_root_stale: self.log.is_root_stale(&self.lease),
             unusable_drives: self.io.unusable_drives(),

@@ -119,10 +119,8 @@ pub struct Demand {
     pub leap_slabs: u64,
     /// What its log must yet take for the data that it has accepted.
     pub promised_slabs: u64,
-    /// Its segments that write-back has failed to empty, other than for damage.
+    /// Its segments that write-back has failed to empty.
     pub stuck_slabs: u64,
-    /// Those of either log that damaged blocks keep, perhaps for good.
-    pub damaged_slabs: u64,
     /// Those of its slabs that are the cold log's. They count as free space, but it takes commits to
     /// empty them. So up to a floor's worth of slabs that are truly free is kept for those.
     pub cold_slabs: u64,
@@ -471,9 +469,9 @@ impl<D: Device> Ledger<D> {
     /// How full the node is, or would be `without` a drive.
     pub fn space(&self, without: Option<DriveNumber>) -> Space {
         // Free units that lie among used ones are of no use to a log.
-        let Some(to_spare) = self.whole_slabs(without).checked_sub(self.working_slabs()) else {
+        if self.whole_slabs(without) < self.working_slabs() {
             return Space::Exhausted;
-        };
+        }
         let capacity_slabs: u64 = self.allocators(without).map(Allocator::capacity_slabs).sum();
         let capacity_units = capacity_slabs * self.geometry.slab_units();
         let floors: u64 = self.accounts.iter().map(|account| account.demand.log_floor_slabs).sum();
@@ -486,9 +484,6 @@ impl<D: Device> Ledger<D> {
             left <= (capacity_units * percent / 100)
                 .max((floors + slabs) * self.geometry.slab_units())
         };
-        // Damaged blocks that eat up the logs' room must stop new writes while those under way still fit.
-        let damaged = self.sum(|it| it.demand.damaged_slabs);
-        let is_within = |margin: (u64, u64)| is_within(margin) || to_spare < margin.1.min(damaged);
         let levels = [((0, 0), Space::Exhausted), (scarce, Space::Scarce), (low, Space::Low)];
         levels
             .into_iter()
@@ -818,7 +813,7 @@ impl<D: Device> Ledger<D> {
         let owed = self.owed_slabs(without);
         let lacks_homes = self.unclaimed_slabs() < owed + 2 * self.leap_slabs();
         let stuck = if lacks_homes { self.sum(|it| it.demand.stuck_slabs) } else { 0 };
-        slabs.sum::<u64>().saturating_sub(owed + stuck + self.sum(|it| it.demand.damaged_slabs))
+        slabs.sum::<u64>().saturating_sub(owed + stuck)
     }
 
     /// The fewest with which writes can be accepted. An empty log is no longer than a leap.
