@@ -20,7 +20,7 @@ A loan is not final while one of its blocks is marked as damaged, and still has 
 
 If a block has truly rotted on every replica of the source, the fill stalls until the clone overwrites that block, or until `baton volume write-off --fill`.
 
-By reading, a lender that never had the block, because it was rebuilt or caught up while all others read it wrong, still calls its answer final.
+A lender that never had the block, because it was rebuilt or caught up while all others read it wrong, still ended the fill. That is [L56](bug-L56-one-lender-ended-a-fill.md).
 
 ## Review
 

@@ -35,6 +35,8 @@ pub struct Fills {
     /// Where each that has stalled goes on from, so that an extent that can't be had holds up no other.
     next: BTreeMap<VolumeId, Extent>,
     borrowing: BTreeMap<(VolumeId, Extent), Borrowing>,
+    /// The lenders that have given up some block, in a borrowing that is under way for that version.
+    given_up: BTreeMap<(VolumeId, Extent), (Index, Tried)>,
     /// Loans that have been merged. Each is repaid, and gives up its place, once it is on the disk.
     flushing: Vec<(Position, ShardId, Loan)>,
 }
@@ -59,6 +61,7 @@ enum Step {
         loan: Loan,
         ticket: Ticket,
         is_final: bool,
+        has_damage: bool,
     },
 }
 
@@ -84,16 +87,17 @@ impl Fills {
         self.unschedule(volume);
         self.next.remove(&volume);
         self.borrowing.retain(|(borrower, _), _| *borrower != volume);
+        self.given_up.retain(|(borrower, _), _| *borrower != volume);
     }
 
     pub fn is_merging(&self, ticket: Ticket) -> bool {
         self.merging(ticket).is_some()
     }
 
-    fn merging(&self, wanted: Ticket) -> Option<(ShardId, Loan, bool)> {
+    fn merging(&self, wanted: Ticket) -> Option<(ShardId, Loan, bool, bool)> {
         self.borrowing.values().find_map(|it| match it.step {
-            Step::Merging { lender, loan, ticket, is_final } if ticket == wanted => {
-                Some((lender, loan, is_final))
+            Step::Merging { lender, loan, ticket, is_final, has_damage } if ticket == wanted => {
+                Some((lender, loan, is_final, has_damage))
             }
             _ => None,
         })
@@ -195,13 +199,13 @@ impl<S: Store + 'static> Shard<S> {
             return;
         }
         let ticket = self.cx().ticket();
-        let step = Step::Merging { lender, loan, ticket, is_final };
+        let step = Step::Merging { lender, loan, ticket, is_final, has_damage };
         self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
         self.cx.store.fill(ticket, volume, extent, blocks);
     }
 
     pub(super) fn handle_loan_merged(&mut self, ticket: Ticket) {
-        if let Some((lender, loan, is_final)) = self.fills.merging(ticket) {
+        if let Some((lender, loan, is_final, has_damage)) = self.fills.merging(ticket) {
             self.cx.stats.filled_extents += 1;
             self.fills.flushing.push((self.cx.store.sync(), lender, loan));
             let (Loan { borrower: volume, extent, .. }, store) = (loan, &self.cx.store);
@@ -214,8 +218,31 @@ impl<S: Store + 'static> Shard<S> {
                 true => Verdict::Unreadable,
             };
             let is_awaited = self.fills.borrowing[&(volume, extent)].is_awaited;
+            if verdict == Verdict::Lost
+                && has_damage
+                && let Some(tried) = self.note_given_up(lender, loan)
+            {
+                return self.borrow(volume, extent, tried, is_awaited);
+            }
             self.end_borrowing(volume, extent, verdict, is_awaited);
         }
+    }
+
+    /// A lender that never had a block can't know that another's copy may yet read right, so each must
+    /// give it up. Returns those that have, if others are still to be asked.
+    fn note_given_up(&mut self, lender: ShardId, loan: Loan) -> Option<Tried> {
+        let Loan { borrower: volume, version, extent, .. } = loan;
+        let origin = self.origin(volume).filter(|it| {
+            it.version == version && self.cx.store.may_lack_origin(volume, extent, version)
+        })?;
+        let earlier = self.fills.given_up.get(&(volume, extent)).filter(|it| it.0 == version);
+        let mut tried = earlier.map(|it| it.1).unwrap_or_default();
+        if !tried.0.contains(&Some(lender)) {
+            tried = tried.and(lender);
+        }
+        self.fills.given_up.insert((volume, extent), (version, tried));
+        let lenders = self.lenders(volume, &origin);
+        lenders.iter().any(|it| !tried.0.contains(&Some(*it))).then_some(tried)
     }
 
     pub(super) fn origin(&self, volume: VolumeId) -> Option<Origin> {
@@ -347,6 +374,11 @@ impl<S: Store + 'static> Shard<S> {
         is_awaited: bool,
     ) {
         self.fills.borrowing.remove(&(volume, extent));
+        // One lender's word is enough to refuse a read, though not to end the fill.
+        let verdict = match self.fills.given_up.remove(&(volume, extent)) {
+            Some(_) if verdict == Verdict::Away => Verdict::Unreadable,
+            _ => verdict,
+        };
         let Some(replica) = self.replicas.get(&volume) else { return };
         let is_stalled = replica.is_fill_stalled(&self.cx);
         if !self.cx.store.is_unfilled(volume, extent) {
