@@ -98,7 +98,7 @@ Many fixes also changed a format or a message. Together those make version 18, t
 | W49 | Cinder's migrated volumes are thick. |
 | L46, W6, W19, W26, W28, W32, W57, W63, W75, K2, H24 | Small changes in answers and names. |
 | W27, H18, H32, H51, T12, T19 | More traffic in the fault. |
-| L18, W3, W8, W24, W33, W46, W59, K3, K11, K19, H20, H21, H30, H44, H47, T10, T11 | A few more calls or seconds. |
+| L18, W3, W8, W24, W33, W46, W59, K3, K11, K19, H20, H21, H30, H44, H47, H68, T10, T11 | A few more calls or seconds. |
 | L23, L27, L29, L30, L31, L37, W7, W25, W37, W42, W43, W47, W60, W61, W65, W69, K15, H27, H28, H36 | A format or protocol change. |
 | **Nothing, or no fix** | |
 | L21, W29, W30, W36, W38, W41, W44, W52, W55, W56, W68, W70, W71, W73, K5, K12, K18, H25, H34, H38, H39, H42, H43, H45, H53, H59, H61, H64, T23, T31, T32 | No cost known. |

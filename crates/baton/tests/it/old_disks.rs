@@ -7,13 +7,13 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use baton_api::{Doubts, Status};
-use baton_local::Shape;
+use baton_local::{Program, Shape};
 use baton_nbd_client::Client;
 use baton_proto::limits::REPORT_INTERVAL;
 use serde_json::json;
 
 use crate::control_edges::nodes_of;
-use crate::harness::{GIB, MIB, PATIENCE, TestCluster, noise, post, wait_until};
+use crate::harness::{BATON, GIB, MIB, PATIENCE, TestCluster, noise, post, wait_until};
 
 /// P4's bound.
 const IN_TIME: Duration = Duration::from_secs(10);
@@ -250,4 +250,31 @@ fn a_drive_that_is_not_mounted_after_a_power_cut_does_not_pass_for_destroyed() {
         cluster.api.get("doubts").ok::<Doubts>().nodes == ["n1", "n2"]
     });
     assert!(read.recv_timeout(Duration::from_secs(2)).is_err(), "it has not waited");
+}
+
+/// The catalog no longer places the volume on that node, whose replica still votes.
+#[test]
+fn reboots_beside_a_lost_drive_need_no_operator_while_its_replica_is_being_moved() {
+    let shape = Shape { nodes: 4, drives_per_node: 3, ..Shape::default() };
+    let cluster = TestCluster::on_volatile_disks(&shape, &Program::at(BATON));
+    let uri = attach(&cluster);
+    let is_on_n1 = nodes_of(&cluster.api, "disk").contains(&"n1".into());
+    let lost = if is_on_n1 { "n1" } else { "n4" };
+    kill(&cluster, &[lost]);
+    let drive = &cluster.process(lost).entry().drives[0];
+    fs::rename(drive, drive.with_extension("gone")).unwrap();
+    write(&uri, 2);
+
+    // This keeps the move from ending.
+    cluster.disks.iter().for_each(|disk| disk.delay_syncs(Duration::from_secs(3)));
+    cluster.api.post(&format!("nodes/{lost}/remove"), json!({})).ok::<serde_json::Value>();
+    wait_until("the move began", || cluster.api.get("status").ok::<Status>().rebuilding.count == 1);
+    kill(&cluster, &["n2", "n3"]);
+    cluster.disks.iter().for_each(|disk| disk.delay_syncs(Duration::ZERO));
+    for node in [lost, "n2", "n3"] {
+        cluster.forget_boot(node);
+        cluster.process(node).start().unwrap();
+    }
+    assert_eq!(begin_read(&uri).recv_timeout(PATIENCE).expect("the read waits"), Some(2));
+    cluster.api.wait_healthy("disk");
 }

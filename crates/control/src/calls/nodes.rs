@@ -218,8 +218,15 @@ impl Controller {
     pub async fn stakes(&self, node: &Node) -> Result<Vec<Stake>> {
         let placed = self.placed_on(node).await?.into_iter();
         let mut all: Vec<_> = placed.map(|it| (it.id, it.name, it.shards.to_vec())).collect();
-        let moves = self.catalog.all::<Move>("").await?.into_iter();
-        all.extend(moves.map(|it| (it.id, it.name, [it.from, it.to].concat())));
+        for Move { id, name, from, to } in self.catalog.all("").await? {
+            let mut shards = [from, to].concat();
+            // A move does not name the replicas that stay where they are.
+            if shards.iter().any(|shard| shard.node == node.id()) {
+                let volume = self.catalog.get::<Volume>(&name).await?.filter(|it| it.id == id);
+                shards.extend(volume.into_iter().flat_map(|it| it.placement.shards));
+            }
+            all.push((id, name, shards));
+        }
         for Left { id, .. } in self.catalog.all(&format!("{}/", node.id())).await? {
             let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
             if let Some(VolumeName { name, deleted: false, .. }) = name {
