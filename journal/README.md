@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L58](bug-L58-the-witness-is-away-for-the-rebuild.md).
   [L54](bug-L54-a-fill-ended-on-wrong-reads.md), [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md),
   [L56](bug-L56-one-lender-ended-a-fill.md).
+  [L58](bug-L58-the-witness-is-away-for-the-rebuild.md), [L59](bug-L59-two-histories-with-one-number.md).
 - **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),

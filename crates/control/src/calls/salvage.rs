@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_api::{self as api, Change};
+use baton_plan::rebuild::SALVAGES_LEAP;
 use baton_plan::salvage::{self, Filter, Found, Plan, Refusal};
 use baton_proto::admin::{Command, Done};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, REPLICAS};
@@ -14,7 +15,7 @@ use futures_util::future::{join_all, try_join_all};
 
 use super::known;
 use crate::catalog::rows::{Attachment, Hold, Left, Migration, Node, Salvaging, Work, is_nameless};
-use crate::catalog::rows::{Deed, Happening, Move, Superseded, Volume, VolumeName, event};
+use crate::catalog::rows::{Deed, Happening, Move, Rebuilt, Superseded, Volume, VolumeName, event};
 use crate::catalog::{Row, Transaction};
 use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
@@ -508,10 +509,14 @@ impl Controller {
         // A repeat is the same salvage, and begins no further history.
         let copy = plan.from.1.id;
         let is_repeat = volume.salvaging.is_some_and(|it| (it.shard, it.copy) == (shard, copy));
+        // A node that the last rebuild went without may have a history with the next number.
+        let is_any_unheard =
+            self.catalog.get::<Rebuilt>("").await?.is_some_and(|it| !it.unlisted.is_empty());
+        let leap = if is_any_unheard && !is_repeat { SALVAGES_LEAP } else { 0 };
         let mut salvage = plan
             .order(
                 part_built,
-                volume.salvages - u16::from(is_repeat),
+                (volume.salvages - u16::from(is_repeat)).saturating_add(leap),
                 volume.size_blocks,
                 &volume.placement,
             )

@@ -33,7 +33,7 @@ pub use self::snapshots::{Export, Snapshot, Snapshots};
 /// How far a rebuild moves the counters on: more than absent members can have seen given out.
 pub const ERA_LEAP: u64 = 1 << 32;
 /// Likewise for the count of salvages, of a volume whose target can't be asked.
-const SALVAGES_LEAP: u16 = 8;
+pub const SALVAGES_LEAP: u16 = 8;
 const NAME_BYTES_MAX: usize = 128;
 
 /// All that has been gathered. It may be added to in any order, but for [`Survey::confirm`].
