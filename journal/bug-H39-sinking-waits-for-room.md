@@ -26,3 +26,5 @@ None.
 ## Review
 
 A tester only read the fix, and found nothing. Snapshots deleted on full nodes were freed in K17's runs, but those nodes had lost no drive.
+
+A tester deleted a snapshot on a real node that had lost more than it had room for. No data was wrong, but the sink was not reached: **such a node is spared the log, never hears of the deletion, and stays full (H60).** That is older than this fix. The store's own test passes.

@@ -26,3 +26,5 @@ Writes wait outside the log, and not in it, behind a backlog of over two slabs o
 ## Review
 
 A tester read it, and found no way for the new wait to last: only data waits, and the records ahead of it need none. Two runs on nearly full nodes did not hang. The backlog itself was not staged.
+
+A tester ran 3 million trims and writes in batches of 600 on half-full nodes of 256 MiB with three shards, while each node's drive in turn was 4 s late. No batch waited over 3 s, and the data matched a model with each node down. It is not known whether the backlog of records was reached.

@@ -30,4 +30,4 @@ A key that was lost with the catalog is no longer shut out: [W66](bug-W66-an-old
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first cases on real processes. The second and third pass, after the rebuild that status now asks for. In the first the controller is still refused, as intended, and the remedy that the error gives works. **Broken in part (H58):** a machine that joins again with its old key before the absent node returns is shut out then, while it serves a VM. And if that node is back only while no controller runs, the catalog never learns, and further joins don't help.

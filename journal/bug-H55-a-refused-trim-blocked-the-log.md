@@ -25,4 +25,4 @@ H28's hang is back.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case on three equal nodes: all 24,000 trims and the migration passed. Its form with one larger node could not be staged, since a clone got 507. Eight clones on full nodes then took 2.7 million scattered trims while each node was killed twice, and none failed or waited over a second. The blocks that were read back were right, but some of those reads waited 10 to 30 s (T32).

@@ -23,4 +23,4 @@ Until the roster is saved, at a later start or drive command, a shard that it do
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, and then crashed a node 24 times with one to four cores at random, mostly with its folder full, and with its drive on that file system or another. It started each time, and what was read back with another node down was right.

@@ -22,4 +22,7 @@ A fix has to free the rest of the slab and keep the block where it is, or refuse
 
 ## Review
 
-Not yet reviewed.
+A tester ran the marked test, which sticks in round 234 of 600. Its twin, which differs only by the rot, passes. It shows the bug in one store; that no other replica can repair the blocks is assumed.
+
+A tester reran the case with the attempt, and **the hang was still there** in four runs of five, on nodes that were 63% to 73% full. In three, all nodes said that they were full, and a write of the sound volume got no answer in 15 s, until the damaged one was trimmed. In the fourth the script was still waiting for a write when its time ran out. With rot on one node alone that script passes.
+The fix has also caused H67. Rot in the log of one node that is 85% full, found while its peers are away, makes it count as full, and a full node repairs nothing. The volume stayed degraded in four runs of four, and a restart of the nodes cured it. With other blocks rotten on a second node, writes got ENOSPC. The older build repairs both in 8 s.

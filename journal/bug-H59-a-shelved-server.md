@@ -22,4 +22,5 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester ran the real Cinder: a server that was given a volume while shelved is unshelved. Cinder refuses an `os-attach` with an empty mount point or none, so no such record is taken for a shelved server's.
+But Cinder may now borrow such a volume, as for a forced upload, and the connection is never given back. The server's other volume then can't be connected on any other host, in 3 of 3 (H64).

@@ -29,4 +29,4 @@ Thousands of those might outgrow its leap, as in [H28](bug-H28-trims-outgrow-the
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case in both forms, and it passed. Nine random runs beside a full node had about 500 changes of the snapshots, with writes, trims, reverts, kills, pauses and cuts. Every read of the volume and its snapshots was right. In five of them the node then got room, and a salvage from its copy alone had every byte. In the other four it was salvaged while still full, and no read was wrong, but in two a read hung in place of EIO. That is H71: the hang is older, but it now takes no earlier fault. About 11,000 changes of the snapshots beside a full node, twice, held up no request. After the run with scattered writes to 4,000 extents, the node took 44 s to catch up. Bitmaps of the largest size were not tried. The cost to a salvage is as described.

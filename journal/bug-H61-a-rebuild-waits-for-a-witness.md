@@ -26,4 +26,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the outside check's case. The rebuild is refused, as the known issue says, with the new advice, and `--accept-incomplete` goes on. Status then still says to rebuild "when the absent nodes are back", though none is absent. The error also lacks the README's condition that the rebooted node's disk is not from a backup.

@@ -22,4 +22,4 @@ The old machine's member of etcd must be stopped, and is removed at the join.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the three cases, which pass. But if the controller that is replaced runs and is the inviter, the join removes the only member of etcd that it knows, and fails. A controller that has its name back is left with a removed member, and a member that never started keeps out a machine at another address (H66).

@@ -22,4 +22,4 @@ None. The loan's connection stays until the volume or its server is next connect
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first script with real Cinder, and the server is unshelved. With the status "uploading" and the loan returned first, it is unshelved and a migration begins. But an unshelve during the upload attaches that disk apart from the VM, which then can't migrate (H70). The driver from before the fix did not. The upload was stood in for by its status and its driver calls.

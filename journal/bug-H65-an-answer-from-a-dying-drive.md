@@ -16,3 +16,7 @@ A peer that had flushed nothing for 3 s counted as away too. That could [lose a 
 ## Test
 
 Expected to fail: `an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer`, which runs that seed. A change that re-rolls the seeds voids it.
+
+## Review
+
+A tester broke the attempt: that is L57. The word that an operator gives for an absent node now also drops the answer of a node that is up, if its drive is slow or fails for a while. If the rebooted disk has lost a write, the other two then elect without it, and the intact copy is overwritten when its drive recovers. That happened in 6 of 7 runs, and in none of 6 before the fix. So the command risks more than it did, and neither it nor the status names that second node. Nothing was lost without the word, or with a disk that had kept its writes. By reading, nothing but the word ends a doubt sooner than before. The seed was not rerun.

@@ -28,4 +28,4 @@ A new command. A revocation takes up to 2 s. A host's or a controller's gets 503
 
 A tester reran the case, which passes, and read the change. It does not cover keys that are shut out: see W66 and H54.
 
-The rule for nodes: not yet reviewed.
+A tester revoked a stopped node in four clusters of one to three racks, twice after its removal, and each was confirmed at once. With two of three nodes cut off, revocations exited with 7. The first script's revocation exits with 7 too, so that its loss breaks no promise. No fault was found.

@@ -23,4 +23,4 @@ An honest invitation ends with its maker's token too, and is good only at contro
 
 ## Review
 
-Not yet reviewed.
+A tester reran the intruder's script, which passes, and read the change. No fault was found.

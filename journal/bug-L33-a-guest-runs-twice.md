@@ -50,3 +50,5 @@ Three lesser things. If the answer to a transient domain's move is lost, and pos
 
 On Nova, the tester agrees that requests and Cinder's calls alone can't tell the two cases apart within 10 s. They do not agree that no fix is possible. The cure for `--postcopy` needs nothing of Nova: Cinder's migrations could hold their writes, and a watcher of libvirt on the source could call `switch` once the guest has left or post-copy has begun, with the end of the source's connections to fall back on.
 The hold alone would already end the loss, at the price of a stall in each migration. That is a cost in availability, not an impossibility. Neither was tried.
+
+A tester followed up two moves with `--postcopy` in which a guest had logged a free block as used. With a console for each host, they lost the answer to Finish in 14 moves. In 9 the stale copy at the destination read a block that the living source had since written, which is a true answer. That copy never had a write acknowledged, the source never saw a wrong block, and all 794 synced records were intact.

@@ -34,4 +34,6 @@ While pages seem rotten their blocks count as lost, as damaged ones do, so a mov
 
 ## Review
 
-Not yet reviewed.
+A tester ran the marked test, which fails as marked, and its twin with a garbled label too, which passes. It shows that one store gives up a page that is stored right. The EIO on three replicas follows only by reading.
+
+A tester read the change and rotted a volume's map pages for real, in six runs: on one, two and three replicas, and on two with a bad block on the third. Each node had one or two such pages. The runs cloned, reverted, deleted the snapshot, drained a drive and restarted nodes. No read was wrong or hung. With a good page left nothing got EIO, and with the bad block only that one did. Where all had rotted, an overwrite or a trim made the volume healthy within a minute, and gave its room back. Pages that only seem rotten were not tried on the real system.

@@ -22,4 +22,4 @@ A block that has truly rotted on every replica keeps up to 1 MiB of the deleted 
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, with the deletion during the wrong reads and just after them. Both pass. With blocks that had truly rotted on all three replicas, deleting a snapshot, taking another and draining a drive all ended, and only those blocks got EIO. A node used at most 3% of a core meanwhile. All the room came back once they were overwritten. No break was found.

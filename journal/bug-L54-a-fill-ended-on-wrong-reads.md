@@ -24,4 +24,5 @@ A lender that never had the block, because it was rebuilt or caught up while all
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case for a clone, during the wrong reads and just after, and for a revert. All three pass. With real rot on all three replicas the fill stalls and status says so. Only the bad blocks get EIO, and an overwrite or `write-off --fill` ends it. Until then a second revert is refused.
+What the fix leaves is a real loss, L56. One replica caught up while two drives read wrong for 10 s. A clone that was made meanwhile lost all its blocks in both runs, and one made a second later lost some. A revert lost some in one run of three. The older build loses the clone too.

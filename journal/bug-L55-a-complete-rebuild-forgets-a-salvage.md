@@ -26,4 +26,5 @@ Such a rebuild waits for the node, or for `--accept-incomplete`.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first scripts (running VM, new attachment, removed node), which pass. With `--accept-incomplete` the VM kept its export, and one more rebuild at the node's return mended everything. 34 rebuilds without one node, each after a kill among attaches, added disks, migrations, connections and snapshot exports (about 15,000 calls), were all complete, and no catalog was condemned at the node's return. None was condemned twice in any run.
+It broke in three ways. If the VM's host is away for the rebuild, its export is closed on its return and the old data is served; a second rebuild after an accepted one overlooks the host too (L58). A snapshot export that was deleted while its agent was down gets an ordinary rebuild refused (H69). A further salvage gets the count of the forgotten one, so the returning node is not heeded (L59).

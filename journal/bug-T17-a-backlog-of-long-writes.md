@@ -23,4 +23,4 @@ The wait is in inverse proportion to the CPU, and with one core no time was idle
 
 ## Review
 
-Not yet reviewed.
+A tester ran the marked test, and the backlog was not served in 10 s. It shows the stall, with two reservations. It may pass, and a debug build or other work on its core is enough to fail it. And it never waits for the writes, so a hang for good would pass for T17 too.

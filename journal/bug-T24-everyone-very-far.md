@@ -48,4 +48,4 @@ So the fix was not shown to be the cause. A likely one is that two followers rea
 
 ## Review
 
-Not yet reviewed.
+A tester ran the marked test, and a read stalled for 11.9 s. Any other violation or error fails it outright. It may pass, and it sets no upper limit on a stall, so it would not notice one that grew worse.

@@ -33,4 +33,5 @@ A paced disk may hold 9 MiB of requests that it has yet to send, where it held f
 
 ## Review
 
-Not yet reviewed.
+A tester compared the builds before and after the fix on a host's narrow link, and found no regression. With 200 ms of delay and 4% of loss, the longest waits in seven runs were 6.7 to 13.3 s, against 6.4 to 16.7 s before: that is T5. Four other kinds of narrow link differed by at most 2 s, in one run each.
+Beside two disks with 32 queued writes of 1 MiB, or 256 of 128 KiB, small VMs waited at most 8.4 s, against 10.4 s before, in three runs of each build. In one of the three they got 30% fewer requests done. The large writes themselves waited 11 to 13 s, against 10.5 to 14.5 s. Nothing was lost or read wrong. The cores were shared, and often full.

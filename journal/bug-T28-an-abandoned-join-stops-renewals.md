@@ -23,4 +23,4 @@ While the old machine runs, a replacement of the authority does not wait for a s
 
 ## Review
 
-Not yet reviewed.
+A tester reran two of the cases, which pass. With three controllers, four joins were then abandoned: two for one host, one for another and one for a controller. The authority was replaced with and without force, and writes succeeded after each. One successor then joined once more, was certified by a third replacement, and served. No fault was found. Status says of the old machine that its certificate is not renewed, which is no longer so.

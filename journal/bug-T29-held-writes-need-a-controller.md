@@ -24,4 +24,4 @@ With no controller, the script ends ten minutes later.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, once: the script waited for the controller, exited with 0, and the guest went on writing. The limit of ten minutes was not tried.

@@ -22,4 +22,4 @@ T27's.
 
 ## Review
 
-Not yet reviewed.
+A tester found it rarer, and not gone. In 25 runs of the outside check's case, one read of 1 MiB waited 10.1 s, on busy cores. In the others the longest wait was 4 to 9.3 s, mostly 6 to 8. It did not repeat in 20 more runs with the same seed.

@@ -22,4 +22,4 @@ None. The writes still wait for up to three such connections.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case four times: the switch came 3 to 4 s after the guest began to run, against 48 s before. The guest still synced nothing for about 14 s, but did the same with quick connections and a switch after 0.7 s. A write from outside was answered right after the switch, so the guest seems to have been waiting for its memory.

@@ -26,4 +26,4 @@ None. Reads at once whose members' patches hold much data may still push out eac
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, and it passed. By reading, the change only picks which patch leaves memory, so it can't change what a read returns, and the bound on memory holds. Nothing else was run.

@@ -23,3 +23,5 @@ None.
 ## Review
 
 A tester read the change, and found nothing. It was not run.
+
+A tester removed both nodes of the third rack at once, through two controllers, 30 times. Exactly one was accepted each time, and the data was intact.

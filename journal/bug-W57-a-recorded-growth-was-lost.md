@@ -24,3 +24,5 @@ One more call for each connection under Cinder. Until then, Baton shows the old 
 ## Review
 
 A tester read the change, and found nothing. It was not run.
+
+A tester recorded three growths with all nodes down, and all were completed after a rebuild. A later rebuild from a backup that still had them neither grew a new, smaller volume of the same name, nor shrank one that had grown further. Cinder's part was not run.

@@ -23,3 +23,5 @@ One more round trip for such a report. Any other is still answered by one replic
 ## Review
 
 A tester read the change, and found nothing. It was not run.
+
+A tester left the controller with only a deposed target four times, and sent 56 reports, seven at once, with mixed epochs. All 32 that named the new epoch got 503, and none got an earlier epoch than it named.

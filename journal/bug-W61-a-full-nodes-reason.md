@@ -33,4 +33,6 @@ A byte in each report.
 
 A tester read it, and found no fault in the new reason. In H57's state, where the logs have no room but the node is not counted as full, status still blames a drive.
 
-W65's fix: not yet reviewed.
+For W65: A tester started a node on a full file system, beside two controllers. Both said that it had connected and not reported, and it was up once it had room. A node that was cut off and killed was called down by all of three controllers for 100 s, also by one that restarted. No fault was found.
+
+A tester hung the drive of a full node, on real processes, and asked for the status for 20 s. It blamed only the drive.

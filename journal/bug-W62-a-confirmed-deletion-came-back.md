@@ -40,4 +40,6 @@ A removal takes three more commands for each deleted volume that an absent node 
 
 ## Review
 
-A tester reran the first way, for a volume and a snapshot, and both pass. The fixes of the other two: not yet reviewed.
+A tester reran the first way, for a volume and a snapshot, and both pass.
+
+A tester reran the second and third ways: one gets 503, also after a further rebuild, and the other passes. With 149 deleted volumes and a dead node, three removals took under 2 s each, with one rack and with three, and a rebuild then had just the right volumes. But a deletion that finds nothing after an incomplete rebuild can get 204 and be undone, and so can the new 503 once the catalog is lost again (W79).

@@ -35,4 +35,4 @@ Four in `replaced_machines.rs`, one for each way, marked as expected to fail.
 
 ## Review
 
-Not yet reviewed.
+A tester ran the four marked tests. Each fails with "the old machine is let in", and stages one of the four ways. The first three show that the old host is admitted, and not the EPERM that follows; the fourth that its write is acknowledged. Their check passes in the test where the shut-out is known. None has a replaced node.

@@ -22,4 +22,4 @@ After a rebuild, some drains that would be safe are refused until the removal en
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, which passes. The second drain was also refused after rebuilds from an empty catalog and from backups of each earlier stage, with the leaving node restarted. After an undrain it was accepted.

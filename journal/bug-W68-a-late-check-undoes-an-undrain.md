@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester raced a repeated drain with an undrain 12 times, on two controllers, and the node stayed active. **Broken in part (W69):** if `node drain` is still running, its next check drains the node again after the undrain has exited with 0, in 5 of 5 tries.

@@ -22,4 +22,4 @@ One more field in the API.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case: none of five undrains was undone. Drains of an active, a draining, a removing, a removed and a dead node all got the right answer. No fault was found.

@@ -22,4 +22,5 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, and the script's last line was right. They then broke QEMU's stream in post-copy, and followed the guide. libvirt refused its `virsh migrate --postcopy --postcopy-resume`, in 2 of 2, and the guest stayed frozen. With `--live` added it recovered, lost no synced write, and could be moved back. The source keeps its old definition after that.
+The script also says "destroy neither" when the destination's guest is already gone, though the guide does not.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case: the script exited with 1, and the guest kept its disks. A guest whose post-copy had failed was refused too, and could be moved once it had arrived. In 24 moves with `--postcopy` and random faults, no synced write was lost.

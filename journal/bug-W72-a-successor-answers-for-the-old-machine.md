@@ -22,4 +22,4 @@ The flag is asked for more often: for a node whose disk was emptied, and for a h
 
 ## Review
 
-Not yet reviewed.
+A tester reran both cases, which pass. The warning also stayed after a refused detachment, after revocations and after an incomplete rebuild. It is missing if the replaced node is one that the volume is moving from (W77).

@@ -22,4 +22,4 @@ None. The volumes still wait for the rebuild, and the tester's script, which ask
 
 ## Review
 
-Not yet reviewed.
+A tester started a controller on an empty catalog beside two rebooted nodes, and asked for the doubts ten times a second. The first answer named none, as it does before any node has connected. From the second on they got 503. With the catalog kept, `trust-disks` still let the I/O go on.

@@ -22,4 +22,4 @@ An import [looks for the name](bug-W78-a-good-volume-taken-for-a-leftover.md) fi
 
 ## Review
 
-Not yet reviewed.
+A tester found that imports still give the right codes for a name in use, an unknown host, a bad size and a dead controller. But with etcd down, an import to a name in use says that this volume may be its leftover, to be deleted (W78).

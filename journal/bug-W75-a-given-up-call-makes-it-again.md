@@ -25,4 +25,4 @@ A `poll` for each such call. One that is given up is now more often left undone.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first script twice, and it passes. About 5,300 calls that make volumes, clones, snapshots, exports, attachments, disks and connections were hung up on at random moments, and then repeated. Every repeat succeeded, each snapshot had the data that it should, and nothing was left over. With the nodes paused, a given-up export or clone made nothing. The other calls had been recorded before the hang-up, and were finished whole. By reading, the reconciler has no caller, so its work is never dropped. No break.

@@ -22,4 +22,4 @@ The flag is asked for more often.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passes, and read the change. No fault was found.

@@ -864,14 +864,14 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Not yet reviewed. |
+| `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Stricter: only the mark is gone, and it passes. |
 
 ## The refusal of trims is undone
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bug-H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Accepted, by the diff. It still fails while any such trim is refused, and the two new tests demand commits through 1.5 million trims, well past the 900,000 that had stopped the shard. All three try only the store, and so miss H55. |
-| `trims_that_full_nodes_have_no_room_to_record_are_refused_and_all_others_go_on` | It demanded that refusal. | `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` has the same nodes and clones, and demands that every trim succeeds. | Not yet reviewed |
+| `trims_that_full_nodes_have_no_room_to_record_are_refused_and_all_others_go_on` | It demanded that refusal. | `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` has the same nodes and clones, and demands that every trim succeeds. | Accepted, by the diff and a run. It is stricter on trims: all 24,000 must succeed within the stall limit, and each clone is read back. It no longer trims a whole MiB of a clone, and nothing in it now shows that the nodes are full, as the refusal did. |
 
 ## Tests that give a rebuild 5 s
 
@@ -883,24 +883,24 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself` | Nothing. It passed by a guess that H54's fix took out. | It is marked as W66. The new machine is off when the old one starts, so that it fails at once. | Not yet reviewed. |
+| `a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself` | Nothing. It passed by a guess that H54's fix took out. | It is marked as W66. The new machine is off when the old one starts, so that it fails at once. | Weaker, as its row says: it passed, and is now expected to fail, which W66 records. Its demand is as strict: the controller must refuse the old key, and the host must not be up first. It fails for that reason. |
 | `a_host_whose_link_is_small_and_far_keeps_p4_with_a_path_cut` | It was marked as T5. | The mark is off, and the rest is unchanged. | Stricter, by the diff: only the mark is gone. It was not run. |
 
 ## Calls that are no longer confirmed too soon
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_deletion_is_confirmed_by_a_second_rack_or_once_the_lost_nodes_are_revoked` | It expected 200 for revocations that one rack alone had heard of, which is K20. | It expects 503, saying that they are in force. The deletion must still be confirmed after them. | Not yet reviewed. |
-| `a_deletion_after_an_incomplete_rebuild_from_a_backup_counts_against_a_use_before_it` | It was marked as W62, and expected the 204 that the fix refuses. | `a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it` has the same faults. The volume may be back only if no call got 204, and a repeat must then outlast a lost catalog. | Not yet reviewed. |
-| `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node` | Its deletion got 204, and is one that W62's fix does not confirm. | The volume must be gone from the lists, and the nodes told, with either answer. The rest is unchanged. | Not yet reviewed. |
-| `a_node_that_cannot_commit_after_its_start_is_not_called_down` | It was marked as W65. | The mark is off. It also checks the advice, and that a frozen node is still called down. | Not yet reviewed. |
+| `a_deletion_is_confirmed_by_a_second_rack_or_once_the_lost_nodes_are_revoked` | It expected 200 for revocations that one rack alone had heard of, which is K20. | It expects 503, saying that they are in force. The deletion must still be confirmed after them. | As strict, by the diff. The old 200 was K20 itself. Each revocation must now get 503 and say that it is in force, and the deletion must still get 204 at the first try. |
+| `a_deletion_after_an_incomplete_rebuild_from_a_backup_counts_against_a_use_before_it` | It was marked as W62, and expected the 204 that the fix refuses. | `a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it` has the same faults. The volume may be back only if no call got 204, and a repeat must then outlast a lost catalog. | As strict for what is promised, by the diff: it has the same faults, and the old code's 204 fails it. It allows the volume back after a 503, which the old test did not. It adds a repeat that must outlast a lost catalog. |
+| `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node` | Its deletion got 204, and is one that W62's fix does not confirm. | The volume must be gone from the lists, and the nodes told, with either answer. The rest is unchanged. | As strict, by the diff. The new 503 comes only after the nodes have been told, so the later write faces the same tombstones, and its check is unchanged. |
+| `a_node_that_cannot_commit_after_its_start_is_not_called_down` | It was marked as W65. | The mark is off. It also checks the advice, and that a frozen node is still called down. | Stricter, by the diff: the mark is gone, the old check is kept, and three are added. |
 
 ## Wrong reads, and drives that are all gone
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's start of a node | It called a refusal to start wrong on a node of which two drives had died, and both labels of the third were spoiled (seed 1600001691). | The operator replaces the drives if each is dead or has lost both labels. All must still be known to be damaged. | Not yet reviewed |
-| `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bug-L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | Not yet reviewed |
+| The simulator's start of a node | It called a refusal to start wrong on a node of which two drives had died, and both labels of the third were spoiled (seed 1600001691). | The operator replaces the drives if each is dead or has lost both labels. All must still be known to be damaged. | A tester read it. It is as strict as before for any node that has a drive with a label left: the error must still be that there is no drive, and each must be known to be damaged. It now also excuses a node whose drives are all dead, which can't start either. |
+| `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bug-L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | A tester read it. The old demand was L54 itself. The faults and the 20 s are the same, each replica must lack exactly the one block, the next must still be read without a refusal, and the fill must end. It is as strict. |
 | `a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other` | The same demand. | The same change, with its own 5 s for each wait. | Not yet reviewed |
 
 ## A replica that was still behind

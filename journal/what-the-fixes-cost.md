@@ -57,10 +57,10 @@ Many fixes also changed a format or a message. Together those make version 18, t
 | **Waits** | |
 | L1, L3, W11 | A reboot beside an absent node holds I/O until its return or `trust-disks`. |
 | L4, L9, L10, L11, H41 | Moves, removals, write-offs wait for whole copies (hours, behind a verification). |
-| L5, L26, L38, L54 | A stalled fill needs a write-off. |
+| L5, L26, L38, L54, L56 | A stalled fill needs a write-off. |
 | L6, W15, H11 | Reads of lost blocks wait for absent copies. |
 | L12, L17, L28, L39, L44, L47, H12, H13, H14 | More starts, write-offs and removals need an operator; `cores` at most 254. |
-| H55 | H28's hang is back. |
+| H55, H67, L57 | H28, H57 and H65 are open again. |
 | H17 | After 3 s, cut-off replicas from before a salvage serve (W13). |
 | K6 | Starts wait up to 2 s. |
 | H7, H8, H16, T26 | Slower failed elections and transfers, holds of up to 6 s. |
@@ -73,20 +73,19 @@ Many fixes also changed a format or a message. Together those make version 18, t
 | L8, L14, L15, W2, W17, W58, W62, K20, H19 | More 503s and 409s. |
 | W1 | No migration after an incomplete rebuild that may lack a disk. |
 | W5 | An unknown volume stops calls until a rebuild. |
-| L55 | Such a rebuild waits for the absent node, or needs a flag. |
-| H65 | Status may advise `trust-disks` beside a slow node. |
+| L55, L58 | Such a rebuild waits for the absent node, or needs a flag. |
 | W9, W45, W48, W67 | More drains are refused. |
-| L22, W13, W72, W76 | Salvages need a flag more often. |
+| L22, W13, W72, W76, W77 | Salvages need a flag more often. |
 | L34, W20, W31, W35, W50, K1 | More images, domains, backups, runs and drains fail or are refused. |
 | L42, W4, W18, W22, W23, W40, W74, T14 | More ends need somebody to look. |
-| W54, K4, K7, K10, K14, K16, K21, H40, H62, T28 | Stricter keys, tokens and joins; no HTTP/2. |
+| W54, K4, K7, K10, K14, K16, K21, H40, H62, H66, T28 | Stricter keys, tokens and joins; no HTTP/2. |
 | L20 | 23 disks by QEMU's recipe, not 28. |
 | K13 | Two projects' volumes don't switch as one. |
 | **CPU, room and the like** | |
 | L7 | Two or three hashes of each block written, one of each read. |
 | L32 | Backup of an empty 4 TiB: 8 s, not 0.6. |
 | L25, L43, L49, L50, L51, L52, W16, W39, W64 | More reads or flushes. |
-| L2, L41, L53, K17, H1, H29, H50, H57, T16 | More room is kept, so writes wait or are refused sooner. |
+| L2, L41, L53, K17, H1, H29, H50, T16 | More room is kept, so writes wait or are refused sooner. |
 | H2, H48, T15 | `capacity` can be exceeded; no warning of a quota. |
 | H49, H60 | A full node's copy is part-built. |
 | L13, W10, H33, T1, T3, T21 | Memory, up to 16 MiB a stuck disk or shard. |
@@ -96,10 +95,10 @@ Many fixes also changed a format or a message. Together those make version 18, t
 | H54 | W66 is open. |
 | W21, K8 | `since` may mark unchanged zeros. |
 | W49 | Cinder's migrated volumes are thick. |
-| L46, W6, W19, W26, W28, W32, W57, W63, W75, K2, H24 | Small changes in answers and names. |
+| L46, W6, W19, W26, W28, W32, W57, W63, W75, L59, K2, H24 | Small changes in answers and names. |
 | W27, H18, H32, H51, T12, T19 | More traffic in the fault. |
 | L18, W3, W8, W24, W33, W46, W59, K3, K11, K19, H20, H21, H30, H44, H47, H68, T10, T11 | A few more calls or seconds. |
-| L23, L27, L29, L30, L31, L37, W7, W25, W37, W42, W43, W47, W60, W61, W65, W69, K15, H27, H28, H36 | A format or protocol change. |
+| L23, L27, L29, L30, L31, L37, W7, W25, W37, W42, W43, W47, W60, W61, W65, W69, K15, H27, H28, H36, H69 | A format or protocol change. |
 | **Nothing, or no fix** | |
-| L21, W29, W30, W36, W38, W41, W44, W52, W55, W56, W68, W70, W71, W73, K5, K12, K18, H25, H34, H38, H39, H42, H43, H45, H53, H59, H61, H64, T23, T31, T32 | No cost known. |
-| W53, W66, H58, H63, T9, T17, T22, T24 | No fix, so no cost. |
+| L21, W29, W30, W36, W38, W41, W44, W52, W55, W56, W68, W70, W71, W73, K5, K12, K18, H25, H34, H38, H39, H42, H43, H45, H53, H59, H61, H64, H70, W78, T23, T31, T32 | No cost known. |
+| W53, W66, W79, H57, H58, H63, H65, H71, T9, T17, T22, T24 | No fix, so no cost. |
