@@ -106,11 +106,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L45](bug-L45-undated-tombstones.md), [L46](bug-L46-another-clusters-socket.md), [L47](bug-L47-a-drive-written-off-unseen.md),
   [L48](bug-L48-a-use-under-an-earlier-grant.md), [L49](bug-L49-zeros-passed-for-blank.md), [L50](bug-L50-wrong-reads-of-the-log.md),
   [L51](bug-L51-garbled-reads-cut-a-log.md), [L52](bug-L52-a-page-that-seems-rotten.md), [L53](bug-L53-sinking-freed-damaged-homes.md),
-  [L54](bug-L54-a-fill-ended-on-wrong-reads.md), [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md), [L57](bug-L57-a-word-waives-a-slow-node.md),
-  [L58](bug-L58-the-witness-is-away-for-the-rebuild.md).
-  [L54](bug-L54-a-fill-ended-on-wrong-reads.md), [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md),
-  [L56](bug-L56-one-lender-ended-a-fill.md).
-  [L58](bug-L58-the-witness-is-away-for-the-rebuild.md), [L59](bug-L59-two-histories-with-one-number.md).
+  [L54](bug-L54-a-fill-ended-on-wrong-reads.md), [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md), [L56](bug-L56-one-lender-ended-a-fill.md),
+  [L57](bug-L57-a-word-waives-a-slow-node.md), [L58](bug-L58-the-witness-is-away-for-the-rebuild.md), [L59](bug-L59-two-histories-with-one-number.md).
 - **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
@@ -165,15 +162,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H60](bug-H60-a-full-node-and-a-deleted-snapshot.md),
   [H61](bug-H61-a-rebuild-waits-for-a-witness.md), [H62](bug-H62-a-controller-cannot-join-again.md), [H63](bug-H63-a-full-node-misses-trims.md),
   [H64](bug-H64-a-loan-of-a-shelved-servers-volume.md), [H65](bug-H65-an-answer-from-a-dying-drive.md), [H66](bug-H66-a-join-removes-a-running-member.md),
-  [H67](bug-H67-rot-makes-a-node-full.md), [H69](bug-H69-a-stale-export-looks-like-a-salvage.md), [H70](bug-H70-an-unshelve-during-an-upload.md).
-  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H62](bug-H62-a-controller-cannot-join-again.md).
-  [H55](bug-H55-a-refused-trim-blocked-the-log.md), [H56](bug-H56-a-full-folder-and-the-count-of-shards.md), [H57](bug-H57-rotten-blocks-keep-the-log.md), [H65](bug-H65-an-answer-from-a-dying-drive.md),
-  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md).
-  [H59](bug-H59-a-shelved-server.md),
-  [H60](bug-H60-a-full-node-and-a-deleted-snapshot.md), [H63](bug-H63-a-full-node-misses-trims.md).
-  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H61](bug-H61-a-rebuild-waits-for-a-witness.md).
-  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H62](bug-H62-a-controller-cannot-join-again.md),
-  [H64](bug-H64-a-loan-of-a-shelved-servers-volume.md), [H68](bug-H68-a-write-off-during-a-move.md).
+  [H67](bug-H67-rot-makes-a-node-full.md), [H68](bug-H68-a-write-off-during-a-move.md), [H69](bug-H69-a-stale-export-looks-like-a-salvage.md),
+  [H70](bug-H70-an-unshelve-during-an-upload.md), [H71](bug-H71-a-salvaged-revert-on-a-full-node.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),

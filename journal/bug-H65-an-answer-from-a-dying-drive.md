@@ -5,6 +5,9 @@
 The simulator's seed 1700018684 found it. Two replicas were in doubt after a reboot. The third had the longest log and said so to one of them, and then its log's drive died. The volume had no target, and the write-off waited for one.
 That wait is [expected](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). But it went on after the operator's word.
 
+One reboot is enough, as seed 1800007851 showed. There the rebooted replica had both answers, and was behind. The third node's log was the longest, and its drive had died just before its last answer.
+No node reported a doubt that held the volume up, so the command had nobody to go to. The wait was the same 120 s later. Once the third node was stopped, the doubt was reported, the command worked, and all checks passed.
+
 ## Cause
 
 The replica that had the answer backed no shorter log. Only the answers of nodes that were out of touch could be waived, and this one ran, though it could not flush a vote.
@@ -15,7 +18,7 @@ A peer that had flushed nothing for 3 s counted as away too. That could [lose a 
 
 ## Test
 
-Expected to fail: `an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer`, which runs that seed. A change that re-rolls the seeds voids it.
+Expected to fail: `an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer`, and `one_rebooted_node_says_that_it_waits…`, which run those seeds. A change that re-rolls the seeds voids them.
 
 ## Review
 

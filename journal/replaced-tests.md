@@ -901,10 +901,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | The simulator's start of a node | It called a refusal to start wrong on a node of which two drives had died, and both labels of the third were spoiled (seed 1600001691). | The operator replaces the drives if each is dead or has lost both labels. All must still be known to be damaged. | A tester read it. It is as strict as before for any node that has a drive with a label left: the error must still be that there is no drive, and each must be known to be damaged. It now also excuses a node whose drives are all dead, which can't start either. |
 | `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bug-L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | A tester read it. The old demand was L54 itself. The faults and the 20 s are the same, each replica must lack exactly the one block, the next must still be read without a refusal, and the fill must end. It is as strict. |
-| `a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other` | The same demand. | The same change, with its own 5 s for each wait. | Not yet reviewed |
+| `a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other` | The same demand. | The same change, with its own 5 s for each wait. | A reviewer read it. The old demand was L54 itself. The faults, requests and counts of refusals are the same, and the fill must still end. It was a little weaker: the first wait passed with other extents unfilled, which gave those 10 s. It now demands them too, in this test and the one above, and both pass. |
 
 ## A replica that was still behind
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` | It killed a node as soon as its volumes were healthy, and demanded that nothing be repaired. On a busy machine 4 MiB were, once, presumably since that node was still behind. | It first waits until the replicas are level. | Not yet reviewed |
+| `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` | It killed a node as soon as its volumes were healthy, and demanded that nothing be repaired. On a busy machine 4 MiB were, once, presumably since that node was still behind. | It first waits until the replicas are level. | A reviewer read it. It is as strict about what it is for: nothing may be repaired, every byte is read back, and no limit has changed. A current replica may lag, so the old demand was wrong. The wait is bounded, and comes before the kill, so it hides nothing that a restart loses. A node that lags is no longer killed at that step. That lag caused the one failure is likely, and not shown. |
