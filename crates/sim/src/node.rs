@@ -573,6 +573,14 @@ impl Node {
             && flaw.is_some_and(|it| it.extent == blocks.extent())
     }
 
+    /// Whether [`examine`](Self::examine) has left a flaw that its shard was not told of.
+    pub fn has_unheard_flaw(&self) -> bool {
+        self.damage_unheard.iter().any(|&(index, volume)| {
+            let store = self.shard(index).map(|it| it.store());
+            store.is_some_and(|it| it.state(volume).is_some() && it.flawed_extents(volume) > 0)
+        })
+    }
+
     /// Reads as the scrub would: the shard hears only of damage.
     pub fn scrub(&mut self, index: u16, volume: VolumeId, blocks: Blocks) {
         if let Some(store) = self.store_mut(index).filter(|store| store.state(volume).is_some()) {

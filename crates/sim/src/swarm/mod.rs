@@ -234,6 +234,7 @@ impl Swarm {
         {
             world = world.finish()?;
         } else if let Some(faults) = self.lasting_faults {
+            world.restart_after_unheard_flaws()?;
             faults.drill(&mut world, self.load)?;
             world = world.finish()?;
         }

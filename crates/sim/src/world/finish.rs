@@ -70,6 +70,18 @@ impl World {
         Ok(self)
     }
 
+    /// The last checks take the stores' events, so a shard learns of damage that they found only by
+    /// a restart. A run that goes on after them needs that.
+    pub fn restart_after_unheard_flaws(&mut self) -> Verdict {
+        let nodes = Vec::from_iter(self.node_pids().filter(|&it| self.node(it).has_unheard_flaw()));
+        for node in nodes {
+            self.inflict(Fault::Kill(node), ms(1));
+            self.run_for(ms(1500))?;
+            self.demand_repair()?;
+        }
+        Ok(())
+    }
+
     /// Heals all but one node, which is switched off, and demands progress of the rest. Its whole
     /// rack goes, if every volume is in three. That is promised only if each volume has been
     /// created, and no disk has lost anything. A disk that is `filled` beforehand may have writes
