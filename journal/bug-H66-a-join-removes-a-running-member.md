@@ -24,4 +24,4 @@ One of only two controllers can't be replaced under its name, since etcd needs b
 
 ## Review
 
-Not yet reviewed.
+A tester ran real joins with etcd. While the old member runs, the join is refused and nothing changes. A dead controller was replaced, and an old machine had its name back; each cluster then survived the loss of another controller. The same machine joined again while running, stopped, without credentials, with a peer down, and as the only controller; its data was never set aside.

@@ -22,4 +22,4 @@ H57 is as it was.
 
 ## Review
 
-Not yet reviewed.
+With the attempt at H57 undone, a tester reran both cases, which passed.

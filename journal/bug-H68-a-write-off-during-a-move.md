@@ -25,4 +25,4 @@ A drain or a write-off reads one more row for each move from or to its node. A w
 
 ## Review
 
-Not yet reviewed.
+A tester reran both cases and the two runs that first showed it, and all passed. With a replica being moved, its drive emptied, one voter behind and the only current one down, the write-off waited and a drain was refused, with and without reboots. It was approved once that voter returned, and nothing was lost. By reading, the list of volumes that a drain checks is unchanged.

@@ -22,4 +22,4 @@ A prefix in one field of that list.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case, which passed, as did a rebuild with live and stale snapshot exports on a host that was cut off. An agent from before the fix does not mark its snapshot exports, so a live one there now makes a rebuild with a node away count as incomplete (2 of 2).

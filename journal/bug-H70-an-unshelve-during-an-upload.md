@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case with real Cinder. The disks stay in one attachment, and the VM migrates. An upload on another host still loses its export at the unshelve, as it did before.

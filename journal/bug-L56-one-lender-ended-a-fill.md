@@ -28,4 +28,4 @@ A fill that lacks a lost block stalls while one of its source's three replicas i
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case on real processes (clone, clone afterwards, revert), and all three passed. After a salvage that left some 46 of 64 MiB lost, a clone, a revert and a clone whose source was deleted at once each ended its fill within 2 s, with no wrong read. With one of the source's replicas down, the clone stalled until that returned, as it did before the fix. The revert now stalls too, which is the cost recorded here; both ended once the node was back. A source that is erased while a clone fills was only read.

@@ -22,4 +22,4 @@ H65 is open.
 
 ## Review
 
-Not yet reviewed.
+With the attempt at H65 undone, a tester reran the case with a failing drive and with a slow one. The write was kept in both.

@@ -22,4 +22,4 @@ One more rebuild.
 
 ## Review
 
-Not yet reviewed.
+A tester reran both cases, which passed. After an accepted incomplete rebuild the catalog stayed current through restarts, and the salvaged history came back with its node. Stale exports of a detached owner, an aborted migration and a snapshot raised no false alarm. But if the absent node is removed and not revoked, and the catalog is rebuilt again, it is condemned at every sweep: H73.

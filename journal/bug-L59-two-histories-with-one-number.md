@@ -22,4 +22,4 @@ Histories' numbers have gaps.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case: the second salvage got the number 9, the attachment waited for its node, and its write was kept.

@@ -22,4 +22,4 @@ As W72's.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case. The salvage is refused, and names the replaced node.

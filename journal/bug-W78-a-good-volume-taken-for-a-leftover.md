@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case. With etcd down the import exits 7, with no advice to delete. With too few nodes it still says that the volume may be left, but only of a name that was free.

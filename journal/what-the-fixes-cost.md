@@ -73,7 +73,7 @@ Many fixes also changed a format or a message. Together those make version 18, t
 | L8, L14, L15, W2, W17, W58, W62, K20, H19 | More 503s and 409s. |
 | W1 | No migration after an incomplete rebuild that may lack a disk. |
 | W5 | An unknown volume stops calls until a rebuild. |
-| L55, L58 | Such a rebuild waits for the absent node, or needs a flag. |
+| L55, L58, H73 | Such a rebuild waits for the absent node, or needs a flag. |
 | W9, W45, W48, W67 | More drains are refused. |
 | L22, W13, W72, W76, W77 | Salvages need a flag more often. |
 | L34, W20, W31, W35, W50, K1 | More images, domains, backups, runs and drains fail or are refused. |
