@@ -133,7 +133,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [W70](bug-W70-the-cure-kills-a-guest-in-post-copy.md), [W71](bug-W71-a-guest-that-is-still-arriving.md), [W72](bug-W72-a-successor-answers-for-the-old-machine.md),
   [W73](bug-W73-no-doubts-without-a-catalog.md), [W74](bug-W74-an-import-leaves-an-empty-volume.md), [W75](bug-W75-a-given-up-call-makes-it-again.md),
   [W76](bug-W76-a-lone-voter-may-run-on.md), [W77](bug-W77-a-successor-of-a-node-that-is-left.md), [W78](bug-W78-a-good-volume-taken-for-a-leftover.md),
-  [W79](bug-W79-deleting-what-a-rebuild-left-out.md).
+  [W79](bug-W79-deleting-what-a-rebuild-left-out.md), [W80](bug-W80-a-removal-hides-a-salvage.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),

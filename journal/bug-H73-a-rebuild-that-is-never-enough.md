@@ -10,16 +10,16 @@ A rebuild does not wait for a removed node, but the sweep did.
 
 ## Fix
 
-The sweep does not either.
+The rebuild compares the hosts' exports with the logs if a removed node is away too. It is then incomplete, and the sweep leaves such an export alone.
 
 ## Tests
 
-`a_later_attachment_calls_for_no_more_rebuilds_once_the_absent_node_is_removed` failed without the fix.
+`a_rebuild_that_a_later_attachment_would_condemn_is_not_called_complete` failed without the fix.
 
 ## Cost
 
-Once the operator has given that node up and rebuilt again, the export of its history is closed.
+The status warns of an incomplete rebuild until that node is back or revoked.
 
 ## Review
 
-Not yet reviewed.
+A tester broke the first fix, which had the sweep pass over removed nodes: that is [W80](bug-W80-a-removal-hides-a-salvage.md). This one is that tester's proposal, and is not yet reviewed.

@@ -100,5 +100,5 @@ Many fixes also changed a format or a message. Together those make version 18, t
 | L18, W3, W8, W24, W33, W46, W59, K3, K11, K19, H20, H21, H30, H44, H47, H68, T10, T11 | A few more calls or seconds. |
 | L23, L27, L29, L30, L31, L37, W7, W25, W37, W42, W43, W47, W60, W61, W65, W69, K15, H27, H28, H36, H69 | A format or protocol change. |
 | **Nothing, or no fix** | |
-| L21, W29, W30, W36, W38, W41, W44, W52, W55, W56, W68, W70, W71, W73, K5, K12, K18, H25, H34, H38, H39, H42, H43, H45, H53, H59, H61, H64, H70, W78, T23, T31, T32 | No cost known. |
+| L21, W29, W30, W36, W38, W41, W44, W52, W55, W56, W68, W70, W71, W73, K5, K12, K18, H25, H34, H38, H39, H42, H43, H45, H53, H59, H61, H64, H70, W78, W80, T23, T31, T32 | No cost known. |
 | W53, W66, W79, H57, H58, H63, H65, H71, T9, T17, T22, T24 | No fix, so no cost. |

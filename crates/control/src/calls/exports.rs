@@ -231,7 +231,7 @@ impl Controller {
                 && !export.is_of_snapshot()
                 && grant.generation > state.ownership.highest
                 && let Some(Rebuilt { report, unlisted, .. }) = self.catalog.get("").await?
-                && self.fleet.roster().nodes_in_use().any(|node| unlisted.contains(&node.id()))
+                && !unlisted.is_empty()
                 && grant.generation.0 <= report.ids_above
             {
                 let why = format!("a host has a later attachment of volume {name}");

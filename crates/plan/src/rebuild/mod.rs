@@ -264,7 +264,8 @@ impl Survey {
         }
         let rests_on_hosts = missing.is_empty() && roster.absent().next().is_none();
         missing.extend(self.unknown_exports(&volumes));
-        if absent > 0 {
+        // A removed node counts too, as it does when a host's exports are swept.
+        if roster.unlisted().next().is_some() {
             missing.extend(self.later_exports(&volumes));
         }
         let mut attachments = attachments::gather(&volumes, sockets, &mut notes);
