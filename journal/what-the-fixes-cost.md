@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It compares f5624b6, before the [fixes of bugs](README.md#bugs), with b8ce54a. The few fixes after that are in the table by id, and not in the measurements.
+Current. It compares f5624b6, before the [fixes of bugs](README.md#bugs), with b8ce54a, and [then with e2a3a61](#after-the-last-fixes), which lacks only H73's.
 
 ## Speed
 
@@ -46,6 +46,22 @@ print(*sys.argv[1:], "p50_us", r["write_us"]["p50"], "p99_us", r["write_us"]["p9
 done
 cat out/summary
 ```
+
+## After the last fixes
+
+The same, on another machine of that kind. Each figure is the median of three runs, with the worst in bold.
+
+| | f5624b6 | e2a3a61 |
+| --- | --- | --- |
+| The drain on disk: IOPS for each busy core | 2,301, **2,240** | 2,107, **2,046** |
+| Write p99, ms | 736, **1,351** | 2,320, **3,387** |
+| The drain in memory: IOPS for each busy core | 2,131, **1,979** | 1,925, **1,903** |
+| Write p99, ms | 2.90, **5.44** | 3.41, **3.57** |
+| `node-crash.toml` in memory: longest stall, ms | 25, **36** | 35, **35** |
+| `rack-silent.toml` in memory: longest stall, ms | 271, **272** | 271, **272** |
+
+No run had a violation, an error or a stray change of target. **The p99 on disk was three times as long this time,** and the longest stall there was 7.2 s against 4.4 s.
+Its ranges overlap, at 8 to 1,351 ms and 561 to 3,387 ms, and the first comparison went the other way. So these runs neither show a cost there, nor rule one out.
 
 ## By id
 
