@@ -18,7 +18,18 @@ impl Version {
     const FIRST: Self = Self(18);
     /// The oldest that a cluster may be at, for this build to run in it.
     pub const OLDEST: Self = Self(18);
-    pub const NEWEST: Self = Self(18);
+    pub const NEWEST: Self = Self(19);
+
+    /// A migration's hold on the destination's writes is in the volume's log.
+    pub const LOGGED_HOLDS: Self = Self(19);
+    /// A salvage makes a new volume from a remnant of the old one.
+    pub const REMNANTS: Self = Self(19);
+    /// Membership is one signed roster, and a catalog is rebuilt from all of its nodes.
+    pub const ROSTER: Self = Self(19);
+    /// Nodes report the room that is promised to copies under way.
+    pub const RESERVED_ROOM: Self = Self(19);
+    /// Zeros can keep their space.
+    pub const KEPT_ZEROS: Self = Self(19);
 }
 
 thread_local! {
