@@ -4,7 +4,8 @@
 //! checksum, and so reach the decoders behind. Then the store may believe anything, but must not
 //! crash while it opens. Without that, it must serve only what was written.
 
-use baton_core::store::{Store, StoreEvent};
+use baton_core::store::StoreEvent;
+use baton_core::store::prelude::*;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Blocks, Time, checksum};
 use baton_sim::{Dice, Image, Model, SimDisk, SimQueue, ms};

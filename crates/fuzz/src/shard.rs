@@ -4,7 +4,7 @@
 //! a volume that it doesn't hold. Another node is trusted to tell the truth, but even its nonsense
 //! must not bring a shard down.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::{Message, Party};
 use bytes::{Buf, BufMut};
 

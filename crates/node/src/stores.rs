@@ -11,7 +11,7 @@ use std::panic::resume_unwind;
 use std::time::Duration;
 use std::{io, thread};
 
-use baton_core::store::Store as _;
+use baton_core::store::prelude::*;
 use baton_net::{Credentials, entropy, now};
 use baton_proto::admin::WriteOff;
 use baton_store::drive::{FileDevice, FileQueue};

@@ -8,6 +8,7 @@ use std::error::Error;
 use std::io;
 
 use baton_core::shard::{Bookmark, Memory, Shard};
+use baton_core::store::prelude::*;
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::admin::Held;
 use baton_proto::health::TcpSample;

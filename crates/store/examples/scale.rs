@@ -15,7 +15,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use baton_core::store::{Store, Vote};
+use baton_core::store::Vote;
+use baton_core::store::prelude::*;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::{
     Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Payload, RackId,

@@ -3,7 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use baton_core::store::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
+use baton_core::store::{Capacity, Fills, Flaws, Logs, Reads, ShardRecord, Turns, Volumes};
+use baton_core::store::{DriveSample, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
 use baton_proto::planted::Bug;
@@ -167,7 +168,7 @@ impl<Q: Queue> ShardStore<Q> {
     }
 }
 
-impl<Q: Queue> Store for ShardStore<Q> {
+impl<Q: Queue> ShardRecord for ShardStore<Q> {
     fn version(&self) -> Version {
         self.engine.lease().version()
     }
@@ -199,22 +200,15 @@ impl<Q: Queue> Store for ShardStore<Q> {
     fn sync(&mut self) -> Position {
         self.engine.log_mut().sync()
     }
+}
 
+impl<Q: Queue> Volumes for ShardStore<Q> {
     fn volumes(&self) -> Vec<VolumeId> {
         self.engine.index().volumes().map(|(id, _)| id).collect()
     }
 
     fn state(&self, volume: VolumeId) -> Option<&State> {
         self.engine.index().get(volume).map(|volume| &volume.replica().state)
-    }
-
-    fn vote(&self, volume: VolumeId) -> Vote {
-        self.volume(volume).replica().vote
-    }
-
-    fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position {
-        assert!(self.state(volume).is_some(), "the store has no {volume}");
-        self.record_and_sync(Change::Vote { volume, vote })
     }
 
     fn install(
@@ -263,6 +257,17 @@ impl<Q: Queue> Store for ShardStore<Q> {
     fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId> {
         self.engine.index().deleted(after).take(limit).collect()
     }
+}
+
+impl<Q: Queue> Logs for ShardStore<Q> {
+    fn vote(&self, volume: VolumeId) -> Vote {
+        self.volume(volume).replica().vote
+    }
+
+    fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position {
+        assert!(self.state(volume).is_some(), "the store has no {volume}");
+        self.record_and_sync(Change::Vote { volume, vote })
+    }
 
     fn unapplied(&self, volume: VolumeId) -> Vec<Entry> {
         let key = self.engine.sum_key();
@@ -286,7 +291,9 @@ impl<Q: Queue> Store for ShardStore<Q> {
         }
         outcome
     }
+}
 
+impl<Q: Queue> Reads for ShardStore<Q> {
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks) {
         assert!(blocks.in_one_extent(), "a read lies within one extent");
         self.jobs.start(
@@ -310,16 +317,6 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.jobs.start(&mut self.engine, key(volume, blocks.extent()), task);
     }
 
-    fn gather_snapshot(
-        &mut self,
-        ticket: Ticket,
-        volume: VolumeId,
-        id: SnapshotId,
-        extent: Extent,
-    ) {
-        self.jobs.start(&mut self.engine, key(volume, extent), Task::GatherSnapshot(ticket, id));
-    }
-
     fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks> {
         self.volume(volume).allocated(blocks, snapshot.index + 1)
     }
@@ -340,22 +337,6 @@ impl<Q: Queue> Store for ShardStore<Q> {
     fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>) {
         let (blocks, next) = self.volume(volume).held_alone(of.index, from);
         (bytes(blocks), next)
-    }
-
-    fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
-        self.volume(volume).replica().flaws.unfilled().range(from..).next()
-    }
-
-    fn unfilled_extents(&self, volume: VolumeId) -> u64 {
-        self.volume(volume).replica().flaws.unfilled().len()
-    }
-
-    fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
-        self.merge(ticket, volume, self.patch_of_origin(volume, extent, blocks));
-    }
-
-    fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
-        self.jobs.keep(volume, self.patch_of_origin(volume, extent, blocks));
     }
 
     fn read_as_filled(
@@ -387,7 +368,37 @@ impl<Q: Queue> Store for ShardStore<Q> {
         let (units, next) = self.volume(volume).growth_by_revert(to.index, from);
         (units * UNIT_BYTES as i64, next)
     }
+}
 
+impl<Q: Queue> Fills for ShardStore<Q> {
+    fn gather_snapshot(
+        &mut self,
+        ticket: Ticket,
+        volume: VolumeId,
+        id: SnapshotId,
+        extent: Extent,
+    ) {
+        self.jobs.start(&mut self.engine, key(volume, extent), Task::GatherSnapshot(ticket, id));
+    }
+
+    fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
+        self.volume(volume).replica().flaws.unfilled().range(from..).next()
+    }
+
+    fn unfilled_extents(&self, volume: VolumeId) -> u64 {
+        self.volume(volume).replica().flaws.unfilled().len()
+    }
+
+    fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
+        self.merge(ticket, volume, self.patch_of_origin(volume, extent, blocks));
+    }
+
+    fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
+        self.jobs.keep(volume, self.patch_of_origin(volume, extent, blocks));
+    }
+}
+
+impl<Q: Queue> Flaws for ShardStore<Q> {
     fn has_gaps(&self, volume: VolumeId) -> bool {
         self.volume(volume).replica().flaws.has_any_gap()
     }
@@ -452,7 +463,9 @@ impl<Q: Queue> Store for ShardStore<Q> {
             self.engine.record(Change::Trim { volume, blocks, version });
         }
     }
+}
 
+impl<Q: Queue> Turns for ShardStore<Q> {
     fn poll_event(&mut self, now: Time) -> Option<StoreEvent> {
         self.engine.io_mut().set_time(now);
         while !self.jobs.has_events() {
@@ -488,7 +501,9 @@ impl<Q: Queue> Store for ShardStore<Q> {
     fn poll_timeout(&self) -> Option<Time> {
         Some(if self.jobs.has_events() { Time(0) } else { self.wake_at })
     }
+}
 
+impl<Q: Queue> Capacity for ShardStore<Q> {
     fn health(&self, now: Time) -> Health {
         let blocked_for = self.blocked_since.map(|since| now - since).unwrap_or_default();
         let flush_us = self.engine.log().flush_time(now).max(blocked_for).as_micros();

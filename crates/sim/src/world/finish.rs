@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, Time, VolumeCopy, VolumeId};
 use baton_store::DriveState;

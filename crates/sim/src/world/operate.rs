@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_core::agent::DiskKey;
 use baton_core::shard::{Memory, Shard};
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_plan::cluster::Cause;
 use baton_plan::moves::is_vacated;
 use baton_proto::admin::{Command, Limits};

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::{Answer, Blocks, Extent, Message, Op, Refusal, Time, VolumeId};
 

@@ -1,6 +1,6 @@
 //! Salvage, by the controller's own decisions, and a drill that ends with nothing lost.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_plan::salvage::{Filter, Found, Refusal, choose};
 use baton_proto::{Op, Record, ReplicaId, Stamp, VolumeId};
 

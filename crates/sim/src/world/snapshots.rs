@@ -1,6 +1,6 @@
 //! Snapshots, clones and reverts: what an operator can do, and what is demanded of them in the end.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::PeerMessage;
 use baton_proto::{Blocks, Message, Snapshot, SnapshotId, VolumeId};

@@ -1,6 +1,6 @@
 //! Disks that are rotten, or fail some reads or writes.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_sim::{Ailments, Fault, Kind, Verb};
 
 use super::disks::fill;

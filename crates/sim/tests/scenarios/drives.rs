@@ -1,6 +1,6 @@
 //! One drive of a node's several: lost, old, dead, added or drained. And power cuts in write-back.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::DiskId;
 use baton_proto::planted::Bug;
 use baton_sim::{Ailments, Bay, Fault, Verb};

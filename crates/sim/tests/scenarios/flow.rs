@@ -1,7 +1,7 @@
 //! What the scheduler promises when there is no overload: distance costs one round trip, a bad
 //! follower costs nothing, and repair takes what is left.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_sim::{Ailments, Fault, Verb};
 use baton_store::Config;
 

@@ -1,6 +1,6 @@
 //! A volume that was created while one of its three nodes was away.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_sim::{Fault, Verb};
 
 use super::*;

@@ -1,6 +1,6 @@
 //! Disks that are full.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::peer::Space;
 use baton_sim::{Ailments, Fault, Plan, Verb};
 

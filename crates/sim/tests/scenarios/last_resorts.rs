@@ -1,6 +1,6 @@
 //! Beyond the promises: an old disk that no witness can tell, and volumes with no majority left.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::admin::Command;
 use baton_sim::{Ailments, Fault, Kind, Plan, Verb};
 

@@ -1,6 +1,6 @@
 //! More than the cluster can serve.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::HostId;
 use baton_proto::health::Symptom;
 use baton_sim::{Ailments, Fault, Verb};

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::MemberRole;
 use baton_proto::planted::Bug;
 use baton_sim::{Ailments, Fault, Kind, Verb};

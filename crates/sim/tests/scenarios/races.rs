@@ -1,6 +1,6 @@
 //! Races too narrow for the swarm to meet often. The checkers judge most of them by themselves.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::{MemberRole, Record, State};
 use baton_sim::{Ailments, Fault, Kind, Verb, shard_of};
 

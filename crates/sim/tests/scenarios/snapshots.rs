@@ -1,6 +1,6 @@
 //! Snapshots, clones and reverts.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::limits::SNAPSHOTS_MAX;
 use baton_proto::peer::Space;
 use baton_proto::planted::Bug;

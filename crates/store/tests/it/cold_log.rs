@@ -1,6 +1,7 @@
 //! Scattered survivors, which go to the cold log and not home.
 
-use baton_core::store::{Flawed, Store};
+use baton_core::store::Flawed;
+use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_proto::peer::Space;
 use baton_store::{Config, DriveState};
@@ -35,7 +36,7 @@ impl Scattered {
     fn overwrite(&mut self, count: u32) {
         for _ in 0..count {
             let (first, fill) = (self.random.random_range(0..BLOCKS), self.random.random::<u32>());
-            self.rig.wait_until("room in the log", Store::takes_writes);
+            self.rig.wait_until("room in the log", |store| store.takes_writes());
             self.rig.commit(VOLUME, Blocks { first, count: 1 }, fill.into());
             self.fills[first as usize] = fill.into();
         }
@@ -128,7 +129,7 @@ fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_
         rig.drive().size_bytes = size_bytes;
         let mut first = BLOCKS;
         while rig.store.health(rig.now).space < Space::Scarce {
-            rig.wait_until("room in the log", Store::takes_writes);
+            rig.wait_until("room in the log", |store| store.takes_writes());
             for _ in 0..burst {
                 if rig.store.takes_writes() {
                     rig.write(VOLUME, Blocks { first, count }, 1);
@@ -139,7 +140,7 @@ fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_
         }
         rig.zero(VOLUME, Blocks { first: BLOCKS, count: first });
         rig.flush();
-        rig.wait_until("room in the log", Store::takes_writes);
+        rig.wait_until("room in the log", |store| store.takes_writes());
         it.rig = it.rig.lose_power();
         assert_eq!(it.refused(), 0);
     }

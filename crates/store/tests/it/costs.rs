@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, Payload, Record, VolumeId};
@@ -153,7 +153,7 @@ impl Trial {
     }
 
     fn write(&mut self, first: u64, count: u64) {
-        self.rig.wait_until("room in the log", Store::takes_writes);
+        self.rig.wait_until("room in the log", |store| store.takes_writes());
         assert_eq!(self.rig.store.health(self.rig.now).space, Space::Ample);
         let (data, sums) = (
             self.zeros.data.slice(..count as usize * BLOCK_BYTES),

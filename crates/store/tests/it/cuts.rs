@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_core::shard::Shard;
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::peer::{Heartbeat, PeerMessage};
 use baton_proto::{BootId, DiskId, Mark, Message, NodeId, Party, Position, ShardId};
 use baton_proto::{Time, VolumeId};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use baton_core::store::{Flawed, Store, StoreEvent, Vote};
+use baton_core::store::prelude::*;
+use baton_core::store::{Flawed, StoreEvent, Vote};
 use baton_proto::peer::Want;
 use baton_proto::{Blocks, Payload, Record, ReplicaId, VolumeId};
 use baton_store::{Config, PoolError};

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
 use baton_store::drive::{Buffer, FileDevice, FileQueue, Operation, Queue, Slowdown};

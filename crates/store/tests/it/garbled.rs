@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use baton_core::store::{Flawed, Store};
+use baton_core::store::Flawed;
+use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Content, PatchBlock, Want};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::{Blocks, VolumeId};
 use baton_store::drive::DEVICE_BYTES_MAX;
 use baton_store::{Config, DriveState, Pool, Replayed, Roster};

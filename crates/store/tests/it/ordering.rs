@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use baton_core::store::{Store, StoreEvent};
+use baton_core::store::StoreEvent;
+use baton_core::store::prelude::*;
 use baton_proto::peer::{Content, Patch, PatchBlock, Want};
 use baton_proto::{Blocks, Outcome, Record, VolumeId};
 use baton_store::drive::Operation;

@@ -1,6 +1,6 @@
 //! A node gives up nothing of its own copy unasked, whatever its drives do at a start.
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_store::drive::FileDevice;
 use baton_store::{Config, Lack, Pool, PoolError, Replayed, Roster};

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_core::store::{Flawed, Store};
+use baton_core::store::Flawed;
+use baton_core::store::prelude::*;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::{Config, DriveState, Pool, PoolError, Replayed, Roster};

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_core::store::{Store, StoreEvent, Ticket, Vote};
+use baton_core::store::prelude::*;
+use baton_core::store::{StoreEvent, Ticket, Vote};
 use baton_proto::peer::{Content, Patch, PatchBlock, Want};
 use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Position, ReplicaId, VolumeId};
 use baton_store::Config;

@@ -1,6 +1,7 @@
 //! What salvage needs of a store: a copy under another id, and an end to gaps that nobody can fill.
 
-use baton_core::store::{Store, Vote};
+use baton_core::store::Vote;
+use baton_core::store::prelude::*;
 use baton_proto::peer::Patch;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 

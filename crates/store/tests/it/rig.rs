@@ -4,7 +4,8 @@ use std::cell::RefMut;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use baton_core::store::{Flawed, Store, StoreEvent, Ticket, Vote};
+use baton_core::store::prelude::*;
+use baton_core::store::{Flawed, StoreEvent, Ticket, Vote};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Want};
 use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId, RackId};

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use baton_core::store::{Store, Vote};
+use baton_core::store::Vote;
+use baton_core::store::prelude::*;
 use baton_proto::{Blocks, Epoch, Outcome, Record, ReplicaId, SnapshotId, Take, Version};
 use baton_proto::{VolumeId, Writer};
 use baton_store::Config;
@@ -86,7 +87,7 @@ fn make(folder: &Path) {
             assert_eq!(rig.store.apply(VOLUME), Outcome::Applied);
         }
         records += 1;
-        rig.wait_until("room in the log", Store::takes_writes);
+        rig.wait_until("room in the log", |store| store.takes_writes());
         rig.store.append(VOLUME, entry(rig.next_index(VOLUME), record));
         rig.flush();
     }

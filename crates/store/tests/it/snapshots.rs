@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_core::store::{Store, Vote};
+use baton_core::store::Vote;
+use baton_core::store::prelude::*;
 use baton_proto::peer::{Content, Space, Want};
 use baton_proto::{Blocks, Generation, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
 use baton_proto::{DiskId, NodeId, RackId, ShardId, State, Take, VolumeId, Writer};
@@ -38,7 +39,7 @@ impl Volume {
     }
 
     fn commit(&mut self, record: Record) -> Index {
-        self.rig.wait_until("room in the log", Store::takes_writes);
+        self.rig.wait_until("room in the log", |store| store.takes_writes());
         let index = self.rig.next_index(VOLUME);
         self.rig.store.append(VOLUME, entry(index, record));
         assert_eq!(self.rig.store.apply(VOLUME), Outcome::Applied);

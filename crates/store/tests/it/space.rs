@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::peer::{Content, Patch, PatchBlock, Space, Want};
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
@@ -65,7 +65,7 @@ impl Filled {
     }
 
     fn write_unflushed(&mut self, number: usize) {
-        self.rig.wait_until("room in the log", Store::takes_writes);
+        self.rig.wait_until("room in the log", |store| store.takes_writes());
         self.last_fill += 100;
         self.fills.resize(self.fills.len().max(number + 1), 0);
         self.fills[number] = self.last_fill;

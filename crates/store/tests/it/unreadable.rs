@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_core::store::{Flawed, Store, Vote};
+use baton_core::store::prelude::*;
+use baton_core::store::{Flawed, Vote};
 use baton_proto::peer::{Content, Want};
 use baton_proto::{Blocks, Payload};
 use baton_store::Config;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId};
 

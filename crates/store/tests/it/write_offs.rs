@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_core::store::Store;
+use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_store::drive::Operation;
 use baton_store::{Config, DriveState, Lack, Pool, Replayed, Roster};
