@@ -96,7 +96,7 @@ pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot:
         group.log().get(index).is_some_and(|e| state.epoch_at(index) == Some(e.stamp.epoch))
     };
     if let Some(committed) = (group.committed() + 1..).take_while(agrees).last() {
-        group.raft.raft_log.commit_to(committed);
+        group.commit_to(committed);
     }
     group.apply_up_to(cx, Index::MAX);
 

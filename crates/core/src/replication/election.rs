@@ -13,7 +13,6 @@ use baton_proto::health::{Diagnosis, Symptom, Verdict};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 use baton_proto::peer::{Body, Envelope, Health, Round, Space, VoteRequest};
 use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
-use raft::StateRole;
 use rustc_hash::FxBuildHasher;
 
 use super::group::Group;
@@ -320,7 +319,7 @@ impl Election {
         if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
                 cx.await_steady_peers(group.volume);
-                if group.raft.promotable() && group.reaches_majority(cx, |_| true) {
+                if group.is_eligible() && group.reaches_majority(cx, |_| true) {
                     group.wake_after(cx, LASTING / 2);
                 }
             }
@@ -333,13 +332,13 @@ impl Election {
             || if is_urgent { cx.now } else { cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME) };
         let at = *self.stand_at.get_or_insert_with(choose);
         group.wake_by(cx, at.max(self.patient_until));
-        if group.raft.state == StateRole::Candidate && self.repeat_at < self.patient_until {
+        if group.is_candidate() && self.repeat_at < self.patient_until {
             group.wake_by(cx, self.repeat_at);
         }
     }
 
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
-        if group.raft.state == StateRole::Candidate && self.repeat_at <= cx.now {
+        if group.is_candidate() && self.repeat_at <= cx.now {
             self.repeat_at = cx.now + LASTING / 2;
             group.repeat_vote_request(cx);
         }
@@ -387,8 +386,8 @@ impl Election {
             return false;
         }
         if group.log().last() <= request.last {
-            if group.raft.state == StateRole::PreCandidate {
-                group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
+            if group.is_pre_candidate() {
+                group.follow_nobody(cx, group.epoch());
             }
             self.candidate = None;
             self.be_patient(cx, group);
@@ -405,7 +404,7 @@ impl Election {
         round: Round,
         granted: bool,
     ) -> bool {
-        let is_ours = group.raft.state == StateRole::Candidate && epoch == group.epoch();
+        let is_ours = group.is_candidate() && epoch == group.epoch();
         let may_win = group.has_majority(|it| it.id != voter && cx.peers.reach(it).is_some());
         if is_ours && round == Round::Vote && !granted && !may_win {
             self.patient_until = self.patient_until.min(cx.jittered(JITTER..=ELECTION_TIME));
@@ -435,7 +434,7 @@ impl Election {
             self.target(cx, group).is_none() || (group.repaired && self.wants_target(cx, group));
         !group.leads()
             && may_stand
-            && group.raft.promotable()
+            && group.is_eligible()
             && group.log().last() >= group.bar
             && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))
     }
@@ -484,7 +483,7 @@ impl Election {
             None => Cause::NoTarget,
         };
         // A lone voter wins on the spot, and the library wants a leader's log flushed.
-        let is_flushed = group.raft.raft_log.persisted == group.log().last().index;
+        let is_flushed = group.is_flushed();
         if is_flushed || group.other_voters().next().is_some() {
             group.stand(cx);
         }

@@ -4,7 +4,6 @@
 use baton_proto::limits::SILENCE;
 use baton_proto::peer::{Body, Envelope, Gleaned, Recalled, Round, Space, VoteRequest};
 use baton_proto::{Blocks, Entry, Index, Member, MemberRole, Record, ReplicaId, ShardId, Stamp};
-use raft::StateRole;
 
 use super::doubt::{self, Doubt};
 use super::group::Group;
@@ -22,10 +21,10 @@ impl Replica {
             self.check_vouchers(cx, caller);
         }
         if self.is_active() && (cx.identity.has_faced(caller) || !makes_majority(&envelope.body)) {
-            let was_candidate = self.group.raft.state == StateRole::Candidate;
+            let was_candidate = self.group.is_candidate();
             self.group.sender = Some((envelope.from, sender));
             self.dispatch(cx, sender, envelope);
-            if !was_candidate && self.group.raft.state == StateRole::Candidate {
+            if !was_candidate && self.group.is_candidate() {
                 self.election.be_patient(cx, &self.group);
             }
             self.settle(cx);
@@ -43,7 +42,7 @@ impl Replica {
                 }
                 group.sender = Some((envelope.from, sender));
                 if envelope.epoch > group.epoch() {
-                    group.follow(cx, envelope.epoch, ReplicaId(raft::INVALID_ID));
+                    group.follow_nobody(cx, envelope.epoch);
                 }
                 match target.as_mut().filter(|target| target.still_leads(group)) {
                     Some(target) => target.handle_recall(cx, group, envelope.from, recall),

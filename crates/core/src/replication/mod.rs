@@ -15,7 +15,6 @@ mod election;
 mod gleaning;
 mod group;
 mod inbox;
-mod log;
 mod reconfiguration;
 mod repair;
 mod source;

@@ -422,7 +422,7 @@ impl Repair {
         let unasked = unasked.filter_map(|peer| Some((peer, cx.peers.reach(peer)?)));
         // Of the healthy shards, the target's is the surest to have applied all that we lack.
         let best = unasked.min_by_key(|(member, peer)| {
-            (is_learner(member), peer.verdict().is_slow(), member.id.0 != group.raft.leader_id)
+            (is_learner(member), peer.verdict().is_slow(), !group.is_led_by(member.id))
         });
         if let Some(from) = best.map(|(member, _)| member.id) {
             job.asked.push(from);

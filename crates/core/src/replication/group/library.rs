@@ -12,9 +12,9 @@ use raft::eraftpb::{ConfState, MessageType};
 use raft::{Raft, RaftState};
 
 use super::Group;
+use super::log::{Log, outline};
 use crate::context::Context;
 use crate::replication::Fate;
-use crate::replication::log::{Log, outline};
 use crate::store::Vote;
 
 static NO_LOGGER: LazyLock<slog::Logger> =
@@ -127,7 +127,7 @@ impl Group {
             && (self.committed() + 1..=committed.index).any(changes_members);
         if is_news {
             // The voters must not change in the middle of a count.
-            self.follow(cx, self.epoch(), ReplicaId(raft::INVALID_ID));
+            self.follow_nobody(cx, self.epoch());
             self.raft.raft_log.commit_to(committed.index);
         }
         is_news

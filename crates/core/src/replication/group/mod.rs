@@ -2,10 +2,12 @@
 //!
 //! The library decides terms, votes, log matching and commitment. It is never ticked: when to
 //! stand and when to resend follow from the shard's view of its peers, so an idle group costs
-//! nothing.
+//! nothing. No other module names the library, or touches its fields.
 
 mod library;
+mod log;
 mod outbox;
+mod progress;
 
 use std::time::Duration;
 
@@ -18,8 +20,9 @@ use baton_proto::{
 use baton_proto::{Grant, Pin, Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
+use self::log::{Log, outline};
+pub use self::progress::{Mode, Progress};
 use super::Fate;
-use super::log::{Log, outline};
 use crate::context::{Context, Held};
 use crate::peers::Peer;
 use crate::store::Vote;
@@ -28,7 +31,7 @@ use crate::tuning::{RECENT, on_the_heartbeat};
 pub struct Group {
     pub volume: VolumeId,
     pub me: ReplicaId,
-    pub raft: Raft<Log>,
+    raft: Raft<Log>,
     /// As of the applied entry.
     pub members: Vec<Member>,
     pub placed: [ShardId; REPLICAS],
@@ -101,12 +104,41 @@ impl Group {
         self.raft.state == StateRole::Leader
     }
 
+    /// It is asking whether it could win, and has not raised its epoch.
+    pub fn is_pre_candidate(&self) -> bool {
+        self.raft.state == StateRole::PreCandidate
+    }
+
+    pub fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
+    /// Whether it is a voter, and so may be elected.
+    pub fn is_eligible(&self) -> bool {
+        self.raft.promotable()
+    }
+
+    /// Whether this member is known to be the target in the present epoch.
+    pub fn is_led_by(&self, member: ReplicaId) -> bool {
+        self.raft.leader_id == member.0
+    }
+
+    /// Whether all of its log is on its disk.
+    pub fn is_flushed(&self) -> bool {
+        self.raft.raft_log.persisted == self.log().last().index
+    }
+
     pub fn log(&self) -> &Log {
         &self.raft.raft_log.store
     }
 
     pub fn committed(&self) -> Index {
         self.raft.raft_log.committed
+    }
+
+    /// Takes a snapshot's word that the log is committed up to this entry.
+    pub fn commit_to(&mut self, index: Index) {
+        self.raft.raft_log.commit_to(index);
     }
 
     /// The bytes of log that wait for a majority.
@@ -220,6 +252,11 @@ impl Group {
     pub fn follow(&mut self, cx: &mut Context, epoch: Epoch, target: ReplicaId) {
         self.raft.become_follower(epoch.0, target.0);
         self.save_vote(cx);
+    }
+
+    /// Becomes a follower that knows of no target.
+    pub fn follow_nobody(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.follow(cx, epoch, ReplicaId(raft::INVALID_ID));
     }
 
     /// Moves on to this epoch, if it is later, and gives no vote in it that is not on record.

@@ -22,8 +22,7 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, ReplicaId, Request, ShardId,
-    Time,
+    Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, Request, ShardId, Time,
 };
 
 pub use self::checks::check;
@@ -238,7 +237,7 @@ impl Target {
         }
         if !working && group.member(group.me).is_some_and(|me| !me.is_voter()) {
             // The voters that it still reaches may be a majority, and elect nobody while they follow it.
-            return group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
+            return group.follow_nobody(cx, group.epoch());
         }
         self.reshaping.due = true;
         self.watch_transfer(cx, group);

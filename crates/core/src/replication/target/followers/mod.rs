@@ -6,14 +6,13 @@ mod standing;
 
 use baton_proto::peer::{Body, Envelope};
 use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, Stamp, Time};
-use raft::{Progress, ProgressState};
 
 use self::lag::Lag;
 use self::standing::Standing;
 use crate::context::Context;
 use crate::flow::{Call, Class, Demand, QUEUED, Sender};
 use crate::peers::Life;
-use crate::replication::group::Group;
+use crate::replication::group::{Group, Mode, Progress};
 use crate::tuning::{ANSWER_TIME, on_the_heartbeat};
 
 /// What the target knows of another member, beyond the Raft library's progress.
@@ -180,7 +179,7 @@ impl Followers {
     ) -> bool {
         let sent_up_to = self.sent_up_to;
         let Some(follower) = self.get_mut(envelope.from) else { return false };
-        let (before, path) = (follower.progress(group).state, follower.sender.path());
+        let (before, path) = (follower.progress(group).mode, follower.sender.path());
         match &envelope.body {
             // The library goes by indexes alone below what a follower has committed.
             Body::Appended(answer) if group.has_diverged_from(cx, answer) => {
@@ -216,12 +215,12 @@ impl Followers {
                 }
                 was != (follower.repaired, follower.life, follower.lag.is_long(cx.now))
                     || was_whole != follower.is_whole
-                    || before != follower.progress(group).state
+                    || before != follower.progress(group).mode
             }
             &Body::Absent { applied } => {
                 cx.scheduler_mut().handle_refused(path, group.volume);
                 follower.applied = applied;
-                if before != ProgressState::Snapshot || applied < follower.snapshot_since {
+                if before != Mode::Snapshot || applied < follower.snapshot_since {
                     follower.send_snapshot(cx, group);
                 }
                 false
@@ -248,9 +247,7 @@ impl Followers {
         let matched = follower.progress(group).matched;
         let is_ours = group.epoch_at(cx, last.index) == Some(last.epoch);
         if matched > 0 && (last.index < matched || !is_ours) {
-            let progress = follower.progress_mut(group);
-            progress.matched = 0;
-            progress.become_probe();
+            group.forget_acknowledgements(id);
             (follower.applied, follower.repaired, follower.is_whole) = (0, false, false);
             cx.scheduler_mut().handle_refused(follower.sender.path(), group.volume);
             group.wake_after(cx, ANSWER_TIME);
@@ -284,7 +281,7 @@ impl Followers {
             // Until one has answered, we can't tell which extents it lacks.
             if follower.standing == Standing::Spared
                 && follower.life.is_some()
-                && follower.progress(group).next_idx <= group.applied
+                && follower.progress(group).next <= group.applied
             {
                 follower.send_snapshot(cx, group);
             }
@@ -296,7 +293,7 @@ impl Followers {
         let snapshots_changed_at = group.state(cx).snapshots.changed_at();
         for follower in &self.all {
             if follower.standing == Standing::Spared
-                && follower.progress(group).next_idx <= group.applied
+                && follower.progress(group).next <= group.applied
             {
                 group.tell(
                     cx,
@@ -314,7 +311,7 @@ impl Followers {
     /// Sends an append right now to this follower, or with `None` to each of them.
     pub fn remind(&mut self, cx: &mut Context, group: &mut Group, id: Option<ReplicaId>) {
         for follower in self.all.iter_mut().filter(|f| id.is_none_or(|id| id == f.member.id)) {
-            if follower.progress(group).state != ProgressState::Snapshot {
+            if follower.progress(group).mode != Mode::Snapshot {
                 follower.probe(cx, group);
             }
         }
@@ -345,7 +342,7 @@ impl Followers {
             Standing::Trailing => cx.budget().can_spare_log(),
             Standing::Away | Standing::Behind | Standing::Spared | Standing::Needed => false,
         });
-        awaited.map(|follower| follower.reached(group)).fold(group.committed(), Index::min)
+        awaited.map(|follower| follower.progress(group).reached).fold(group.committed(), Index::min)
     }
 
     fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
@@ -378,8 +375,8 @@ impl Follower {
         }
     }
 
-    pub fn progress<'a>(&self, group: &'a Group) -> &'a Progress {
-        group.raft.prs().get(self.member.id.0).expect("each member has a progress")
+    pub fn progress(&self, group: &Group) -> Progress {
+        group.progress(self.member.id)
     }
 
     pub fn applied(&self) -> Index {
@@ -403,19 +400,9 @@ impl Follower {
         }
     }
 
-    fn progress_mut<'a>(&self, group: &'a mut Group) -> &'a mut Progress {
-        group.raft.mut_prs().get_mut(self.member.id.0).expect("each member has a progress")
-    }
-
-    /// The last entry that it has, or has been sent a snapshot of.
-    fn reached(&self, group: &Group) -> Index {
-        let progress = self.progress(group);
-        progress.matched.max(progress.pending_snapshot)
-    }
-
     /// Whether it lacks more than it could be sent in one turn.
     fn has_turns_to_send(&self, cx: &Context, group: &Group) -> bool {
-        let (next, log) = (self.progress(group).next_idx, group.log());
+        let (next, log) = (self.progress(group).next, group.log());
         next < log.last().index && log.weight_after(next - 1) > cx.memory().turn_bytes()
     }
 }

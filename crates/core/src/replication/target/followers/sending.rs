@@ -4,13 +4,12 @@ use baton_proto::limits::APPEND_BYTES_MAX;
 use baton_proto::peer::{Body, CatchUp};
 use baton_proto::planted::Bug;
 use baton_proto::{Index, Time};
-use raft::ProgressState;
 
 use super::Follower;
 use super::standing::Standing;
 use crate::context::Context;
 use crate::flow::Demand;
-use crate::replication::group::Group;
+use crate::replication::group::{Group, Mode};
 use crate::tuning::{ANSWER_TIME, LASTING, backoff};
 
 impl Follower {
@@ -35,24 +34,12 @@ impl Follower {
     pub(super) fn probe(&mut self, cx: &mut Context, group: &mut Group) {
         (self.probed_at, self.floor_told) = (cx.now, group.floor);
         self.probes += 1;
-        let base = group.log().base();
-        let progress = self.progress_mut(group);
-        match progress.state {
-            ProgressState::Replicate if progress.ins.full() => progress.ins.free_first_one(),
-            ProgressState::Snapshot => progress.become_probe(),
-            _ => progress.resume(),
-        }
-        if progress.next_idx <= base {
-            // Its answer will say how much it has, and so what a snapshot must list.
-            progress.become_probe();
-            progress.next_idx = base + 1;
-        }
-        group.raft.send_append(self.member.id.0);
+        group.probe(self.member.id);
     }
 
     /// This turn's new entries are left for its end, to go together.
     pub(super) fn send_backlog(&mut self, cx: &mut Context, group: &mut Group, sent_up_to: Index) {
-        if self.progress(group).next_idx <= sent_up_to {
+        if self.progress(group).next <= sent_up_to {
             self.send_entries(cx, group);
         }
     }
@@ -66,10 +53,10 @@ impl Follower {
     /// Returns whether another may follow.
     fn send_append(&mut self, cx: &mut Context, group: &mut Group) -> bool {
         let (progress, log) = (self.progress(group), group.log());
-        if progress.is_paused() || progress.next_idx > log.last().index {
+        if progress.is_paused || progress.next > log.last().index {
             return false;
         }
-        let (first, is_idle) = (progress.next_idx, progress.next_idx == progress.matched + 1);
+        let (first, is_idle) = (progress.next, progress.next == progress.matched + 1);
         if first > log.base() && !log.is_write(first) {
             // A change of owner needs no credit.
             group.append_to(self.member.id, 0);
@@ -102,12 +89,11 @@ impl Follower {
     /// After an answer: sends a snapshot if the log no longer reaches back to what it needs.
     pub(super) fn catch_up(&mut self, cx: &mut Context, group: &mut Group) {
         let base = group.log().base();
-        let progress = self.progress_mut(group);
-        // A late rejection can take the library's `next_idx` below what is known to match.
-        progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        let needs_snapshot = match progress.state {
-            ProgressState::Snapshot => self.applied < self.snapshot_since,
-            _ => progress.next_idx <= base,
+        group.skip_what_matches(self.member.id);
+        let progress = self.progress(group);
+        let needs_snapshot = match progress.mode {
+            Mode::Snapshot => self.applied < self.snapshot_since,
+            _ => progress.next <= base,
         };
         let may_have_one = match self.standing {
             // It frees no room until it knows which of the volume's snapshots are kept.
@@ -130,7 +116,7 @@ impl Follower {
         }
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
         (self.repaired, self.is_whole, self.probed_at) = (false, false, cx.now);
-        self.progress_mut(group).become_snapshot(state.applied.index);
+        group.note_snapshot_sent(self.member.id, state.applied.index);
         group.tell(cx, self.member.id, Body::Snapshot(CatchUp { state, since, changed }));
         group.wake_after(cx, ANSWER_TIME);
     }

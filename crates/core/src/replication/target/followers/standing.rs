@@ -15,13 +15,12 @@ use std::time::Duration;
 
 use baton_proto::peer::{Health, Space};
 use baton_proto::{Member, is_quorum};
-use raft::ProgressState;
 
 use super::{Follower, Followers};
 use crate::context::Context;
 use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
-use crate::replication::group::Group;
+use crate::replication::group::{Group, Mode};
 use crate::tuning::{ANSWER_TIME, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,8 +111,8 @@ impl Followers {
             false => self.outrun(cx, group, path, delay),
         };
         if may_do_without {
-            let is_behind =
-                follower.reached(group) < group.log().base() && cx.scheduler().is_congested(path);
+            let is_behind = follower.progress(group).reached < group.log().base()
+                && cx.scheduler().is_congested(path);
             return if is_behind { Standing::Behind } else { Standing::Trailing };
         }
         let is_in_reach = |it: &Member| *it != follower.member && cx.peers.reach(it).is_some();
@@ -172,14 +171,16 @@ impl Follower {
     /// What its path takes, or what the replica itself has kept us waiting if that is more.
     pub(super) fn delay(&self, cx: &Context, group: &Group) -> Duration {
         let progress = self.progress(group);
-        let owes_answer =
-            progress.state != ProgressState::Replicate || progress.next_idx > progress.matched + 1;
+        let owes_answer = progress.mode != Mode::Replicate || progress.next > progress.matched + 1;
         let waited = if owes_answer { cx.now - self.waited_since } else { Duration::ZERO };
         cx.scheduler().delay(self.sender.path()).max(waited)
     }
 
     fn committed_backlog_bytes(&self, group: &Group) -> usize {
-        group.log().weight_after(self.reached(group)).saturating_sub(group.uncommitted_bytes())
+        group
+            .log()
+            .weight_after(self.progress(group).reached)
+            .saturating_sub(group.uncommitted_bytes())
     }
 
     fn is_short_of_room(&self, cx: &Context) -> bool {
