@@ -28,8 +28,6 @@ impl Version {
     pub const ROSTER: Self = Self(19);
     /// Nodes report the room that is promised to copies under way.
     pub const RESERVED_ROOM: Self = Self(19);
-    /// Zeros can keep their space.
-    pub const KEPT_ZEROS: Self = Self(19);
 }
 
 thread_local! {

@@ -257,7 +257,7 @@ impl Guest {
             Verb::Read => Io::Read { offset, length },
             Verb::Status => Io::Status { offset, length },
             Verb::Write => Io::Write { offset, data: stamped(id, volume, sectors.clone()) },
-            Verb::Trim => Io::Zero { offset, length },
+            Verb::Trim => Io::Zero { offset, length, keeps_space: false },
         };
         let operation = Operation { vm: self.vm, volume, sectors, author: self.author };
         logbook.trace.note(now, format_args!("guest #{id} {verb:?} {operation:?}"));

@@ -27,6 +27,8 @@ pub enum Io {
     Zero {
         offset: u64,
         length: u64,
+        /// Blocks that are allocated stay so.
+        keeps_space: bool,
     },
     /// Which of these bytes may hold data.
     Status {

@@ -7,12 +7,25 @@ use baton_proto::{Blocks, Payload};
 use bytes::{Bytes, BytesMut};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+static ZEROS: [u8; IO_BLOCKS_MAX as usize * BLOCK_BYTES] = [0; _];
+
+/// What a range of bytes is to hold.
+#[derive(Clone, Copy)]
+pub enum Contents<'a> {
+    Data(&'a Bytes),
+    /// Zeros that take space.
+    Zeros,
+    Hole,
+}
 
 /// What a write or a zeroing does to some blocks.
 pub enum Change {
     Write(Payload),
+    /// A write whose payload is made only when it is sent.
+    WriteZeros,
     Zero,
+    /// Becomes `WriteZeros` where the blocks are allocated, and `Zero` elsewhere.
+    ZeroInPlace,
     Partial(Partial),
 }
 
@@ -20,15 +33,22 @@ pub enum Change {
 pub struct Partial {
     at: usize,
     data: Bytes,
+    may_leave_hole: bool,
 }
 
 impl Partial {
-    /// The whole block, given what it holds now. `None` is zeros.
-    pub fn widen(&self, base: Option<&[u8]>) -> Payload {
-        let mut block = BytesMut::from(base.unwrap_or(&ZEROS));
+    /// The whole block, given what it holds now. In both, `None` is a hole.
+    pub fn widen(&self, base: Option<&[u8]>) -> Option<Payload> {
+        let mut block = BytesMut::from(base.unwrap_or(&ZEROS[..BLOCK_BYTES]));
         block[self.at..][..self.data.len()].copy_from_slice(&self.data);
-        Payload::new(block.freeze())
+        let is_hole = self.may_leave_hole && block == ZEROS[..BLOCK_BYTES];
+        (!is_hole).then(|| Payload::new(block.freeze()))
     }
+}
+
+/// For one piece at most.
+pub fn zeros(bytes: usize) -> Bytes {
+    Bytes::from_static(&ZEROS[..bytes])
 }
 
 /// The blocks to read for these bytes.
@@ -41,8 +61,8 @@ pub fn ranges(bytes: &Range<u64>) -> impl Iterator<Item = Blocks> + use<> {
     cut(covering(bytes), range_end)
 }
 
-/// The changes that put `data` in these bytes. `None` is zeros.
-pub fn changes(bytes: &Range<u64>, data: Option<&Bytes>, mut emit: impl FnMut(Blocks, Change)) {
+/// The changes that put `contents` in these bytes.
+pub fn changes(bytes: &Range<u64>, contents: Contents, mut emit: impl FnMut(Blocks, Change)) {
     let slice = |data: &Bytes, part: Range<u64>| {
         data.slice((part.start - bytes.start) as usize..(part.end - bytes.start) as usize)
     };
@@ -50,21 +70,23 @@ pub fn changes(bytes: &Range<u64>, data: Option<&Bytes>, mut emit: impl FnMut(Bl
     let whole_end = (bytes.end / BLOCK * BLOCK).max(whole_start);
 
     let whole = whole_start / BLOCK..whole_end / BLOCK;
-    match data {
-        Some(data) => cut(whole, io_end).for_each(|blocks| {
+    match contents {
+        Contents::Data(data) => cut(whole, io_end).for_each(|blocks| {
             emit(blocks, Change::Write(Payload::new(slice(data, bytes_of(blocks)))));
         }),
-        None => cut(whole, range_end).for_each(|blocks| emit(blocks, Change::Zero)),
+        Contents::Zeros => cut(whole, io_end).for_each(|blocks| emit(blocks, Change::WriteZeros)),
+        Contents::Hole => cut(whole, range_end).for_each(|blocks| emit(blocks, Change::Zero)),
     }
     for part in [bytes.start..whole_start, whole_end..bytes.end] {
         if !part.is_empty() {
             let blocks = Blocks { first: (part.start / BLOCK) as u32, count: 1 };
             let at = (part.start % BLOCK) as usize;
-            let data = match data {
-                Some(data) => slice(data, part),
-                None => Bytes::from_static(&ZEROS[..(part.end - part.start) as usize]),
+            let data = match contents {
+                Contents::Data(data) => slice(data, part),
+                Contents::Zeros | Contents::Hole => zeros((part.end - part.start) as usize),
             };
-            emit(blocks, Change::Partial(Partial { at, data }));
+            let may_leave_hole = matches!(contents, Contents::Hole);
+            emit(blocks, Change::Partial(Partial { at, data, may_leave_hole }));
         }
     }
 }

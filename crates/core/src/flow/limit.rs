@@ -40,6 +40,11 @@ impl RateLimit {
 
     pub fn charge(&mut self, now: Time, bytes: u64) {
         self.requests.charge(now, 1, self.limits.iops);
+        self.charge_bytes(now, bytes);
+    }
+
+    /// For a request whose size is known only after it has been let in.
+    pub fn charge_bytes(&mut self, now: Time, bytes: u64) {
         self.bytes.charge(now, bytes, self.limits.bytes_per_s);
     }
 }

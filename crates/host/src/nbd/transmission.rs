@@ -26,9 +26,10 @@ const SEND_DF: u16 = 1 << 7;
 const CAN_MULTI_CONN: u16 = 1 << 8;
 const SEND_FAST_ZERO: u16 = 1 << 11;
 
-/// FUA, NO_HOLE, DF, REQ_ONE and FAST_ZERO. Every write is durable, every volume thin, every reply
-/// one chunk and every zeroing fast, so only REQ_ONE changes anything.
+/// FUA, NO_HOLE, DF, REQ_ONE and FAST_ZERO. Every write is durable, every reply one chunk and no
+/// zeroing slower than a write, so only NO_HOLE and REQ_ONE change anything.
 const COMMAND_FLAGS: u16 = 0b1_1111;
+const COMMAND_FLAG_NO_HOLE: u16 = 1 << 1;
 const COMMAND_FLAG_REQ_ONE: u16 = 1 << 3;
 
 const CHUNK_FLAG_DONE: u16 = 1 << 0;
@@ -159,7 +160,11 @@ impl Terms {
             _ if !fits => Err(Errno::Inval),
             Command::Read => Ok(Io::Read { offset, length }),
             Command::Write => Ok(Io::Write { offset, data }),
-            Command::Trim | Command::WriteZeroes => Ok(Io::Zero { offset, length }),
+            Command::Trim => Ok(Io::Zero { offset, length, keeps_space: false }),
+            Command::WriteZeroes => {
+                let keeps_space = request.flags & COMMAND_FLAG_NO_HOLE != 0;
+                Ok(Io::Zero { offset, length, keeps_space })
+            }
             Command::BlockStatus if self.changes => {
                 Ok(Io::Changes { offset, length: status_bytes(request).end - offset })
             }

@@ -16,7 +16,7 @@ use rand::RngExt;
 use super::writes::{Sent, Write, leaves_doubt};
 use super::{Claim, Disk, Errand};
 use crate::agent::job::Part;
-use crate::agent::piece::{self, bytes_of, intersection};
+use crate::agent::piece::{self, Contents, bytes_of, intersection};
 use crate::agent::{Context, IoError, Standing};
 
 pub struct Session {
@@ -153,7 +153,7 @@ impl Disk {
                 self.jobs[job].is_retried |= was_refused;
                 let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
                 let retry = |blocks, change| self.writes.push_front(Write { job, blocks, change });
-                piece::changes(&bytes, None, retry);
+                piece::changes(&bytes, Contents::Hole, retry);
             } else {
                 self.jobs.finish_piece(cx, job, Err(error));
             }

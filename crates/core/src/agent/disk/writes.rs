@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
 use crate::agent::job::{JobKey, Part};
-use crate::agent::piece::{Change, Partial};
+use crate::agent::piece::{Change, Partial, zeros};
 use crate::agent::retransmit::Flight;
 use crate::agent::{Context, IoError, Standing};
 use crate::tuning::SMALL_REQUESTS_MAX;
@@ -68,6 +68,7 @@ impl Disk {
                 && self.session.is_open()
                 && !self.widening.iter().any(is_covered)
                 && !passes_edge
+                && !self.awaits_allocation
         };
         let Some(write) = self.writes.pop_front_if(may_go) else { return false };
         self.send_write(cx, write);
@@ -85,7 +86,7 @@ impl Disk {
         self.widening.retain(|&block| block != blocks.first);
         let was_read = base.is_ok();
         match base.and_then(|base| self.check_writable().map(|()| base)) {
-            Ok(base) => self.send_widened(job, blocks, partial.widen(Some(&base))),
+            Ok(base) => self.number(job, blocks, partial.widen(Some(&base))),
             // Another write was refused meanwhile.
             Err(IoError::NoSpace) if was_read && self.jobs[job].is_trim() => {
                 self.writes.push_front(Write { job, blocks, change: Change::Partial(partial) });
@@ -160,17 +161,16 @@ impl Disk {
     fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
         match change {
             Change::Write(payload) => self.number(job, blocks, Some(payload)),
+            Change::WriteZeros => {
+                self.number(job, blocks, Some(Payload::new(zeros(blocks.bytes()))))
+            }
             Change::Zero => self.number(job, blocks, None),
+            Change::ZeroInPlace => self.ask_allocation(job, blocks),
             Change::Partial(partial) => match self.base_in_flight(blocks.first) {
-                Some(base) => self.send_widened(job, blocks, partial.widen(base)),
+                Some(base) => self.number(job, blocks, partial.widen(base)),
                 None => self.start_widening(cx, job, blocks, partial),
             },
         }
-    }
-
-    fn send_widened(&mut self, job: JobKey, blocks: Blocks, whole: Payload) {
-        let leaves_nothing = self.jobs[job].is_trim() && whole.data.iter().all(|byte| *byte == 0);
-        self.number(job, blocks, (!leaves_nothing).then_some(whole));
     }
 
     /// Gives a piece the session's next number, and sends it. No `payload` is zeros.

@@ -7,6 +7,7 @@ mod sessions;
 mod snapshots;
 mod switch;
 mod writes;
+mod zeroing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -100,7 +100,7 @@ fn a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again()
     let mut story = Story::owner(1);
     let ahead = story.write(1, 0, 4 * KIB, 1);
     let refused = story.write(1, 4 * KIB, 4 * KIB, 2);
-    let trim = story.submit(1, Io::Zero { offset: MIB, length: MIB });
+    let trim = story.submit(1, Io::Zero { offset: MIB, length: MIB, keeps_space: false });
     let behind = story.write(1, 8 * KIB, 4 * KIB, 3);
     story.answer_one(1, NO_SPACE);
     let meanwhile = story.write(1, 12 * KIB, 4 * KIB, 4);
@@ -120,7 +120,8 @@ fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write
     story.write(1, 0, 12 * KIB, 1);
     story.serve();
     let refused = story.write(1, 0, 4 * KIB, 2);
-    let trim = story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024 });
+    let trim =
+        story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024, keeps_space: false });
     story.answer_one(0, NO_SPACE);
     let later = story.write(1, 4 * KIB, 4 * KIB, 3);
     story.serve_all();
@@ -133,7 +134,7 @@ fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write
 fn a_trims_refused_edge_gets_another_try_though_its_other_edge_was_behind_it() {
     let mut story = Story::owner(1);
     let write = story.write(1, 0, 8 * KIB, 1);
-    let trim = story.submit(1, Io::Zero { offset: 3584, length: 1024 });
+    let trim = story.submit(1, Io::Zero { offset: 3584, length: 1024, keeps_space: false });
     story.answer_one(1, NO_SPACE);
     story.serve_all();
     assert!(story.is_acknowledged(write) && story.is_acknowledged(trim));
@@ -146,7 +147,8 @@ fn a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing() {
     story.write(1, 0, 12 * KIB, 1);
     story.serve();
     let refused = story.write(1, 0, 4 * KIB, 2);
-    let trim = story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024 });
+    let trim =
+        story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024, keeps_space: false });
     let later = story.write(1, 4 * KIB, 4 * KIB, 3);
     story.answer_one(0, NO_SPACE);
     story.serve_all();
@@ -159,7 +161,7 @@ fn a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing() {
 fn a_trim_that_landed_behind_a_refused_write_is_not_tried_again_on_top_of_a_later_one() {
     let mut story = Story::owner(1);
     let refused = story.write(1, MIB, 4 * KIB, 1);
-    let trim = story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
+    let trim = story.submit(1, Io::Zero { offset: 0, length: 4 * KIB, keeps_space: false });
     let later = story.write(1, 0, 4 * KIB, 2);
     let copies = story.wire.clone();
     story.wire.truncate(1);
@@ -178,7 +180,7 @@ fn refused_and_taken_over(copies_land: bool) -> (Story, [u64; 2]) {
     story.write(1, 0, 8 * KIB, 1);
     story.serve();
     let write = story.write(1, 0, 4 * KIB, 2);
-    let trim = story.submit(1, Io::Zero { offset: 4 * KIB, length: 4 * KIB });
+    let trim = story.submit(1, Io::Zero { offset: 4 * KIB, length: 4 * KIB, keeps_space: false });
     let (to, zero) = story.wire.pop_back().unwrap();
     let copy = story.answer_one(0, NO_SPACE);
     for request in [copy, zero].iter().filter(|_| copies_land) {
@@ -208,7 +210,7 @@ fn a_refused_write_whose_copy_landed_before_the_switch_succeeds_and_so_does_the_
 fn a_refusal_for_room_that_arrives_after_the_fence_leaves_no_doubt_either() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
-    let trim = story.submit(1, Io::Zero { offset: MIB, length: MIB });
+    let trim = story.submit(1, Io::Zero { offset: MIB, length: MIB, keeps_space: false });
     let last = story.write(1, 4 * KIB, 4 * KIB, 2);
     for (to, request) in story.wire.clone().iter().take(2) {
         story.execute(*to, request);
@@ -285,7 +287,7 @@ fn the_edge_of_a_trim_is_not_starved_by_writes_that_keep_being_refused() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
     story.serve();
-    let trim = story.submit(1, Io::Zero { offset: 512, length: 512 });
+    let trim = story.submit(1, Io::Zero { offset: 512, length: 512, keeps_space: false });
     let mut write = story.write(1, MIB, 4 * KIB, 2);
     for _ in 0..30 {
         match &story.wire[0].1 {
@@ -307,7 +309,7 @@ fn an_edge_that_is_refused_twice_gives_up() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
     story.serve();
-    let trim = story.submit(1, Io::Zero { offset: 512, length: 512 });
+    let trim = story.submit(1, Io::Zero { offset: 512, length: 512, keeps_space: false });
     for _ in 0..2 {
         story.serve();
         story.answer_one(0, NO_SPACE);

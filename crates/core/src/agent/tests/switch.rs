@@ -20,7 +20,7 @@ fn the_switch_takes_two_commits_with_the_lead_volume_first() {
 #[test]
 fn a_write_to_any_disk_claims_them_all() {
     let mut story = Story::destination(3);
-    let trim = story.submit(3, Io::Zero { offset: 0, length: MIB });
+    let trim = story.submit(3, Io::Zero { offset: 0, length: MIB, keeps_space: false });
     assert_eq!(story.sent(), ["n1: v1 claim"]);
     story.serve();
     assert_eq!(story.sent(), ["n1: v2 claim", "n1: v3 claim", "n1: v3 zero#0 0+256"]);

@@ -39,7 +39,7 @@ fn a_partial_write_builds_on_the_latest_write_in_flight_or_on_a_trim() {
     let mut story = Story::owner(1);
     story.write(1, 0, 8 * KIB, 1);
     story.write(1, 4 * KIB, 512, 3);
-    story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
+    story.submit(1, Io::Zero { offset: 0, length: 4 * KIB, keeps_space: false });
     story.write(1, 3584, 1024, 2);
     story.serve();
     assert_eq!(story.sectors(1, 10), [0, 0, 0, 0, 0, 0, 0, 2, 2, 1]);
@@ -49,8 +49,8 @@ fn a_partial_write_builds_on_the_latest_write_in_flight_or_on_a_trim() {
 fn the_edge_of_a_trim_builds_on_a_trim_in_flight() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
-    story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
-    story.submit(1, Io::Zero { offset: 512, length: 512 });
+    story.submit(1, Io::Zero { offset: 0, length: 4 * KIB, keeps_space: false });
+    story.submit(1, Io::Zero { offset: 512, length: 512, keeps_space: false });
     story.serve();
     assert_eq!(story.sectors(1, 3), [0, 0, 0]);
 }
@@ -60,7 +60,7 @@ fn zeroing_part_of_a_block_keeps_the_rest() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
     story.serve();
-    story.submit(1, Io::Zero { offset: 512, length: 1024 });
+    story.submit(1, Io::Zero { offset: 512, length: 1024, keeps_space: false });
     story.serve_all();
     assert_eq!(story.sectors(1, 4), [1, 0, 0, 1]);
 }
@@ -127,7 +127,7 @@ fn overlapping_writes_land_in_order_however_messages_are_lost_repeated_or_reorde
             let byte = if rng.random_ratio(1, 5) { 0 } else { byte };
             expected[sectors].fill(byte);
             writes.push(match byte {
-                0 => story.submit(1, Io::Zero { offset, length }),
+                0 => story.submit(1, Io::Zero { offset, length, keeps_space: false }),
                 _ => story.write(1, offset, length, byte),
             });
             while !story.wire.is_empty() && rng.random_ratio(3, 4) {
