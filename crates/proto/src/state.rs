@@ -260,10 +260,19 @@ impl State {
         self.epochs_to_forget(before) >= EPOCHS_KEPT
     }
 
-    /// Whether the two have applied different entries under one index. That takes a lost majority.
+    /// Whether the two have applied different entries under one index, which takes a lost majority.
+    /// It is also true if one has outrun the other, since nothing then shows that they haven't.
     pub fn has_diverged_from(&self, other: &Self) -> bool {
         let index = self.applied.index.min(other.applied.index);
         self.epoch_at(index).zip(other.epoch_at(index)).is_some_and(|(ours, its)| ours != its)
+            || self.has_outrun(index)
+            || other.has_outrun(index)
+    }
+
+    /// Whether it has had to forget the epochs that a member needs which has applied up to `index`.
+    /// That member can't tell which of its entries were committed, so it must not catch up from here.
+    pub fn has_outrun(&self, index: Index) -> bool {
+        self.epochs.len() == EPOCHS_MAX && index < self.epochs[0].index
     }
 
     fn epochs_to_forget(&self, before: Index) -> usize {

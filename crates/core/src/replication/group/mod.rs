@@ -191,10 +191,11 @@ impl Group {
         self.log().stamp(index).map(|it| it.epoch).or_else(|| self.state(cx).epoch_at(index))
     }
 
-    /// Whether a follower has applied an entry that this target's log lacks.
+    /// Whether a follower has applied an entry that this target's log lacks, or can't be checked.
     pub fn has_diverged_from(&self, cx: &Context, answer: &Appended) -> bool {
         answer.applied > self.log().last().index
             || self.epoch_at(cx, answer.applied).is_some_and(|it| it != answer.applied_in)
+            || (answer.applied < self.log().base() && self.state(cx).has_outrun(answer.applied))
     }
 
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {
