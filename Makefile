@@ -12,7 +12,7 @@ else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
 $(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
 endif
 
-.PHONY: help build package demo test test-openstack check lint deny setup samples seal-samples rehearse compare
+.PHONY: help build package demo quick test test-openstack check lint deny setup samples seal-samples rehearse compare
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -29,8 +29,11 @@ demo: build ## Drain a small fleet under load, through a zombie host and a node 
 	@scripts/setup.sh demo
 	$(BATON) bench workloads/demo.toml
 
+quick: lint ## Lint, then run the fast tests of what has changed (since BASE, or the branch's start)
+	scripts/quick-tests $(BASE)
+
 test: lint ## Lint, then run every test, those with real clusters and guests included
-	scripts/next-build
+	scripts/last-release
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .
@@ -47,9 +50,10 @@ check: build ## Run the independent check of the promises (ARGS=--help for optio
 	@scripts/setup.sh check
 	python3 -m check --baton $(BATON) $(ARGS)
 
-lint: setup ## Check formatting, and run clippy with warnings denied
+lint: setup ## Check formatting, and run clippy, ruff and mypy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
+	scripts/lint-python
 
 deny: ## Check the dependencies' licences, sources and advisories
 	@scripts/setup.sh deny

@@ -16,10 +16,10 @@ test_packages=(
     libvirt-clients libvirt-daemon                    # the libvirt recipe
     chromium curl jq prometheus systemd               # what an operator uses
     etcd-client etcd-server                           # several controllers
-    git                                               # the upgrade test's second build
+    git                                               # the upgrade tests' older build
     fuse3                                             # a disk that loses power
     iproute2 nftables                                 # a port with the wrong MTU
-    python3                                           # the independent check
+    python3 python3-venv                              # the independent check, and its linters
 )
 openstack_packages=(python3 python3-dev python3-venv)
 rehearse_packages=(
@@ -29,6 +29,9 @@ compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-
 
 # The tests look for their guest's kernel here.
 kernel_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/guest-kernel
+
+python_linters=(ruff==0.17.9 mypy==2.5.0)
+linters_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/python-linters
 
 say() { echo "setup: $*" >&2; }
 fail() { say "$@"; exit 1; }
@@ -121,6 +124,14 @@ install_rust_tools() {
     cargo nextest --version &>/dev/null || cargo install --locked cargo-nextest@0.9.143
 }
 
+install_python_linters() {
+    [[ $(cat "$linters_dir/installed" 2>/dev/null) == "${python_linters[*]}" ]] && return
+    say "installing ${python_linters[*]} into $linters_dir"
+    python3 -m venv --clear "$linters_dir"
+    "$linters_dir/bin/pip" install --quiet --disable-pip-version-check "${python_linters[@]}"
+    echo "${python_linters[*]}" >"$linters_dir/installed"
+}
+
 command -v cargo >/dev/null || fail "Rust is missing; see https://rustup.rs"
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -138,6 +149,7 @@ test)
     install_packages "${build_packages[@]}" "${package_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
     fetch_guest_kernel
     install_rust_tools
+    install_python_linters
     ;;
 *) fail "usage: $0 build|package|demo|check|deny|test|openstack|rehearse|compare" ;;
 esac
