@@ -23,6 +23,10 @@ jobs:
       options: --privileged --init --shm-size 4g
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The upgrade tests build the last release.
+          fetch-depth: 0
+      - run: git config --global --add safe.directory "$PWD"
       - uses: Swatinem/rust-cache@v2
       - run: .ci/run
 

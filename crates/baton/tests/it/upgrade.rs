@@ -1,5 +1,6 @@
-//! Rolling between this build and its successor, which `scripts/next-build` makes from
-//! `tests/next.patch`. The two differ on the wire and in every format on disk.
+//! Rolling between the last release, which `scripts/last-release` builds, and this build.
+
+mod estate;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,16 +15,17 @@ use baton_api::{Attachment, Migration, Status, Versions, Volume};
 use baton_local::{Process, Program, Role, Shape};
 use baton_nbd_client::{Client, Error};
 use baton_proto::Version;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::drives::SmallFileSystem;
 use crate::etcd::Etcd;
-use crate::harness::{Api, BATON, GIB, Load, Ran, TestCluster, baton, fetch, noise};
+use crate::harness::{Api, BATON, Background, GIB, Load, Ran, TestCluster, fetch, noise};
 use crate::harness::{temporary_folder, wait_until};
 
 const STALL_MAX: Duration = Duration::from_secs(2);
-const OLD: u8 = Version::NEWEST.0;
-const NEW: u8 = OLD + 1;
+const OLD: u8 = Version::OLDEST.0;
+const NEW: u8 = Version::NEWEST.0;
 
 /// A cluster whose processes start from a link, which is changed as a package would change it.
 struct Site {
@@ -35,14 +37,25 @@ struct Site {
 
 impl Site {
     fn start(folder: &Path, etcd: &Etcd) -> Self {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/next-build");
-        let next = Ran::from(&mut Command::new(script)).ok();
-        let (link, builds) =
-            (folder.join("baton"), [(OLD, BATON.into()), (NEW, next.trim().into())]);
-        std::os::unix::fs::symlink(BATON, &link).unwrap();
-        let shape =
-            Shape { controllers: 3, etcd: etcd.urls(), cores_per_node: 2, ..Shape::default() };
-        let cluster = TestCluster::running(&shape, &Program::at(&link));
+        Self::with_hosts(folder, etcd, 2)
+    }
+
+    /// The last release founds the cluster, so that it makes the certificates too.
+    fn with_hosts(folder: &Path, etcd: &Etcd, hosts: usize) -> Self {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+        let old = Ran::from(&mut Command::new(script)).ok().trim().to_owned();
+        let (link, builds) = (folder.join("baton"), [(OLD, (&old).into()), (NEW, BATON.into())]);
+        std::os::unix::fs::symlink(&old, &link).unwrap();
+
+        let (dir, urls) = (temporary_folder(), etcd.urls());
+        let up = format!("up --controllers 3 --cores-per-node 2 --hosts {hosts} --etcd");
+        let up = format!("{} {up} {} --dir", link.display(), urls.join(","));
+        let founder = Background::spawn(Background::command(&up).arg(dir.path()));
+        wait_until("the cluster was up", || dir.path().join("cluster.json").exists());
+        assert!(founder.end_with(Signal::INT).success());
+
+        let shape = Shape::of(dir.path()).unwrap().unwrap();
+        let cluster = TestCluster::in_folder(dir, &shape, &Program::at(&link));
         let apis = Self::urls(&cluster).iter().map(|url| Api::new(url, cluster.token())).collect();
         Self { cluster, apis, link, builds: builds.into() }
     }
@@ -54,7 +67,9 @@ impl Site {
     /// The old command line, which must work throughout.
     fn baton(&self, words: &str) -> Ran {
         let (apis, token) = (Self::urls(&self.cluster).join(","), self.cluster.token());
-        Ran::from(baton(words).env("BATON_API", apis).env("BATON_TOKEN", token))
+        let mut command = Command::new(&self.builds[&OLD]);
+        command.args(words.split_whitespace()).env_remove("BATON_CA");
+        Ran::from(command.env("BATON_API", apis).env("BATON_TOKEN", token))
     }
 
     fn install(&self, build: u8) {
@@ -97,7 +112,7 @@ impl Site {
     fn assert_refuses(&self, process: &Process, mentions: &str) {
         let entry = process.entry();
         let before = files_in(&entry.data);
-        Ran::from(Command::new(BATON).args(&entry.argv[1..])).failed(1, mentions);
+        Ran::from(Command::new(&self.builds[&OLD]).args(&entry.argv[1..])).failed(1, mentions);
         let after = files_in(&entry.data);
         assert!(before.iter().all(|(path, was)| after.get(path) == Some(was)), "{after:?}");
     }
@@ -211,11 +226,11 @@ fn every_member_rolls_forward_and_back_under_load_until_the_upgrade_is_finalised
     assert!(longest <= STALL_MAX, "a request took {longest:?}");
 
     refuse_rollback(&site);
-    assert_protected(&site, &archive);
+    assert_archived(&site, &archive);
     settled.iter().zip(&written).for_each(|(vm, it)| it.assert_on(&vm.exports[&vm.name]));
 }
 
-/// Returns the export of a volume that has been protected, which only the new version can do.
+/// Returns the export of a volume that the new build wrote in the old version.
 fn upgrade(site: &Site, progress: impl Fn()) -> String {
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     let all =
@@ -228,7 +243,12 @@ fn upgrade(site: &Site, progress: impl Fn()) -> String {
         }
     };
     let finalise = || site.baton(&format!("upgrade finalise {NEW}"));
-    let protect = || api.post("volumes/archive/protection", Value::Null);
+    let holds_by_default = |id: &str| {
+        let body = json!({ "id": id, "attachment": "archive", "to": "h2" });
+        let holds = api.post("migrations", body).ok::<Value>()["hold_writes"] == true;
+        api.step(id, "abort").ok::<Migration>();
+        holds
+    };
     site.assert_builds(OLD, &all(OLD));
 
     roll(NEW, "c1 c2 c3 n1 n2 n3 h1");
@@ -247,13 +267,12 @@ fn upgrade(site: &Site, progress: impl Fn()) -> String {
     let archive = api.vm("archive", "h1", &["archive"], GIB).exports["archive"].clone();
     Client::connect(&archive).unwrap().write(0, &noise(1, 1 << 20)).unwrap();
     api.snapshot("archived", &["archive"]);
-    protect().refused(409, "finalise");
+    assert!(!holds_by_default("early"), "what is new must wait for finalising");
     roll(OLD, "n2 h1 c2 n1 c1 h2 n3 c3");
     site.assert_builds(OLD, &all(OLD));
     for uri in [&archive, &api.export("archived", "h2", None)["archive"]] {
         assert!(Client::connect(uri).unwrap().read(0, 1 << 20).unwrap() == noise(1, 1 << 20));
     }
-    protect().refused(404, "no such call");
 
     roll(NEW, "h2 h1 n3 n2 n1 c3 c2 c1");
     site.assert_builds(OLD, &all(NEW));
@@ -262,14 +281,11 @@ fn upgrade(site: &Site, progress: impl Fn()) -> String {
     for process in cluster.processes() {
         let metrics = fetch(&process.url("/metrics")).unwrap();
         assert!(metrics.contains(&format!("baton_cluster_version {NEW}\n")), "{metrics}");
-        assert!(metrics.contains("-next\"} 1\n"), "{metrics}");
+        assert!(metrics.contains(concat!(env!("CARGO_PKG_VERSION"), "\"} 1\n")), "{metrics}");
     }
     progress();
-    assert!(api.delete("attachments/archive").status < 300);
-    assert!(protect().ok::<bool>());
-    let attach = json!({ "name": "archive", "host": "h1", "volumes": ["archive"] });
-    let archive = api.post("attachments", attach).ok::<Attachment>().exports["archive"].clone();
-    assert_protected(site, &archive);
+    assert!(holds_by_default("late"));
+    assert_archived(site, &archive);
     progress();
     archive
 }
@@ -305,13 +321,9 @@ fn refuse_rollback(site: &Site) {
     cluster.launch().unwrap();
 }
 
-fn assert_protected(site: &Site, uri: &str) {
+fn assert_archived(site: &Site, uri: &str) {
     let (api, mut disk) = (&site.cluster.api, Client::connect(uri).unwrap());
-    assert!(
-        matches!(disk.write(0, &[1; 4096]), Err(error @ Error::Refused(_)) if error.is_fenced())
-    );
     assert!(disk.read(0, 1 << 20).unwrap() == noise(1, 1 << 20));
-    assert!(api.get("volumes/archive/protection").ok::<bool>());
     assert_eq!(api.get("volumes/archive").ok::<Volume>().owner.as_deref(), Some("h1"));
 }
 

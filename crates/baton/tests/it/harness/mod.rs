@@ -52,7 +52,11 @@ impl TestCluster {
     }
 
     pub fn running(shape: &Shape, program: &Program) -> Self {
-        let dir = temporary_folder();
+        Self::in_folder(temporary_folder(), shape, program)
+    }
+
+    /// The folder may hold a cluster already.
+    pub fn in_folder(dir: TempDir, shape: &Shape, program: &Program) -> Self {
         let cluster = Cluster::start(dir.path(), shape, program);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}"));
         Self { api: Api::new(&cluster.api(), cluster.token()), cluster, disks: vec![], _dir: dir }
