@@ -117,6 +117,6 @@ impl Controller {
         metrics.volumes_unreadable.set(self.tally(|report| &report.unreadable).count as i64);
         metrics.volumes_filling.set(self.fleet.total(|report| report.filling) as i64);
         metrics.volume_snapshots.set(self.fleet.total(|report| report.snapshots) as i64);
-        metrics.volumes_set_aside.set(self.tally(|report| &report.set_aside).count as i64);
+        metrics.volumes_set_aside.set(self.tally(|report| &report.remnants).count as i64);
     }
 }

@@ -1,10 +1,11 @@
 //! Which copy a volume is salvaged from, what that loses, and which copies are of no more use.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use baton_proto::planted::Bug;
 use baton_proto::{Description, Generation, NodeId, Placement, ReplicaId, Salvage, ShardId};
-use baton_proto::{State, VolumeCopy};
+use baton_proto::{State, VolumeCopy, VolumeId, VolumeLabel};
 
 /// A copy, and the shard that holds it.
 pub type Found = (ShardId, VolumeCopy);
@@ -62,7 +63,7 @@ pub fn choose(
         return Ok(None);
     }
     let usable = || {
-        copies.iter().filter(|(_, copy)| served.is_none() || copy.is_set_aside && !filter.is_open())
+        copies.iter().filter(|(_, copy)| served.is_none() || copy.is_remnant && !filter.is_open())
     };
     let admitted = usable().filter(|(shard, copy)| filter.admits(*shard, copy.id));
     let Some(from) = admitted.max_by_key(|(shard, copy)| (rank(copy), *shard)) else {
@@ -124,7 +125,36 @@ pub fn is_redundant(copy: &VolumeCopy, volume: &Description) -> bool {
             && ends.any(|end| end.epoch == copy.last.epoch && end.index >= copy.last.index)
     });
     let is_safe = volume.is_whole() && volume.unreadable_extents == 0;
-    copy.is_set_aside && copy.is_whole() && is_inherited && is_safe
+    copy.is_remnant && copy.is_whole() && is_inherited && is_safe
+}
+
+/// Finds, from the nodes' copies alone, the volumes that have given up their names. Such a volume's
+/// own log says so only if it has had a majority since. Its remnant and its successor say so at once.
+#[derive(Default)]
+pub struct Replaced(BTreeMap<VolumeId, Option<VolumeLabel>>);
+
+impl Replaced {
+    /// Takes in any replica or remnant.
+    pub fn note(&mut self, id: VolumeId, state: &State) {
+        let label = &state.labels.volume;
+        label.lineage.0.replaces.iter().for_each(|&old| _ = self.0.entry(old).or_default());
+        if label.lineage.0.former_name.is_some() {
+            let known = self.0.entry(id).or_default();
+            known.take_if(|it| it.version < label.version);
+            known.get_or_insert_with(|| label.clone());
+        }
+    }
+
+    /// Renames the volume if it is one of them, after all copies have been noted.
+    pub fn relabel(&self, id: VolumeId, label: &mut VolumeLabel) {
+        match self.0.get(&id) {
+            Some(Some(new)) => {
+                (label.name, label.lineage) = (new.name.clone(), new.lineage.clone())
+            }
+            Some(None) => label.give_up_name(id),
+            None => {}
+        }
+    }
 }
 
 #[cfg(test)]
@@ -150,7 +180,7 @@ mod tests {
     }
 
     fn set_aside(id: u64, last: Stamp) -> VolumeCopy {
-        VolumeCopy { is_set_aside: true, ..whole(id, last) }
+        VolumeCopy { is_remnant: true, ..whole(id, last) }
     }
 
     fn on(node: u64) -> Filter {

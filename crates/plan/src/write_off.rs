@@ -57,7 +57,7 @@ impl Bar {
     }
 
     pub fn is_met_by(self, copy: &VolumeCopy) -> bool {
-        !copy.is_set_aside && copy.is_whole() && Self::of_copy(copy) >= self
+        !copy.is_remnant && copy.is_whole() && Self::of_copy(copy) >= self
     }
 }
 
@@ -70,7 +70,7 @@ mod tests {
     fn copy(epoch: u64, index: u64) -> VolumeCopy {
         VolumeCopy {
             id: ReplicaId(1),
-            is_set_aside: false,
+            is_remnant: false,
             was_voter: true,
             last: Stamp { epoch: Epoch(epoch), index },
             highest: Generation(1),
@@ -131,6 +131,6 @@ mod tests {
         assert!(!bar.is_met_by(&VolumeCopy { unfilled_extents: 1, ..copy(2, 10) }));
         assert!(!bar.is_met_by(&VolumeCopy { ahead_extents: 1, ..copy(2, 10) }));
         assert!(!bar.is_met_by(&VolumeCopy { is_verifying: true, ..copy(2, 10) }));
-        assert!(!bar.is_met_by(&VolumeCopy { is_set_aside: true, ..copy(2, 10) }));
+        assert!(!bar.is_met_by(&VolumeCopy { is_remnant: true, ..copy(2, 10) }));
     }
 }

@@ -135,7 +135,8 @@ pub struct Recollection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldCopy {
     pub volume: VolumeId,
-    pub is_set_aside: bool,
+    #[serde(rename = "is_set_aside")]
+    pub is_remnant: bool,
     pub state: State,
 }
 
@@ -260,8 +261,9 @@ pub struct Report {
     pub lacking: Sample,
     /// Replicas here that have long been unable to get the rest of their origins.
     pub stalled_fills: Sample,
-    /// Volumes with a copy here from before a salvage, which has been set aside.
-    pub set_aside: Sample,
+    /// Volumes with a [remnant](crate::Remnant) here.
+    #[serde(rename = "set_aside")]
+    pub remnants: Sample,
     /// Extents that replicas here have yet to fetch.
     pub flawed_extents: u64,
     /// How many they have lately repaired in a second.
@@ -475,6 +477,14 @@ pub enum Command {
     Shun(crate::Salvaged),
     /// To a node, as any of its shards: whether it has this revocation on its disk.
     HasRevoked(Identity),
+    /// To a shard: make a remnant of this copy. Its group loses that member. The command names the
+    /// shard's latest report, and is refused once that is stale: the group may be at work again.
+    Freeze { volume: VolumeId, copy: ReplicaId, report: Moment },
+    /// To a shard: its remnants of the volume.
+    Remnants { volume: VolumeId },
+    /// To a shard: change the pins, labels or snapshots of a remnant. A clone's pin is answered with the extents that
+    /// may hold data.
+    Amend { volume: VolumeId, copy: ReplicaId, record: crate::Record },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -502,6 +512,8 @@ pub enum Done {
     /// Each with the era of the latest catalog that has sent it.
     Tombstones(Vec<(VolumeId, u64)>),
     Saved(bool),
+    Remnants(Vec<crate::Remnant>),
+    Extents(Extents),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

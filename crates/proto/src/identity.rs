@@ -71,6 +71,7 @@ impl fmt::Display for Identity {
     }
 }
 
+pub const NAME_BYTES_MAX: usize = 128;
 /// What [`is_valid_name`] demands, for error messages.
 pub const NAME_RULE: &str = "1 to 128 of A-Za-z0-9._- that start with a letter or a digit";
 
@@ -85,7 +86,7 @@ pub fn is_volume_label(label: &str) -> bool {
 
 /// Whether a member, rack, volume, attachment or migration may have this name.
 pub fn is_valid_name(name: &str) -> bool {
-    name.len() <= 128
+    name.len() <= NAME_BYTES_MAX
         && name.starts_with(|first: char| first.is_ascii_alphanumeric())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
 }

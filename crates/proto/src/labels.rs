@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::Limits;
 use crate::{Generation, Grant, HostId, Outcome, Ownership, SnapshotId, Snapshots, is_valid_name};
+use crate::{Lineage, Since};
 
 /// How many of an attachment's migrations outlast the catalog.
 const ENDED_MAX: usize = 8;
@@ -42,6 +43,8 @@ pub struct VolumeLabel {
     pub from: Option<(String, String)>,
     /// That snapshot's id.
     pub from_id: Option<SnapshotId>,
+    #[serde(default)]
+    pub lineage: Since<19, Lineage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -70,7 +70,8 @@ pub struct Ancestor {
 pub struct VolumeCopy {
     /// The member that it is, or was. No two copies on a shard have the same.
     pub id: ReplicaId,
-    pub is_set_aside: bool,
+    #[serde(rename = "is_set_aside")]
+    pub is_remnant: bool,
     pub was_voter: bool,
     /// It is a running member: neither set aside, nor in quarantine.
     pub is_member: bool,

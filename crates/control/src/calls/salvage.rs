@@ -237,7 +237,7 @@ impl Controller {
             return Err(Failure::LastCopies(volume.name));
         }
         let mut doomed = self.survey(&volume).await?.copies;
-        doomed.retain(|(shard, copy)| copy.is_set_aside && filter.admits(*shard, copy.id));
+        doomed.retain(|(shard, copy)| copy.is_remnant && filter.admits(*shard, copy.id));
         // Or they may have been set aside by a salvage that came after the call.
         transaction.commit().await?;
         let discard = |(shard, copy): Found| {
@@ -292,7 +292,7 @@ impl Controller {
         let is_deleted = name.is_some_and(|name| name.deleted);
         let Some(node) = roster.nodes.get(&node).filter(|_| !is_deleted) else { return Ok(true) };
         let asked: Vec<_> = node.running_shards().map(|shard| self.copies_on(shard, id)).collect();
-        let is_later = |copy: &VolumeCopy| !copy.is_set_aside && copy.id.salvages() >= salvages;
+        let is_later = |copy: &VolumeCopy| !copy.is_remnant && copy.id.salvages() >= salvages;
         let answers = join_all(asked).await;
         Ok(answers.iter().all(|copies| copies.as_ref().is_some_and(|it| it.iter().all(is_later))))
     }
@@ -316,7 +316,7 @@ impl Controller {
 
     async fn outlook(&self, volume: &Volume, of: &api::CopyFilter) -> Result<Outlook> {
         // An earlier try may have made a target of a copy that is not placed.
-        let before = self.survey(volume).await?.copies.into_iter().filter(|it| !it.1.is_set_aside);
+        let before = self.survey(volume).await?.copies.into_iter().filter(|it| !it.1.is_remnant);
         if let Some((shard, _)) = before.max_by_key(|(_, copy)| copy.last) {
             self.targets.note(volume.id, shard);
         }
@@ -578,7 +578,7 @@ impl Controller {
             id: copy.id.0,
             node: self.fleet.roster().node_name(*shard),
             shard: shard.index,
-            set_aside: copy.is_set_aside,
+            set_aside: copy.is_remnant,
             part_built: copy.is_part_built(),
             verifying: copy.is_verifying,
             history: copy.id.salvages(),

@@ -55,7 +55,7 @@ impl Controller {
             self.named(self.tally(|report| &report.degraded)),
             self.named(self.unavailable()),
             self.named(self.tally(|report| &report.unreadable)),
-            self.named(self.tally(|report| &report.set_aside)),
+            self.named(self.tally(|report| &report.remnants)),
             or_else(async { self.rebuilding().await.ok() }, || None),
             or_else(async { self.migrations_under_way().await.ok() }, || None),
         );

@@ -111,6 +111,7 @@ impl Controller {
             owner_changes: 0,
             salvages: 0,
             salvaging: None,
+            lineage: Default::default(),
             leaving: Default::default(),
             has_had_snapshots: false,
             from: from.clone(),

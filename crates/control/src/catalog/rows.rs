@@ -11,7 +11,7 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId, ReplicaId,
 };
-use baton_proto::{Pin, Reader, SnapshotLabel, VolumeLabel};
+use baton_proto::{Lineage, Pin, Reader, SnapshotLabel, VolumeLabel};
 use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +125,8 @@ pub struct Volume {
     /// As its creation gave it. A rebuild of the catalog forgets it.
     pub creator: Option<String>,
     pub created_ms: u64,
+    #[serde(default)]
+    pub lineage: baton_proto::Since<19, Lineage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -221,6 +223,7 @@ impl Volume {
             limits: self.limits,
             from: self.from.clone().map(|from| (from.snapshot, from.volume)),
             from_id: self.from_id,
+            lineage: self.lineage.clone(),
         }
     }
 

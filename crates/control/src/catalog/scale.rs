@@ -37,6 +37,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             revision: 1,
             last_deed: None,
             salvaging: None,
+            lineage: Default::default(),
             limits_version: 0,
             from_id: None,
             name: format!("{name}-{}", number % DISKS),

@@ -319,6 +319,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         has_had_snapshots: !state.snapshots.kept().is_empty(),
         from: label.from.clone().map(|(snapshot, volume)| api::Origin { snapshot, volume }),
         from_id: label.from_id,
+        lineage: label.lineage.clone(),
         source,
         creator: None,
         created_ms: label.created_ms,

@@ -144,7 +144,7 @@ impl Snapshots<'_> {
         let mut snapshot = loop {
             match transaction.get::<Snapshot>(&name).await? {
                 Some(row) if row.id == id => break row,
-                Some(_) => name = baton_plan::rebuild::with_suffix(&label.name, &suffix),
+                Some(_) => name = baton_proto::with_suffix(&label.name, &suffix),
                 None => {
                     let (disks, exports) = (Vec::new(), Vec::new());
                     break Snapshot { name, id, disks, is_taken: true, created_ms, exports };

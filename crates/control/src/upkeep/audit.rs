@@ -115,7 +115,7 @@ impl<'a> Auditor<'a> {
     async fn audit_set_aside_copies(&self) {
         let sightings = self.controller.fleet.sightings();
         let all = sightings.iter().flat_map(|(shard, sighting)| {
-            sighting.report.set_aside.first.iter().map(|&id| (id, *shard))
+            sighting.report.remnants.first.iter().map(|&id| (id, *shard))
         });
         let chosen = all.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
         let audit = async |(id, shard): (VolumeId, ShardId)| -> Result<()> {

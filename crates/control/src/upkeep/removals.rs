@@ -112,7 +112,7 @@ async fn volumes_that_need(controller: &Controller, node: &Node) -> Result<BTree
         let held =
             match (leftovers::list(controller, shard).await, controller.fleet.sighting(shard)) {
                 (Err(_), Some(seen)) if seen.report.health.flush_us >= STUCK_FLUSH_US => {
-                    let mut held = seen.report.set_aside.first.clone();
+                    let mut held = seen.report.remnants.first.clone();
                     held.extend(needed_by_the_catalog(controller, shard).await?);
                     held
                 }

@@ -74,7 +74,7 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
 /// reports tell of those that a restored catalog has forgotten.
 async fn may_hold_earlier_history(controller: &Controller, node: &Node) -> Result<bool> {
     let mut sightings = node.running_shards().filter_map(|shard| controller.fleet.sighting(shard));
-    if sightings.any(|it| it.report.set_aside.count > 0) {
+    if sightings.any(|it| it.report.remnants.count > 0) {
         return Ok(true);
     }
     Ok(!controller.catalog.all::<Superseded>(&format!("{}/", node.id())).await?.is_empty())

@@ -133,7 +133,7 @@ impl<S: Store + 'static> Shard<S> {
             }
             let state = self.cx.store.state(id).expect("it has just been listed").clone();
             bytes += postcard::to_stdvec(&state).expect("a state is plain data").len();
-            page.push(HeldCopy { volume, is_set_aside: is_reserved(id), state });
+            page.push(HeldCopy { volume, is_remnant: is_reserved(id), state });
         }
         page
     }

@@ -67,7 +67,7 @@ impl<S: Store + 'static> Shard<S> {
             ..draft
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
-        self.histories.volumes().for_each(|volume| report.set_aside.add(volume));
+        self.histories.volumes().for_each(|volume| report.remnants.add(volume));
         if !self.controllers.is_empty() {
             report.takeovers = cx.take_takeovers();
         }

@@ -105,7 +105,7 @@ impl<S: Store + 'static> Shard<S> {
         let origin = state.snapshots.origin().map_or(0, |origin| origin.version);
         Some(VolumeCopy {
             id: me,
-            is_set_aside: is_reserved(id),
+            is_remnant: is_reserved(id),
             was_voter: state.member(me).is_some_and(|me| me.is_voter()),
             is_member: self.replicas.contains_key(&id),
             is_in_doubt: self.cx.identity.doubts(id),

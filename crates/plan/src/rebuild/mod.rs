@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::{Deletion, HeldCopy, HeldExport};
 use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, SnapshotId, State, VolumeId};
-use baton_proto::{Ownership, Salvaged};
+use baton_proto::{Ownership, Salvaged, with_suffix};
 
 pub use self::attachments::{Attachment, Disk, Migration};
 pub use self::roster::Roster;
@@ -34,7 +34,6 @@ pub use self::snapshots::{Export, Snapshot, Snapshots};
 pub const ERA_LEAP: u64 = 1 << 32;
 /// Likewise for the count of salvages, of a volume whose target can't be asked.
 pub const SALVAGES_LEAP: u16 = 8;
-const NAME_BYTES_MAX: usize = 128;
 
 /// All that has been gathered. It may be added to in any order, but for [`Survey::confirm`].
 #[derive(Default)]
@@ -64,7 +63,7 @@ pub struct Survey {
 struct Found {
     /// The latest of any copy.
     state: State,
-    is_set_aside: bool,
+    is_remnant: bool,
     /// That state is from its target, so nothing that was acknowledged is missing from it.
     is_confirmed: bool,
     /// Each copy's shard, and the history that it belongs to.
@@ -115,16 +114,15 @@ pub struct Volume {
 }
 
 impl Survey {
-    pub fn add_copy(&mut self, shard: ShardId, HeldCopy { volume, is_set_aside, state }: HeldCopy) {
+    pub fn add_copy(&mut self, shard: ShardId, HeldCopy { volume, is_remnant, state }: HeldCopy) {
         self.disks.extend(state.members.iter().map(|member| (member.disk, member.shard.node)));
         self.add_uses(volume, &state);
-        let rank =
-            |state: &State, is_set_aside: bool| (state.salvages(), !is_set_aside, state.applied);
-        let mut new = Found { state, is_set_aside, is_confirmed: false, copies: BTreeSet::new() };
+        let rank = |state: &State, is_remnant: bool| (state.salvages(), !is_remnant, state.applied);
+        let mut new = Found { state, is_remnant, is_confirmed: false, copies: BTreeSet::new() };
         let copy = (shard, new.state.salvages());
         self.add_salvaged([Salvaged { volume, count: copy.1 }]);
         if let Some(old) = self.volumes.remove(&volume) {
-            match rank(&old.state, old.is_set_aside) >= rank(&new.state, is_set_aside) {
+            match rank(&old.state, old.is_remnant) >= rank(&new.state, is_remnant) {
                 true => new = old,
                 false => new.copies = old.copies,
             }
@@ -401,7 +399,7 @@ impl Survey {
                 found.state.labels.is_deleted = is_deleted;
             } else if is_away || has_blind_spot {
                 let copies = BTreeSet::new();
-                let found = Found { state, is_set_aside: false, is_confirmed: false, copies };
+                let found = Found { state, is_remnant: false, is_confirmed: false, copies };
                 self.volumes.insert(id, found);
             } else if !self.deleted.contains(&id) {
                 let name = &state.labels.volume.name;
@@ -506,11 +504,6 @@ fn highest_given(state: &State) -> u64 {
     let labelled = state.snapshots.kept().iter().filter_map(|it| state.labels.snapshot(it.id));
     let numbers = pins.chain(labelled.map(|it| it.id.0)).chain([state.labels.used_in(None)]);
     numbers.fold(state.ownership.highest.0, Ord::max)
-}
-
-/// The name is cut short if there is no room for both.
-pub fn with_suffix(name: &str, suffix: &str) -> String {
-    format!("{name:.0$}{suffix}", NAME_BYTES_MAX.saturating_sub(suffix.len()))
 }
 
 /// Leaves each name to the one of the highest rank, and then id. Another was deleted, but its nodes

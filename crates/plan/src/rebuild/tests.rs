@@ -40,7 +40,7 @@ fn log(name: &str, records: impl IntoIterator<Item = Record>) -> State {
 }
 
 fn held(id: u64, state: &State) -> HeldCopy {
-    HeldCopy { volume: VolumeId(id), is_set_aside: false, state: state.clone() }
+    HeldCopy { volume: VolumeId(id), is_remnant: false, state: state.clone() }
 }
 
 /// Each has its place, from 1, as its id, and has been confirmed.

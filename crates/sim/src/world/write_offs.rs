@@ -99,7 +99,7 @@ impl World {
         // A node that runs has listed its replica by answering that it has none.
         let has_none = self.shard(own).is_some() && copies_on(own).is_empty();
         let held = held.or(has_none.then_some(&[]));
-        let own = copies_on(own).iter().find(|copy| !copy.is_set_aside).map(Bar::of_copy);
+        let own = copies_on(own).iter().find(|copy| !copy.is_remnant).map(Bar::of_copy);
         // A leader looks at both ends of a move.
         let members = self.state(volume).into_iter().flat_map(|state| &state.members);
         let shards = members.map(|it| self.layout.pid_of(it.shard)).chain(placement);

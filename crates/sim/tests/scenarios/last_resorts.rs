@@ -179,7 +179,7 @@ fn a_replica_that_returns_after_a_second_salvage_gives_up_the_history_of_the_fir
 }
 
 fn set_aside(world: &World) -> usize {
-    world.copies_of(LEAD).iter().filter(|(_, copy)| copy.is_set_aside).count()
+    world.copies_of(LEAD).iter().filter(|(_, copy)| copy.is_remnant).count()
 }
 
 /// They are a majority of the old members. Their owner slept through the salvage, no controller is
