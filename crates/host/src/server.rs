@@ -38,6 +38,7 @@ pub struct Server {
     metrics: Metrics,
     monitor: Monitor,
     census_at: Time,
+    version: ClusterVersion,
 }
 
 impl Server {
@@ -93,8 +94,18 @@ impl Server {
         agent.turn(baton_net::now());
         let events = Events::with_capacity(EVENTS_PER_TURN);
         let census_at = Time(0);
-        let mut server =
-            Self { poll, events, endpoint, agent, frontend, exports, metrics, monitor, census_at };
+        let mut server = Self {
+            poll,
+            events,
+            endpoint,
+            agent,
+            frontend,
+            exports,
+            metrics,
+            monitor,
+            census_at,
+            version: version.clone(),
+        };
         server.send(baton_net::now());
         Ok(server)
     }
@@ -109,6 +120,7 @@ impl Server {
             self.handle_network(now, event);
         }
         self.frontend.receive(now, &mut self.agent);
+        self.agent.set_version(self.version.spoken());
         self.agent.set_informed(self.endpoint.is_informed());
         if self.agent.is_searching() && self.census_at <= now {
             self.census_at = now + CENSUS_INTERVAL;
@@ -118,6 +130,8 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
+                agent::Event::HoldLifted(generation) => self.agent.release(now, generation),
+                agent::Event::AskHypervisor { .. } | agent::Event::HeldLong(_) => {}
                 agent::Event::Marked { id } => self.exports.note_marked(id),
                 agent::Event::ExportChanged(generation) => {
                     self.exports.note_changed(generation, &self.agent)

@@ -485,6 +485,8 @@ pub enum Command {
     /// To a shard: change the pins, labels or snapshots of a remnant. A clone's pin is answered with the extents that
     /// may hold data.
     Amend { volume: VolumeId, copy: ReplicaId, record: crate::Record },
+    /// To a host: what its hypervisor says now of this export's guest.
+    Whereabouts { generation: Generation },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -514,6 +516,7 @@ pub enum Done {
     Saved(bool),
     Remnants(Vec<crate::Remnant>),
     Extents(Extents),
+    Whereabouts(Whereabouts),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -537,6 +540,17 @@ pub enum CommandError {
     Refused(String),
 }
 
+/// What a migration's source knows of its guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// It has migrated, or is in post-copy.
+    Left,
+    /// It runs there, is paused there, or has ended there.
+    Stayed,
+    /// There is no hypervisor to ask, or it knows of no such guest.
+    Unknown,
+}
+
 /// One VM's volumes on one host, under one generation; or one snapshot's, under a pin's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
@@ -545,7 +559,7 @@ pub struct Export {
     pub grant: Grant,
     /// Every claim is known to be committed, so the first write need not make them.
     pub claimed: bool,
-    /// Until it is claimed, a write waits, and makes no claim.
+    /// A hold of version 18, which no log has: until it is claimed, a write waits, and makes no claim.
     pub holds_writes: bool,
     /// The first is the lead volume.
     pub volumes: Vec<ExportedVolume>,

@@ -76,6 +76,8 @@ pub struct MigrationLabel {
     /// The source, and the generation under which it owns this volume.
     pub from: String,
     pub source: Generation,
+    /// Whether its offer was a [`HeldOffer`](crate::HeldOffer).
+    pub is_held: crate::Since<19, bool>,
 }
 
 /// A volume's connections. They end with the release of its last owner.

@@ -6,6 +6,7 @@ mod blocks;
 mod buffer;
 pub mod gateway;
 pub mod health;
+mod hold;
 mod identity;
 mod ids;
 mod labels;
@@ -27,6 +28,7 @@ mod version;
 
 pub use blocks::*;
 pub use buffer::*;
+pub use hold::*;
 pub use identity::*;
 pub use ids::*;
 pub use labels::*;

@@ -8,6 +8,8 @@
 //!     └────────────▶ fenced for good
 //! ```
 //!
+//! An offer may be [held](crate::Hold), and can then be claimed only once its source has let go.
+//!
 //! Every replica runs these rules as it applies the committed entries of the volume's log. So all
 //! replicas reach the same answers, and a refusal is as final as an acknowledgement: no crash or
 //! failover can take either back.
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::FORMER_MAX;
 use crate::planted::Bug;
 use crate::{Generation, HostId, Outcome, SessionId, Writer};
+use crate::{HeldOffer, Hold, HoldReport, OwnerOnOffer};
 
 /// A generation, and the one host that it is bound to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +52,8 @@ pub struct Ownership {
     pub highest: Generation,
     /// Oldest first.
     former: Vec<Holder>,
+    /// It lasts exactly as long as its offer.
+    hold: crate::Since<19, Option<Box<Hold>>>,
 }
 
 impl Ownership {
@@ -134,13 +139,17 @@ impl Ownership {
             return Outcome::Ended { next_sequence: holder.next_sequence };
         }
         holder.session = Some(new);
-        Outcome::Opened { next_sequence: holder.next_sequence }
+        let next_sequence = holder.next_sequence;
+        match self.hold() {
+            Some(hold) => Outcome::OpenedInHandoff { next_sequence, offer: hold.offer },
+            None => Outcome::Opened { next_sequence },
+        }
     }
 
     /// Lets a host read, and claim. It takes the place of any earlier offer.
     pub fn offer(&mut self, grant: Grant) -> Outcome {
         if grant.generation > self.highest {
-            self.highest = grant.generation;
+            (self.highest, self.hold.0) = (grant.generation, None);
             self.offered = Some(Holder { grant, session: None, next_sequence: 0, released: false });
             Outcome::Applied
         } else if self.owner.iter().chain(&self.offered).any(|holder| holder.grant == grant) {
@@ -150,12 +159,72 @@ impl Ownership {
         }
     }
 
+    /// As [`offer`](Self::offer), but on the lead volume the claim must wait for the owner's `Yield`.
+    pub fn offer_held(&mut self, held: &HeldOffer) -> Outcome {
+        let outcome = self.offer(held.grant);
+        if outcome == Outcome::Applied {
+            let (offer, disks) = (held.grant.generation, held.disks.clone());
+            let hold = Hold { offer, disks, bars_claim: held.is_lead, is_written: false };
+            self.hold.0 = Some(Box::new(hold));
+        }
+        outcome
+    }
+
+    /// The hold on the present offer, if that was made with one.
+    pub fn hold(&self) -> Option<&Hold> {
+        self.hold.0.as_deref()
+    }
+
+    /// Whether the grant is offered, and may not claim yet.
+    pub fn is_held(&self, grant: Grant) -> bool {
+        self.offered.as_ref().is_some_and(|holder| holder.grant == grant)
+            && self.hold().is_some_and(|hold| hold.bars_claim)
+    }
+
+    pub fn report_hold(&self, grant: Grant) -> HoldReport {
+        if self.owner.iter().chain(&self.offered).any(|holder| holder.grant == grant) {
+            return HoldReport::Current { highest: self.highest, hold: self.hold.0.clone() };
+        }
+        let mut since = self.former.iter().chain(&self.owner).skip_while(|it| it.grant != grant);
+        HoldReport::Over { successor: since.nth(1).map(|holder| holder.grant.generation) }
+    }
+
+    /// The owner has changed some of the volume's blocks.
+    pub(crate) fn note_change(&mut self) {
+        if let Some(hold) = &mut self.hold.0 {
+            hold.is_written = true;
+        }
+    }
+
+    /// The owner lifts the hold. It stays the owner until the claim, so an abort still works.
+    pub fn yield_to(&mut self, word: OwnerOnOffer) -> Outcome {
+        self.refuse_word(word).unwrap_or_else(|| {
+            self.lift_hold();
+            Outcome::Applied
+        })
+    }
+
+    /// The owner takes back a held offer, since its guest has gone on after a `Yield`.
+    pub fn withdraw_as_owner(&mut self, word: OwnerOnOffer) -> Outcome {
+        self.refuse_word(word).unwrap_or_else(|| self.withdraw(word.offer))
+    }
+
+    /// A controller's claim, which no hold keeps waiting.
+    pub fn switch(&mut self, grant: Grant) -> Outcome {
+        if self.is_held(grant) {
+            self.lift_hold();
+        }
+        self.claim(grant)
+    }
+
     /// The switch: the offered grant becomes the owner. A former owner is told that it did, since
     /// its agent acknowledges no write that has landed until it has heard so.
     pub fn claim(&mut self, grant: Grant) -> Outcome {
-        if let Some(successor) = self.offered.take_if(|holder| holder.grant == grant) {
+        if self.is_held(grant) {
+            Outcome::Held
+        } else if let Some(successor) = self.offered.take_if(|holder| holder.grant == grant) {
             self.retire_owner();
-            self.owner = Some(successor);
+            (self.owner, self.hold.0) = (Some(successor), None);
             Outcome::Applied
         } else if self.knows(grant) {
             Outcome::Repeated
@@ -170,6 +239,7 @@ impl Ownership {
             return Outcome::TooLate;
         }
         self.offered.take_if(|holder| holder.grant.generation == generation);
+        self.hold.0.take_if(|hold| hold.offer == generation);
         self.highest = self.highest.max(generation);
         Outcome::Applied
     }
@@ -199,6 +269,21 @@ impl Ownership {
     /// The hosts that may be waiting to hear of a new target.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
         self.holders().filter(|holder| !holder.released).map(|holder| holder.grant.host)
+    }
+
+    fn refuse_word(&self, word: OwnerOnOffer) -> Option<Outcome> {
+        match self.owner.as_ref().filter(|owner| owner.grant == word.owner) {
+            None => Some(self.turn_away(word.owner)),
+            Some(it) if it.session != Some(word.session) => Some(Outcome::SessionIs(it.session)),
+            Some(_) if self.hold().is_none_or(|it| it.offer != word.offer) => {
+                Some(Outcome::NoOffer)
+            }
+            Some(_) => None,
+        }
+    }
+
+    fn lift_hold(&mut self) {
+        self.hold.0.as_mut().expect("the offer is held").bars_claim = false;
     }
 
     fn turn_away(&self, stranger: Grant) -> Outcome {

@@ -12,6 +12,7 @@ pub enum Bug {
     ResendAppliedTwice,
     DroppedRequest,
     AbortSwitchesOneDisk,
+    YieldOutlivesWrite,
     SnapshotDiskByDisk,
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX, VOLUME_BLOCKS_MAX};
 use crate::{Blocks, Generation, Grant, Index, Member, Payload, Pin, Placement, SessionId};
-use crate::{GrantLabel, Label, SnapshotId, Stamp, Take};
+use crate::{GrantLabel, HeldOffer, Label, OwnerOnOffer, SnapshotId, Stamp, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -113,6 +113,14 @@ pub enum Record {
     /// Asks whether the migration that brought this grant has been finished. It changes nothing.
     /// It is `Repeated` if the grant has only been claimed.
     AskIfFinished(Grant),
+    /// An `Offer` that can't be claimed until the source has let go.
+    HeldOffer(Box<HeldOffer>),
+    /// The owner lets a held offer be claimed.
+    Yield(OwnerOnOffer),
+    /// The owner's `Withdraw` of a held offer.
+    WithdrawAsOwner(OwnerOnOffer),
+    /// A controller's `Claim`, which lifts a hold.
+    Switch(Grant),
 }
 
 /// What applying a record did. It is a function of the log alone.
@@ -147,6 +155,12 @@ pub enum Outcome {
     Busy,
     /// The grant owns the volume, and a controller has seen its claims on all of the VM's disks.
     Finished,
+    /// As `Opened`, while this generation has a held offer, lifted or not.
+    OpenedInHandoff { next_sequence: u64, offer: Generation },
+    /// A claim of an offer whose source has yet to let go.
+    Held,
+    /// The held offer that the owner names has been withdrawn, or was never made.
+    NoOffer,
 }
 
 impl Record {
@@ -159,6 +173,7 @@ impl Record {
             Self::Open { grant, .. } | Self::Claim(grant) | Self::AskIfFinished(grant) => {
                 Some(*grant)
             }
+            Self::Yield(word) | Self::WithdrawAsOwner(word) => Some(word.owner),
             _ => None,
         }
     }
@@ -187,6 +202,7 @@ impl Record {
             Self::Grow { blocks } => *blocks <= VOLUME_BLOCKS_MAX,
             Self::Place(placement) | Self::Relocate(placement) => placement.is_well_formed(),
             Self::LabelledOffer(label) => label.is_well_formed(),
+            Self::HeldOffer(offer) => offer.is_well_formed(),
             Self::Label(label) => label.is_well_formed(),
             Self::DeleteClonedSnapshot { pins, .. } => pins.len() <= crate::limits::PINS_MAX,
             _ => true,

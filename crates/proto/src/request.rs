@@ -6,11 +6,13 @@ use crate::limits::REPLICAS;
 use crate::{
     Blocks, Epoch, Extent, Extents, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp,
 };
-use crate::{MemberRole, Placement, SnapshotId, State, VolumeId};
+use crate::{Generation, HoldReport, MemberRole, Placement, SnapshotId, State, VolumeId};
 
 /// The low bits of a host's tag change each time that it resends its requests. So two tags that
 /// differ only in this many low bits belong to copies of one request.
 pub const ROUND_BITS: u32 = u8::BITS;
+/// The tag of a reply that answers no request.
+pub const UNASKED: u64 = u64::MAX;
 
 /// A request may be lost with its connection or its target, so the sender repeats it until it
 /// has a final answer.
@@ -57,6 +59,9 @@ pub enum Op {
     Inquire,
     /// How much more room a revert would take, counted as for `HeldAlone`. Controllers only.
     GrowthByRevert { snapshot: SnapshotId, from: Extent },
+    /// How a held migration stands, under a confirmed epoch. From a destination that is still held, it
+    /// also says that a write is waiting there.
+    Hold(Grant),
 }
 
 impl Op {
@@ -116,6 +121,11 @@ pub enum Answer {
         shards: Vec<ShardId>,
     },
     Refused(Refusal),
+    Hold(HoldReport),
+    /// [Unasked](UNASKED), to the owner: this offer's destination has a write waiting for its `Yield`.
+    Awaited(Generation),
+    /// Unasked, to this offer's destination: ask about the hold again.
+    Lifted(Generation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

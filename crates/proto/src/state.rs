@@ -153,7 +153,17 @@ impl State {
                 self.ownership.open(*grant, *previous, *session)
             }
             Record::Offer(grant) => self.ownership.offer(*grant),
-            Record::Claim(grant) => self.claim(*grant),
+            Record::HeldOffer(offer) => {
+                let outcome = self.ownership.offer_held(offer);
+                if let (Outcome::Applied, Some(label)) = (outcome, &offer.label) {
+                    self.labels.add_grant(label);
+                }
+                outcome
+            }
+            Record::Yield(word) => self.ownership.yield_to(*word),
+            Record::WithdrawAsOwner(word) => self.ownership.withdraw_as_owner(*word),
+            Record::Claim(grant) => self.claim(*grant, Ownership::claim),
+            Record::Switch(grant) => self.claim(*grant, Ownership::switch),
             Record::Withdraw(generation) => self.ownership.withdraw(*generation),
             Record::Release(generation) => self.ownership.release(*generation),
             Record::Grow { blocks } => {
@@ -281,13 +291,18 @@ impl State {
     }
 
     fn write(&mut self, writer: Writer, blocks: Blocks) -> Outcome {
-        if self.contains(blocks) { self.ownership.write(writer) } else { Outcome::OutOfRange }
+        let outcome =
+            if self.contains(blocks) { self.ownership.write(writer) } else { Outcome::OutOfRange };
+        if outcome == Outcome::Applied {
+            self.ownership.note_change();
+        }
+        outcome
     }
 
     /// Only the source of its own migration may read what a new owner writes. Any other former
     /// owner is released here, in case no controller knew to.
-    fn claim(&mut self, grant: Grant) -> Outcome {
-        let outcome = self.ownership.claim(grant);
+    fn claim(&mut self, grant: Grant, by: fn(&mut Ownership, Grant) -> Outcome) -> Outcome {
+        let outcome = by(&mut self.ownership, grant);
         if let (Outcome::Applied, Some(label)) = (outcome, self.labels.grant(grant.generation)) {
             self.ownership.release_former_but(label.migration.as_ref().map(|it| it.source));
         }

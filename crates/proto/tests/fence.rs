@@ -191,7 +191,12 @@ fn a_new_owners_data_is_read_by_the_source_of_its_migration_and_no_other_former_
     let mut state = State::new(1, [1, 2, 3].map(founder));
     let mut readers_after = |generation, source: Option<u64>| {
         let [id, from, host, attachment] = ["move", "a", "a", "vm"].map(String::from);
-        let migration = source.map(|it| MigrationLabel { id, from, source: Generation(it) });
+        let migration = source.map(|it| MigrationLabel {
+            id,
+            from,
+            source: Generation(it),
+            is_held: Default::default(),
+        });
         let generation = Generation(generation);
         let label = GrantLabel { generation, host, attachment, position: 0, slot: 0, migration };
         for record in [Record::LabelledOffer(label.clone().into()), Record::Claim(label.grant())] {

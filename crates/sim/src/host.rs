@@ -139,6 +139,8 @@ impl Host {
                     self.unsaved
                         .extend(agent.exported(generation).map(|it| (now + SAVE_DELAY, it)));
                 }
+                Event::HoldLifted(generation) => agent.release(local, generation),
+                Event::AskHypervisor { .. } | Event::HeldLong(_) => {}
                 Event::Marked { id: tag } => {
                     self.marking.remove(&tag);
                     let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };

@@ -488,7 +488,12 @@ impl Handoff<'_> {
             attachment: attachment.clone(),
             position: index as u8,
             slot: disks[index].slot,
-            migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source }),
+            migration: Some(MigrationLabel {
+                id: id.clone(),
+                from: from.clone(),
+                source,
+                is_held: Default::default(),
+            }),
         }))
     }
 

@@ -7,6 +7,8 @@
 //!                                └──── refused ──────────┴──▶ no disk takes a write, for good
 //! ```
 //!
+//! In a held migration, the first write waits until the [hold is lifted](super::arrival).
+//!
 //! An abort also goes to the lead volume first. So if it races with the switch, the order in that
 //! one log decides which of them wins, and the VM's disks never end up on different hosts.
 //!
@@ -20,26 +22,21 @@
 //!
 //! An exported snapshot is an attachment whose disks take no write, and so never claim anything.
 
-use std::time::Duration;
-
 use baton_proto::admin::{CommandError, Export, ExportedSnapshot};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
 use baton_proto::{Grant, Time, VolumeId};
 
+use super::arrival::Arrival;
 use super::disk::{Claim, Disk};
 use super::{Context, Event, Standing, earliest};
 use crate::tuning::STUCK_AFTER;
-
-/// While a write is held for a switch.
-const ASK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Attachment {
     name: String,
     grant: Grant,
     /// Every claim is committed, as this agent has seen or a controller has said.
     claimed: bool,
-    /// Only a controller makes the lead volume's claim.
-    holds_writes: bool,
+    pub arrival: Arrival,
     snapshot: Option<ExportedSnapshot>,
     /// The switch is over, one way or the other.
     settled: bool,
@@ -79,7 +76,7 @@ impl Attachment {
             grant: export.grant,
             snapshot,
             claimed: false,
-            holds_writes: false,
+            arrival: Arrival::new(export.grant.generation),
             settled: false,
             asked_at: Time(0),
             disks: Vec::new(),
@@ -88,7 +85,9 @@ impl Attachment {
 
     pub fn update(&mut self, cx: &mut Context, export: Export) {
         self.claimed |= export.claimed;
-        self.holds_writes |= export.holds_writes;
+        if export.holds_writes && !self.claimed {
+            self.arrival.hold_by_export();
+        }
         self.settled = false;
         let mut former = std::mem::take(&mut self.disks);
         for volume in export.volumes {
@@ -112,7 +111,7 @@ impl Attachment {
             attachment: self.name.clone(),
             grant: self.grant,
             claimed: self.claimed,
-            holds_writes: self.holds_writes,
+            holds_writes: self.arrival.is_held_by_export(),
             volumes: self.disks.iter().map(Disk::exported).collect(),
             snapshot: self.snapshot.clone(),
         }
@@ -137,39 +136,33 @@ impl Attachment {
     /// Does all that can be done now, and says when to try again.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Time> {
         let throttled = self.disks.iter_mut().filter_map(|disk| disk.admit(cx)).min();
+        let mut asks_at = None;
         if !self.settled {
+            asks_at = self.arrival.advance(cx, self.claimed, &mut self.disks);
             self.advance_switch(cx);
         }
-        let asks_at = self.is_holding().then_some(self.asked_at + ASK_INTERVAL);
         earliest(
             earliest(throttled, asks_at),
             self.disks.iter_mut().filter_map(|disk| disk.advance(cx)).min(),
         )
     }
 
-    fn is_holding(&self) -> bool {
-        self.holds_writes
-            && !self.settled
-            && !self.disks[0].is_decided
-            && self.disks.iter().any(Disk::wants_to_write)
-    }
-
     fn advance_switch(&mut self, cx: &mut Context) {
-        let is_holding = self.is_holding();
-        // The controller that makes the switch may not reach us.
-        if is_holding && cx.now >= self.asked_at + ASK_INTERVAL {
-            self.asked_at = cx.now;
-            self.disks[0].ask_if_finished();
-        }
-        let disks = &mut self.disks;
+        let (disks, is_held) = (&mut self.disks, self.arrival.is_held());
+        disks.iter_mut().for_each(|disk| disk.is_held = is_held);
+        let wants_to_write = disks.iter().any(Disk::wants_to_write);
         if disks.iter().any(|disk| disk.has_finished) {
             disks.iter_mut().for_each(|disk| disk.claim = Claim::Committed);
         }
-        if disks.iter().any(|disk| disk.is_claiming_in_vain(cx.now))
+        let is_held_in_vain = is_held && wants_to_write && disks[0].queue.is_stuck(cx.now);
+        if (is_held_in_vain || disks.iter().any(|disk| disk.is_claiming_in_vain(cx.now)))
             && cx.now - self.asked_at >= STUCK_AFTER
         {
             self.asked_at = cx.now;
             disks.iter_mut().filter(|it| it.claim != Claim::Sent).for_each(Disk::ask_if_finished);
+        }
+        if is_held {
+            return;
         }
         // No disk leaves a VM until its migration has ended on all of them, one way or the other.
         let is_over = |disk: &Disk| matches!(disk.claim, Claim::Committed | Claim::Forgotten);
@@ -189,7 +182,7 @@ impl Attachment {
             }
         } else if is_over(&disks[0]) {
             disks.iter_mut().for_each(Disk::send_claim);
-        } else if !is_holding && disks.iter().any(Disk::wants_to_write) {
+        } else if wants_to_write {
             disks[0].send_claim();
         }
     }

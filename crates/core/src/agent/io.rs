@@ -86,6 +86,24 @@ pub enum Event {
     /// A volume of this generation has moved to other shards, or its switch has been confirmed.
     /// Save its export again for a restarted agent, soon. No promise rests on when.
     ExportChanged(Generation),
+    /// Find out whether this generation's guest has migrated or is in post-copy, and tell
+    /// [`handle_answer`](super::Agent::handle_answer). The hypervisor must be asked after this event.
+    AskHypervisor {
+        generation: Generation,
+        question: Question,
+    },
+    /// This destination may write. [Cancel](super::Agent::cancel) the writes of every client that has
+    /// gone, and then [release](super::Agent::release) the others.
+    HoldLifted(Generation),
+    /// A write has long waited for the source to let go. It comes once.
+    HeldLong(Generation),
+}
+
+/// Ties a hypervisor's answer to the moment at which it was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Question {
+    pub(super) offer: Generation,
+    pub(super) number: u64,
 }
 
 /// Where an attachment's sessions stand.

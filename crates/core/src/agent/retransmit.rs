@@ -331,7 +331,14 @@ fn is_final(op: &Op, answer: &Answer) -> bool {
         (_, Answer::Committed { outcome: Outcome::Early, .. }) => false,
         // No write can follow these until they have landed, so nothing less than the fence ends them.
         (
-            Op::Commit(Record::Open { .. } | Record::Claim(_) | Record::Marker { .. }),
+            Op::Commit(
+                Record::Open { .. }
+                | Record::Claim(_)
+                | Record::Marker { .. }
+                | Record::Yield(_)
+                | Record::WithdrawAsOwner(_),
+            )
+            | Op::Hold(_),
             Answer::Refused(refusal),
         ) => {
             matches!(refusal, Refusal::Fenced | Refusal::Forgotten | Refusal::Denied)
@@ -339,6 +346,7 @@ fn is_final(op: &Op, answer: &Answer) -> bool {
         (Op::Commit(_), Answer::Committed { .. })
         | (Op::Read { .. }, Answer::Data(_))
         | (Op::Allocation { .. } | Op::Changes { .. }, Answer::Allocated(_))
+        | (Op::Hold(_), Answer::Hold(_))
         | (_, Answer::Refused(_)) => true,
         _ => false,
     }

@@ -59,6 +59,7 @@ fn conclude(survey: Survey) -> Contents {
 
 fn grant(generation: u64, host: &str, position: u8, source: Option<u64>) -> GrantLabel {
     let migration = source.map(|it| MigrationLabel {
+        is_held: Default::default(),
         id: "m".into(),
         from: "h1".into(),
         source: Generation(it),

@@ -51,6 +51,10 @@ impl Session {
         Self { id, phase: Phase::None, abandoned: Vec::new(), is_fenced: false }
     }
 
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
     pub fn is_none(&self) -> bool {
         matches!(self.phase, Phase::None)
     }
@@ -91,6 +95,23 @@ impl Disk {
     pub(super) fn opened(&mut self, cx: &mut Context, answer: &Answer) {
         match (self.session.phase, answer) {
             (_, &Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. }) => {
+                self.settle_abandoned(cx, next_sequence);
+                self.session.phase = Phase::Open { next_sequence };
+            }
+            (
+                phase,
+                &Answer::Committed {
+                    outcome: Outcome::OpenedInHandoff { next_sequence, offer },
+                    ..
+                },
+            ) => {
+                if offer == self.generation() {
+                    self.was_offered_held = true;
+                } else if matches!(phase, Phase::Opening) {
+                    // The agent's last run may have yielded.
+                    self.hold.pause(offer);
+                    self.hold.ask();
+                }
                 self.settle_abandoned(cx, next_sequence);
                 self.session.phase = Phase::Open { next_sequence };
             }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
-use crate::agent::job::{JobKey, Part};
+use crate::agent::job::{Effect, JobKey, Part};
 use crate::agent::piece::{Change, Partial, zeros};
 use crate::agent::retransmit::Flight;
 use crate::agent::{Context, IoError, Standing};
@@ -65,13 +65,30 @@ impl Disk {
             let passes_edge =
                 self.lacks_room && !self.widening.is_empty() && !self.jobs[write.job].is_trim();
             has_claim
+                && !self.is_held
+                && self.hold.paused_for().is_none()
                 && self.session.is_open()
                 && !self.widening.iter().any(is_covered)
                 && !passes_edge
                 && !self.awaits_allocation
         };
         let Some(write) = self.writes.pop_front_if(may_go) else { return false };
+        self.jobs[write.job].effect = Effect::Sent;
         self.send_write(cx, write);
+        true
+    }
+
+    /// Drops a write or a trim unanswered, if none of it has been sent. Says whether it did.
+    pub fn cancel(&mut self, cx: &mut Context, id: u64) -> bool {
+        let Some(job) = self.jobs.cancel(id) else { return false };
+        let queued = self.reads.len() + self.writes.len();
+        self.throttled.retain(|(its, _)| *its != job);
+        self.reads.retain(|(its, _)| *its != job);
+        self.writes.retain(|write| write.job != job);
+        // One piece stands in for all those, since a job that was throttled has none.
+        self.jobs[job].pieces += 1;
+        self.jobs[job].pieces -= (queued - self.reads.len() - self.writes.len()) as u32;
+        self.jobs.finish_piece(cx, job, Err(IoError::Fenced));
         true
     }
 

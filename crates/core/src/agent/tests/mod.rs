@@ -187,7 +187,7 @@ impl Story {
             match event {
                 Event::Done { id, result } => self.done.push((id, result)),
                 Event::Marked { id } => self.marked.push(id),
-                Event::ExportChanged(_) => {}
+                _ => {}
             }
         }
     }

@@ -306,6 +306,7 @@ impl Group {
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
+            Some(Record::HeldOffer(offer)) => cx.note_generation(offer.grant.generation),
             Some(Record::LabelledOffer(label)) => cx.note_generation(label.generation),
             Some(
                 &(Record::Offer(Grant { generation, .. })

@@ -23,6 +23,7 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
         Op::Allocation { grant, blocks } | Op::Changes { grant, blocks } => {
             (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
         }
+        Op::Hold(grant) => (Some(*grant), true),
         Op::Describe
         | Op::Transfer { .. }
         | Op::Extents { .. }

@@ -8,6 +8,7 @@ mod checks;
 mod copies;
 mod filled;
 mod followers;
+mod holds;
 mod members;
 mod queries;
 mod stuck;
@@ -133,6 +134,12 @@ impl Target {
             return group.answer(cx, caller, Answer::Refused(refusal));
         }
         match request.op {
+            // An older build could not read the log.
+            Op::Commit(Record::Yield(_) | Record::WithdrawAsOwner(_)) | Op::Hold(_)
+                if cx.store.version() < baton_proto::Version::LOGGED_HOLDS =>
+            {
+                group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
+            }
             // A later salvage may have granted it, and a refusal would end that grant for good.
             // A new target may only have yet to apply the offer, and is asked again.
             Op::Commit(Record::Open { grant, .. } | Record::Claim(grant))
@@ -176,6 +183,10 @@ impl Target {
                 self.ask(cx, group, caller, Question::Allocation { grant, blocks });
             }
             Op::Describe => self.ask(cx, group, caller, Question::Describe),
+            Op::Hold(grant) => {
+                holds::tell_source(cx, group, grant);
+                self.ask(cx, group, caller, Question::Hold(grant));
+            }
             Op::Changes { grant, blocks } => {
                 self.ask(cx, group, caller, Question::Changes { grant, blocks });
             }

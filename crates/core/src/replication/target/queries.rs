@@ -46,6 +46,7 @@ pub enum Question {
         from: Extent,
     },
     Describe,
+    Hold(Grant),
     /// A refusal is final too, so a deposed target must not give one.
     Refuse(Refusal),
 }
@@ -513,6 +514,7 @@ impl Target {
                 are_copies_whole: self.followers.are_placed_whole(cx, group),
                 is_fill_stalled: group.is_fill_stalled(cx),
             })),
+            Question::Hold(grant) => Answer::Hold(state.ownership.report_hold(grant)),
             Question::Refuse(refusal) => Answer::Refused(refusal),
         })
     }

@@ -116,6 +116,9 @@ impl Target {
                 cx.stats.fenced_writes +=
                     u64::from(matches!(outcome, Outcome::Fenced | Outcome::Forgotten));
             }
+            Some(Record::Yield(_) | Record::Switch(_)) if outcome == Outcome::Applied => {
+                super::holds::tell_destination(cx, group);
+            }
             // Followers begin to fill as soon as they hear that it is committed.
             Some(Record::Revert { .. }) => self.followers.remind(cx, group, None),
             Some(Record::Members(_)) => self.handle_new_members(cx, group),

@@ -1,0 +1,101 @@
+//! The destination's side of a held migration: no claim or write leaves until the hold is lifted.
+//!
+//! ```text
+//!            the lead's Open          its log, or a               the driver has dropped
+//!  unknown ─── meets a hold ──▶ held ─ controller, says so ─▶ lifted ─ clients that have gone ─▶ free
+//!     └─────── meets none ───────────────────────────────────────────────────────────────────────▶
+//! ```
+//!
+//! The log would refuse an early claim. But a copy that was delayed could land once the hold is lifted,
+//! and with it the write of a guest that has long been destroyed.
+
+use baton_proto::{Generation, Time};
+
+use super::disk::Disk;
+use super::{Context, Event, Standing, earliest};
+use crate::tuning::STUCK_AFTER;
+
+pub struct Arrival {
+    generation: Generation,
+    stage: Stage,
+    /// The export says that it is held, as in version 18, and no log knows of that.
+    is_held_by_export: bool,
+    /// When a held write will have waited long, and whether the driver has been told.
+    overdue_at: Option<Time>,
+    has_warned: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Unknown,
+    Held,
+    Lifted,
+    Free,
+}
+
+impl Arrival {
+    pub fn new(generation: Generation) -> Self {
+        let stage = Stage::Unknown;
+        Self { generation, stage, is_held_by_export: false, overdue_at: None, has_warned: false }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.stage != Stage::Free
+    }
+
+    pub fn is_held_by_export(&self) -> bool {
+        self.is_held_by_export
+    }
+
+    pub fn hold_by_export(&mut self) {
+        if !std::mem::replace(&mut self.is_held_by_export, true) {
+            self.stage = Stage::Held;
+        }
+    }
+
+    pub fn release(&mut self) {
+        if self.stage == Stage::Lifted {
+            self.stage = Stage::Free;
+        }
+    }
+
+    /// Says when to call again. `is_claimed` is a controller's word, or that of the agent's last run.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        is_claimed: bool,
+        disks: &mut [Disk],
+    ) -> Option<Time> {
+        if !self.is_held() {
+            return None;
+        }
+        let is_over = is_claimed || disks.iter().any(|disk| disk.has_finished);
+        let wants_to_write = disks.iter().any(Disk::wants_to_write);
+        let lead = &mut disks[0];
+        if self.stage == Stage::Unknown && (is_over || lead.standing() != Standing::Opening) {
+            self.stage = if lead.was_offered_held { Stage::Held } else { Stage::Free };
+        }
+        if self.stage == Stage::Held && (is_over || self.has_lifted(lead)) {
+            self.stage = Stage::Lifted;
+            cx.events.push_back(Event::HoldLifted(self.generation));
+        }
+        let waits = self.stage == Stage::Held && wants_to_write;
+        self.overdue_at =
+            (waits && !self.has_warned).then(|| self.overdue_at.unwrap_or(cx.now + STUCK_AFTER));
+        if self.overdue_at.take_if(|at| *at <= cx.now).is_some() {
+            self.has_warned = true;
+            cx.events.push_back(Event::HeldLong(self.generation));
+        }
+        let asks_at = lead.hold.poll(cx.now, waits);
+        if self.is_held_by_export && lead.hold.take_due() {
+            lead.ask_if_finished();
+        }
+        earliest(asks_at, self.overdue_at)
+    }
+
+    /// Or has withdrawn the offer, and so will refuse the claim.
+    fn has_lifted(&self, lead: &Disk) -> bool {
+        let hold = lead.hold.report().map(|report| report.hold_on(self.generation));
+        lead.is_decided || hold.is_some_and(|hold| hold.is_none_or(|it| !it.bars_claim))
+    }
+}
