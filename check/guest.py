@@ -22,6 +22,7 @@ class Guest:
 
     def __init__(self, vm, turn, exports):
         self.may_write = False
+        self.wrote_at = 0.0  # When the latest write that succeeded was sent.
         self.has_written, self.has_lacked_room = asyncio.Event(), asyncio.Event()
         self._vm, self._turn, self.exports = vm, turn, exports
         self._recorder = vm.recorder
@@ -101,6 +102,7 @@ class Guest:
         self._note(io_id, op, disk, start, result, first=first, count=count, **notes)
         if result == "ok" and op in CHANGES:
             self.has_written.set()
+            self.wrote_at = max(self.wrote_at, start)
         elif result == "ENOSPC":
             self.has_lacked_room.set()
         return result

@@ -22,6 +22,7 @@ class Tally:
         self.answers = Counter(io.result for io in requests)
         self.moves = Counter(f"{turn.style} {'aborted' if turn.is_aborted else 'finished'}"
                              for turn in turns if turn.style != "attach")
+        self.held = sum(bool(turn.held_by) for turn in turns)
         self.late = sum(io.op in CHANGES and turns.of(io).is_fenced_at(io.start) for io in requests)
         self.written = SECTOR * sum(
             io.count for io in requests if io.op == "write" and io.result == "ok")
@@ -45,6 +46,7 @@ def report(record, tallies, violations):
     print(f"Answers: {_list(total('answers', Counter()))}")
     print(f"{total('written') / 2**30:.1f} GiB of writes were acknowledged")
     print(f"{moves.total()} migrations: {_list(moves)}")
+    print(f"{total('held')} of them held the destination's writes")
     print(f"{total('late')} writes were sent by zombies that had been fenced for sure")
     if total("snapshots"):
         print(f"{total('snapshots')} snapshots, {total('races')} of them during a claim, were read "

@@ -9,6 +9,8 @@ import contextlib
 from .guest import Guest
 from .payload import SECTOR
 
+HELD_SHARE = 0.3  # Of the moves, those that take the default, and hold the destination's writes.
+
 
 async def create_and_attach(vm, host, api):
     """Returns the guest of turn 0, on new volumes."""
@@ -69,9 +71,11 @@ class Vm:
 
     async def move(self, meanwhile=None):
         """Awaits `meanwhile`, with the migration's id, while that is open and unclaimed."""
-        await self._migrate(self.rng.choice((
-            self._live, self._both_write, self._switch, self._finish, self._abort,
-            self._race_write, self._race_write, self._race_call)), meanwhile)
+        by_calls = (self._switch, self._finish, self._abort, self._race_call)
+        is_held = self.rng.random() < HELD_SHARE
+        by_writes = ((self._held_live, self._run_twice, self._idle) * 2 if is_held else
+                     (self._live, self._both_write, self._race_write, self._race_write))
+        await self._migrate(self.rng.choice(by_calls + by_writes), meanwhile, is_held)
 
     async def move_twice(self, harm=contextlib.nullcontext):
         """A destination is moved on as it sends its first writes, with `harm` done to its host."""
@@ -88,15 +92,18 @@ class Vm:
     async def read_back(self):
         await Guest(self, self._owning_turn, self._exports).sweep("read")
 
-    async def _migrate(self, style, meanwhile=None):
+    async def _migrate(self, style, meanwhile=None, is_held=False):
         others = [host for host in self.hosts if host != self._host]
         goes_back = self._last_host and self.rng.random() < 0.5
         to = self._last_host if goes_back else self.rng.choice(others)
         self._newest_turn, self._to = self._newest_turn + 1, to
         self.recorder.add("turn", vm=self.name, turn=self._newest_turn, host=to,
-                          style=style.__name__.lstrip("_"))
+                          style=style.__name__.lstrip("_"), held_by=self._host if is_held else None)
+        if style == self._idle:
+            await self.halt()
+        body = {"id": self._migration(), "attachment": self.name, "to": to}
         begun = await self._call("begin", "POST", "/migrations",
-                                 {"id": self._migration(), "attachment": self.name, "to": to})
+                                 body if is_held else {**body, "hold_writes": False})
         if not begun:
             return
         loser = destination = Guest(self, self._newest_turn, begun["exports"])
@@ -130,6 +137,32 @@ class Vm:
             await asyncio.wait_for(destination.has_written.wait(), 30)
         await self._dawdle(0.5)
         return destination.has_written.is_set() and await self._step("abort")  # Too late.
+
+    async def _idle(self, destination: Guest) -> bool:
+        """The source has been quiet since before the migration, so its agent lets go unasked."""
+        return await self._both_write(destination)
+
+    async def _held_live(self, destination: Guest) -> bool:
+        """A busy guest starts by itself, with no libvirt. Its writes wait for the switch."""
+        is_busy = await self._source_writes()
+        self._guest.stop()
+        await asyncio.wait([self._guest.task], timeout=2)
+        destination.may_write = is_busy
+        await self._dawdle(1)
+        return await self._switch(destination)
+
+    async def _run_twice(self, destination: Guest) -> bool:
+        """The source goes on beside the destination, which must not take the disks."""
+        destination.may_write = await self._source_writes()
+        await self._dawdle(2)
+        return await self._step("abort")
+
+    async def _source_writes(self) -> bool:
+        """Whether a write that it sends from now on succeeds soon."""
+        since = self.recorder.now()
+        while self._guest.wrote_at <= since and self.recorder.now() < since + 2:
+            await asyncio.sleep(0.01)
+        return self._guest.wrote_at > since
 
     async def _switch(self, destination):
         await self._step("switch")

@@ -21,6 +21,8 @@ def _answers(record, turns):
                 yield SAFE_ABORT, f"{show(io)} came from an aborted destination"
             elif io.op in CHANGES and turn.is_fenced_at(io.start):
                 yield ONE_OWNER, f"{show(io)} was sent after the switch at {turn.fenced:.4f} s"
+            elif io.op in CHANGES and turn.needs_call and io.end < turn.switch_sent:
+                yield ONE_OWNER, f"{show(io)} was not held, though the source had not let go"
         elif not _may_fail(io, turn, record["outage"]) and not _lacked_room(io, record["no_room"]):
             yield NO_ERRORS, show(io)
 

@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 from operator import attrgetter
+from types import SimpleNamespace
 
 from .data import Best
 from .promises import (COMPLETE, MOVES_END, NO_FLAPPING, ONE_OWNER, ONE_TARGET, RECOVERY,
                        TEN_SECONDS, show)
+from .turns import Turn
 
 LIMIT_S = 10
 
@@ -36,7 +38,19 @@ def stalls(record, turns):
         turn = turns.of(io)
         # An export that has been fenced needn't come back.
         end = min(io.end, turn.may_be_fenced) if io.op == "connect" else io.end
-        yield io, _time_outside(io.start, end, outages[turn.host])
+        yield io, _time_outside(io.start, end, outages[turn.host] + _holds(turn, outages))
+
+
+def _holds(turn: Turn, outages: dict[str, list[SimpleNamespace]]) -> list[SimpleNamespace]:
+    """When a held destination rightly waits: for a call, which has its own limit, or for its source."""
+    end = min(turn.switch_done, turn.abort_done)
+    if turn.needs_call:
+        return [SimpleNamespace(start=turn.claim_sent, end=end)]
+    if turn.held_by and turn.style == "idle":
+        end = min(end, turn.claim_done)
+        return [SimpleNamespace(start=it.start, end=min(it.end, end))
+                for it in outages[turn.held_by] if it.start < end]
+    return []
 
 
 def _time_outside(start, end, spans):

@@ -13,6 +13,9 @@ class Turn:
     number: int
     host: str
     style: str
+    held_by: str | None = None  # The source's host, if the migration holds this turn's writes.
+    switch_sent: float = inf  # Its first switch or finish was sent,
+    switch_done: float = inf  # and the first succeeded.
     claim_sent: float = inf  # Its first write, switch or finish was sent,
     claim_done: float = inf  # and the first succeeded.
     abort_sent: float = inf
@@ -23,6 +26,11 @@ class Turn:
     @property
     def is_aborted(self):
         return self.abort_done < inf
+
+    @property
+    def needs_call(self) -> bool:
+        """Its writes are held, and only a call can end that: the source has written meanwhile."""
+        return self.style in ("held_live", "run_twice")
 
     def is_fenced_at(self, time):
         return time > min(self.fenced, self.abort_done)
@@ -35,7 +43,8 @@ class Turn:
 
 class Turns:
     def __init__(self, record):
-        self._turns = {(entry.vm, entry.turn): Turn(entry.vm, entry.turn, entry.host, entry.style)
+        self._turns = {(entry.vm, entry.turn): Turn(entry.vm, entry.turn, entry.host, entry.style,
+                                                    getattr(entry, "held_by", None))
                        for entry in record["turn"]}
         for io in record["io"]:
             if io.op in CHANGES:
@@ -44,6 +53,8 @@ class Turns:
             turn = self.of(call)
             if call.step in ("switch", "finish", "detach"):
                 turn.note_claim(call.start, call.end, call.ok)
+                turn.switch_sent = min(turn.switch_sent, call.start)
+                turn.switch_done = min(turn.switch_done, call.end if call.ok else inf)
             elif call.step == "abort" and call.ok:
                 turn.abort_sent, turn.abort_done = call.start, call.end
         self._fence_by_later_turns()

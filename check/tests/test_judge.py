@@ -51,6 +51,34 @@ class Story(unittest.TestCase):
         self.assertEqual({promise for promise, _ in found}, set(broken), found)
 
 
+class Holds(Story):
+    def hold(self, style: str) -> None:
+        self.add("turn", vm="vm", turn=1, host="h2", style=style, held_by="h1")
+
+    def test_a_held_write_is_acknowledged_before_the_switch_is_called(self) -> None:
+        self.hold("held_live")
+        self.call("switch", 5, 6)
+        self.io("write", 3, 5.5, turn=1)
+        self.expect()
+        self.io("write", 3, 4, turn=1)
+        self.expect(promises.ONE_OWNER)
+
+    def test_a_held_write_may_wait_only_for_its_call(self) -> None:
+        self.hold("held_live")
+        self.call("switch", 20, 21)
+        self.io("write", 3, 30, turn=1)
+        self.expect()
+        self.io("write", 3, 32, turn=1)
+        self.expect(promises.TEN_SECONDS)
+
+    def test_an_idle_vms_write_may_wait_only_for_its_sources_agent(self) -> None:
+        self.hold("idle")
+        self.io("write", 3, 20, turn=1)
+        self.expect(promises.TEN_SECONDS)
+        self.add("outage", start=3, end=15, host="h1")
+        self.expect()
+
+
 class Data(Story):
     def test_a_write_under_way_may_be_seen_or_not(self):
         second = self.io("write", 3, 9)

@@ -93,12 +93,11 @@ pub struct NewMigration {
     pub attachment: String,
     /// The destination host.
     pub to: String,
-    /// The destination's writes wait for `switch` or `finish`, and make no switch themselves. Then a
-    /// guest that starts there by itself can't take the disks from a source that has gone on.
-    // Off by default, since writes then wait for a controller. Turn it on if the hypervisor can't keep
-    // the destination stopped: journal/bug-L33-a-guest-runs-twice.md.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub hold_writes: bool,
+    /// Whether the destination's writes wait until the source has let go of the guest, or for `switch` or
+    /// `finish`. They do by default, from cluster version 19 on. Say `false` only if the destination stays
+    /// paused until you know that the source will not run again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_writes: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

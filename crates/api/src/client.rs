@@ -297,7 +297,7 @@ impl Client {
         to: &str,
     ) -> Result<Migration, Error> {
         let (id, attachment, to) = (id.to_owned(), attachment.to_owned(), to.to_owned());
-        self.create_migration(&NewMigration { id, attachment, to, hold_writes: false }).await
+        self.create_migration(&NewMigration { id, attachment, to, hold_writes: None }).await
     }
 
     pub async fn create_migration(&self, new: &NewMigration) -> Result<Migration, Error> {

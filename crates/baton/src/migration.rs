@@ -9,10 +9,11 @@ use crate::remote::{Remote, if_found};
 
 const EXAMPLES: &str = "\
 Begin, migrate the VM with its hypervisor, then finish. The destination's first write moves
-ownership, so `switch` is needed only to force a VM off its host.
+ownership, once the source's libvirt says that the guest has left. Without libvirt, a busy guest's
+writes wait for `switch` or `finish`, unless you start it paused and give --no-hold-writes.
 
 Examples:
-  baton migration begin move-7 --attachment db --to h2
+  baton migration begin move-7 --attachment db --to h2 --no-hold-writes
   baton migration show move-7 --only qemu
   baton migration finish move-7
   baton migration abort move-7";
@@ -37,9 +38,13 @@ enum Verb {
         attachment: String,
         #[arg(long, value_name = "HOST")]
         to: String,
-        /// Make the destination's writes wait for `switch` or `finish`. Use it if the guest may start
-        /// there before you know that the source has let go of it
+        /// Let the destination's first write take the volumes at once. Safe only if the guest stays
+        /// paused there until you know that the source will not run again
         #[arg(long)]
+        no_hold_writes: bool,
+        /// Hold the destination's writes until the source has let go: the default, from cluster
+        /// version 19 on
+        #[arg(long, conflicts_with = "no_hold_writes")]
         hold_writes: bool,
     },
     /// List every migration
@@ -74,10 +79,11 @@ impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let meaning = async |id: &str| api.migration(id).await.map(|it| api.meaning(it.meant()));
         match self {
-            Self::Begin { id, attachment, to, hold_writes } => {
+            Self::Begin { id, attachment, to, no_hold_writes, hold_writes } => {
                 // No attachment has generation 0. A repeat is answered though its VM is gone.
                 let found = if_found(api.attachment(&attachment).await)?;
                 let api = api.meaning(found.map_or(Meant::generation(0), |it| it.meant()));
+                let hold_writes = (hold_writes || no_hold_writes).then_some(hold_writes);
                 let new = NewMigration { id, attachment, to, hold_writes };
                 out.show(&api.create_migration(&new).await?, describe)
             }

@@ -12,12 +12,18 @@ pub struct History {
     pub tenures: Vec<Tenure>,
     /// When the VM went on after its host had been stopped or killed, there or elsewhere.
     pub resumed: Vec<Micros>,
-    /// When each handoff began, and when it ended.
-    pub handoffs: Vec<Range<Micros>>,
+    pub handoffs: Vec<Handoff>,
     /// Connections that a living agent closed on the owner.
     pub hangups: u64,
     /// Those that have been read.
     pub snapshots: Vec<Snapshot>,
+}
+
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Handoff {
+    pub span: Range<Micros>,
+    /// The migration held the destination's writes.
+    pub is_held: bool,
 }
 
 /// A snapshot of all the VM's disks.

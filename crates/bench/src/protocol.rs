@@ -102,6 +102,10 @@ pub enum Step {
     /// Finish what is in flight at the source, unless it is stopped or abandoned, and go on at the
     /// destination. Answered once each disk has acknowledged a write there.
     Switch,
+    /// The same for a destination that holds writes, but answered as soon as those are sent.
+    Leave,
+    /// Answered once the writes of [`Leave`](Self::Leave) are acknowledged.
+    Arrive,
     /// Leave the destination, since the move is about to be aborted.
     TurnBack,
     /// The move has been aborted: show that the source may still write to each disk.

@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Micros, SECOND};
-use crate::history::{History, Kind, Op, Outcome, Purpose};
+use crate::history::{Handoff, History, Kind, Op, Outcome, Purpose};
 
 /// Values to three significant digits, rounded up. It travels as (value, count) pairs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ pub struct Tally {
     pub seconds: BTreeMap<u64, Second>,
     /// Each loaded disk's slowest request.
     pub stalls: Spread,
-    pub handoffs: Vec<Range<Micros>>,
+    pub handoffs: Vec<Handoff>,
     pub fenced_writes: u64,
     /// How many there were of each kind.
     pub errors: BTreeMap<String, u64>,

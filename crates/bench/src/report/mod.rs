@@ -11,6 +11,7 @@ use baton_local::Usage;
 use serde::Serialize;
 
 use crate::clock::{Micros, SECOND, seconds};
+use crate::history::Handoff;
 use crate::tally::{Latencies, Spread, Tally};
 use crate::workload::MIB;
 use crate::{Violation, Workload};
@@ -83,6 +84,8 @@ pub struct Report {
     /// The whole seconds before the first fault.
     calm: Class,
     handoff_us: Quantiles<u64>,
+    held_handoff_us: Quantiles<u64>,
+    unheld_handoff_us: Quantiles<u64>,
     move_ms: Quantiles<f64>,
     moves: Moves,
     snapshot_ms: Quantiles<f64>,
@@ -125,6 +128,11 @@ struct Quantiles<T> {
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Moves {
     pub finished: u64,
+    /// Of the finished, those that held the destination's writes, and those that did not.
+    pub held: u64,
+    pub unheld: u64,
+    /// Of the held, those whose source's agent lifted the hold, with no call.
+    pub yielded: u64,
     pub aborted: u64,
     pub failed: u64,
 }
@@ -207,12 +215,13 @@ impl Report {
         };
         let done: u64 = tally.seconds.values().map(|second| second.done).sum();
         let bytes: u64 = tally.seconds.values().map(|second| second.bytes).sum();
-        let handoffs = tally
-            .handoffs
-            .iter()
-            .map(|it| (seconds(it.start.saturating_sub(start)), it.end - it.start));
-        let handoff_us =
-            Spread::from(handoffs.clone().map(|(_, length)| (length, 1)).collect::<Vec<_>>());
+        let length = |it: &Handoff| it.span.end - it.span.start;
+        let began = |it: &Handoff| seconds(it.span.start.saturating_sub(start));
+        let handoffs = tally.handoffs.iter().map(|it| (began(it), length(it)));
+        let handoff_us = |counts: fn(&&Handoff) -> bool| {
+            let lengths = tally.handoffs.iter().filter(counts).map(|it| (length(it), 1));
+            Quantiles::in_us(&Spread::from(lengths.collect::<Vec<_>>()))
+        };
         findings.violations.sort_by(|a, b| (a.promise, &a.volume).cmp(&(b.promise, &b.volume)));
         findings.happenings.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
         let first_fault = findings.happenings.iter().find(|it| it.is_fault);
@@ -231,7 +240,9 @@ impl Report {
             all: Class::of(&all),
             classes: workload.vms.iter().enumerate().map(class).collect(),
             calm: Class::of(&calm),
-            handoff_us: Quantiles::in_us(&handoff_us),
+            handoff_us: handoff_us(|_| true),
+            held_handoff_us: handoff_us(|it| it.is_held),
+            unheld_handoff_us: handoff_us(|it| !it.is_held),
             move_ms: Quantiles::in_ms(&findings.move_us),
             moves: findings.moves,
             snapshot_ms: Quantiles::in_ms(&findings.snapshot_us),

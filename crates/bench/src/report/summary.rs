@@ -52,6 +52,8 @@ impl Report {
         }
         row(f, "read", &self.all.read_us, from_us)?;
         row(f, "handoff", &self.handoff_us, from_us)?;
+        row(f, "  not held", &self.unheld_handoff_us, from_us)?;
+        row(f, "  held", &self.held_handoff_us, from_us)?;
         row(f, "a move's calls", &self.move_ms, |ms| ms)?;
         row(f, "a snapshot's call", &self.snapshot_ms, |ms| ms)?;
         row(f, "a disk's stall", &self.stall_ms, |ms| ms)?;
@@ -83,8 +85,12 @@ impl Report {
     fn totals(&self, f: &mut Formatter) -> fmt::Result {
         let Self { achieved_iops, offered_iops, mib_per_s, fenced_writes, errors, .. } = self;
         writeln!(f, "load     {achieved_iops:.0} of {offered_iops:.0} IOPS, {mib_per_s:.1} MiB/s")?;
-        let Moves { finished, aborted, failed } = self.moves;
+        let Moves { finished, held, unheld, yielded, aborted, failed } = self.moves;
         writeln!(f, "moves    {finished} finished, {aborted} aborted, {failed} failed")?;
+        writeln!(
+            f,
+            "         {unheld} not held, {held} held, {yielded} of those let go by the source"
+        )?;
         let (changes, most) = (self.target_changes, self.max_target_changes);
         writeln!(f, "targets  {changes} changes, at most {most} on one volume")?;
         for (node, targets) in self.targets.iter().filter(|(_, targets)| targets.changed > 0) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_api::NewMigration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -12,11 +13,17 @@ use crate::check::{Promise, Violation};
 use crate::clock::Micros;
 use crate::protocol::{Order, Step};
 use crate::traffic::Rng;
+use crate::workload::Action;
 
 const POLL: Duration = Duration::from_millis(50);
 /// How long a woken zombie stays attached, so that its writes meet the replicas' fence and not just
 /// a closed socket.
 const ZOMBIE_LIFE: Duration = Duration::from_secs(1);
+/// One in so many moves takes the API's default, and has the destination's writes held. The others
+/// are those of an orchestrator that starts its destinations paused.
+const HELD_ONE_IN: usize = 10;
+/// How long an idle VM's agent is given to lift a hold, before the switch is called for.
+const YIELD_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Manner {
@@ -39,6 +46,7 @@ struct Attempt<'a> {
     vm: &'a Vm,
     id: String,
     to: usize,
+    is_held: bool,
     /// Spent in control calls so far.
     spent: Micros,
 }
@@ -83,7 +91,11 @@ impl Run {
         let to = self.patiently("finding a destination", self.destination(vm, rng)).await?;
         vm.bound_for.set(Some(to));
         vm.moves.update(|moves| moves + 1);
-        let mut attempt = Attempt { run: self, vm, id: vm.migration(), to, spent: 0 };
+        // With no libvirt, held writes may wait for a controller. The stall check excuses no such wait.
+        let mut events = self.workload.events.iter();
+        let is_held = (vm.id + vm.moves.get()).is_multiple_of(HELD_ONE_IN)
+            && !events.any(|it| matches!(it.action, Action::KillControl { .. }));
+        let mut attempt = Attempt { run: self, vm, id: vm.migration(), to, is_held, spent: 0 };
         let ending = attempt.carry_out(manner, rng).await?;
         self.findings.borrow_mut().move_us.record(attempt.spent);
         attempt.check_owners(&ending).await?;
@@ -121,7 +133,13 @@ impl Attempt<'_> {
     async fn carry_out(&mut self, manner: Manner, rng: &mut Rng) -> Result<Ending, Error> {
         let (run, vm, id, to) = (self.run, self.vm, self.id.clone(), self.to);
         let (api, from) = (&run.stage.api, vm.host.get());
-        let begin = api.begin_migration(&id, &vm.name, &run.stage.hosts[to]);
+        let new = NewMigration {
+            id: id.clone(),
+            attachment: vm.name.clone(),
+            to: run.stage.hosts[to].clone(),
+            hold_writes: (!self.is_held).then_some(false),
+        };
+        let begin = api.create_migration(&new);
         let place = vm.place(to, &self.call("begin", begin).await?.exports)?;
 
         let (overlap, abort_share) = match manner {
@@ -147,7 +165,8 @@ impl Attempt<'_> {
             self.step(Step::Abandon).await?;
             self.call("switch", api.switch_migration(&id)).await?;
         }
-        self.step(Step::Switch).await?;
+        self.step(if self.is_held { Step::Leave } else { Step::Switch }).await?;
+        let has_yielded = self.is_held && self.lift_hold(manner).await?;
         vm.host.set(to);
         if let Manner::Forced = manner {
             let zombie = async {
@@ -160,7 +179,32 @@ impl Attempt<'_> {
             }
         }
         self.call("finish", api.finish_migration(&id)).await?;
+        let moves = &mut run.findings.borrow_mut().moves;
+        moves.held += u64::from(self.is_held);
+        moves.unheld += u64::from(!self.is_held);
+        moves.yielded += u64::from(has_yielded);
         Ok(Ending::Finished)
+    }
+
+    /// Sees the destination's first writes through. Says whether the source's agent let go by itself,
+    /// which without libvirt it does only for a VM that has not written during the migration.
+    async fn lift_hold(&mut self, manner: Manner) -> Result<bool, Error> {
+        let (run, id) = (self.run, self.id.clone());
+        let arrival = Order::Move { vm: self.vm.id, step: Step::Arrive };
+        let arrival = run.workers.all()[self.vm.worker].order(arrival);
+        let mut arrival = std::pin::pin!(run.patiently("waiting for its disks", arrival));
+        if let Manner::Live { .. } = manner {
+            if self.vm.per_s == 0.0
+                && let Ok(arrived) = tokio::time::timeout(YIELD_PATIENCE, &mut arrival).await
+            {
+                return arrived.map(|_| true);
+            }
+            // A guest is waiting, so this goes ahead of the calls that are queued.
+            let began = run.clock.now();
+            run.patiently("switch", run.stage.api.switch_migration(&id)).await?;
+            self.spent += run.clock.now() - began;
+        }
+        arrival.await.map(|_| false)
     }
 
     async fn call<T>(

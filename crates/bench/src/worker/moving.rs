@@ -9,7 +9,7 @@
 use super::vm::Vm;
 use super::wires::Wires;
 use crate::clock::{Micros, NEVER};
-use crate::history::{Kind, Op, Purpose};
+use crate::history::{Handoff, Kind, Op, Purpose};
 use crate::protocol::{Answer, Call, ProcessState, Step};
 use crate::traffic::Access;
 
@@ -20,15 +20,15 @@ const ZOMBIE_WRITES: usize = 4;
 #[derive(Clone, Copy)]
 pub enum Goal {
     Connected,
-    Quiet { last_answer: Option<Micros> },
-    Written { since: Micros, disks_left: usize, last_answer: Micros },
+    Quiet { last_answer: Option<Micros>, is_held: bool },
+    Written { since: Micros, disks_left: usize, last_answer: Micros, is_held: bool },
 }
 
 impl Goal {
     /// Takes an answer from the VM's current host.
     pub fn note(&mut self, op: &Op) {
         match self {
-            Self::Quiet { last_answer } => *last_answer = Some(op.answered),
+            Self::Quiet { last_answer, .. } => *last_answer = Some(op.answered),
             Self::Written { disks_left, last_answer, .. } if op.purpose == Purpose::Handoff => {
                 (*disks_left, *last_answer) = (*disks_left - 1, op.answered);
             }
@@ -42,13 +42,20 @@ impl Vm {
         match step {
             Step::Prepare(place) => {
                 self.take_seat(place, wires);
-                self.goal = Some((call, Goal::Connected));
+                self.goal = Some((Some(call), Goal::Connected));
             }
             Step::Abandon => {
                 self.tenure(self.current).left = wires.clock.now();
                 wires.answer(call, Answer::Done);
             }
-            Step::Switch => self.goal = Some((call, Goal::Quiet { last_answer: None })),
+            Step::Switch | Step::Leave => {
+                let is_held = matches!(step, Step::Leave);
+                self.goal = Some((Some(call), Goal::Quiet { last_answer: None, is_held }));
+            }
+            Step::Arrive => match &mut self.goal {
+                Some((waiting, _)) => *waiting = Some(call),
+                None => wires.answer(call, Answer::Done),
+            },
             Step::TurnBack => {
                 self.goal = None;
                 self.leave_seat(self.newest(), wires);
@@ -75,9 +82,9 @@ impl Vm {
                     self.reach(call, wires);
                 }
             }
-            Some((call, Goal::Quiet { last_answer })) => self.quieten(call, last_answer, wires),
-            Some((call, Goal::Written { since, disks_left: 0, last_answer })) => {
-                self.history.handoffs.push(since..last_answer);
+            Some((_, Goal::Quiet { last_answer, .. })) => self.quieten(last_answer, wires),
+            Some((call, Goal::Written { since, disks_left: 0, last_answer, is_held })) => {
+                self.history.handoffs.push(Handoff { span: since..last_answer, is_held });
                 self.reach(call, wires);
             }
             _ => {}
@@ -87,12 +94,12 @@ impl Vm {
         }
     }
 
-    fn reach(&mut self, call: Call, wires: &Wires) {
+    fn reach(&mut self, call: Option<Call>, wires: &Wires) {
         self.goal = None;
-        wires.answer(call, Answer::Done);
+        call.into_iter().for_each(|call| wires.answer(call, Answer::Done));
     }
 
-    fn quieten(&mut self, call: Call, last_answer: Option<Micros>, wires: &mut Wires) {
+    fn quieten(&mut self, last_answer: Option<Micros>, wires: &mut Wires) {
         let (source, now) = (self.current, wires.clock.now());
         let seat = self.seat(source);
         if self.has_left(source) || wires.state(seat.host) == ProcessState::Stopped {
@@ -101,10 +108,10 @@ impl Vm {
             tenure.left = tenure.left.min(now);
             let since = tenure.left.min(stopped);
             self.history.resumed.push(now);
-            self.go_on_at_destination(call, since, wires);
+            self.go_on_at_destination(since, wires);
         } else if seat.is_connected() && seat.is_quiet(wires) {
             if let Some(since) = last_answer {
-                self.go_on_at_destination(call, since, wires);
+                self.go_on_at_destination(since, wires);
                 self.leave_seat(source, wires);
             } else {
                 // QEMU flushes here too. It gives an idle VM a last answer to measure from.
@@ -116,10 +123,14 @@ impl Vm {
         }
     }
 
-    fn go_on_at_destination(&mut self, call: Call, since: Micros, wires: &mut Wires) {
+    fn go_on_at_destination(&mut self, since: Micros, wires: &mut Wires) {
+        let Some((mut call, Goal::Quiet { is_held, .. })) = self.goal else {
+            unreachable!("a VM leaves only when it is told to");
+        };
+        self.reach(call.take_if(|_| is_held), wires);
         let disks_left = self.disks.len();
         self.current = self.newest();
-        self.goal = Some((call, Goal::Written { since, disks_left, last_answer: since }));
+        self.goal = Some((call, Goal::Written { since, disks_left, last_answer: since, is_held }));
         for disk in 0..self.disks.len() {
             let request = wires.request(self.probe(disk), Purpose::Handoff);
             self.disks[disk].waiting.push_front(request);

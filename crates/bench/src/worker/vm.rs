@@ -29,7 +29,7 @@ pub struct Vm {
     pub seats: Vec<Seat>,
     /// The tenure under which it runs.
     pub current: u32,
-    pub goal: Option<(Call, Goal)>,
+    pub goal: Option<(Option<Call>, Goal)>,
     dials: u32,
 }
 
@@ -93,7 +93,7 @@ impl Vm {
         };
         self.history.disks = place.exports.iter().map(disk).collect();
         self.take_seat(place, wires);
-        self.goal = Some((call, Goal::Connected));
+        self.goal = Some((Some(call), Goal::Connected));
     }
 
     pub fn take_seat(&mut self, Place { host, exports }: Place, wires: &mut Wires) {

@@ -182,7 +182,7 @@ impl Controller {
             }
             let (vm, to) = (attachment.name.clone(), new.host.clone());
             let id = format!("connection-{:016x}", rand::random::<u64>());
-            let migration = api::NewMigration { id, attachment: vm, to, hold_writes: false };
+            let migration = api::NewMigration { id, attachment: vm, to, hold_writes: None };
             // A volume that is not one of the disks can join only when they have moved.
             attachment.connections.extend(is_disk.then_some(new));
             Caller::check_current()?;

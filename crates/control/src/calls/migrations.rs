@@ -63,7 +63,7 @@ impl Controller {
             Some(old) if old.attachment == new.attachment && old.to == new.to => {
                 let named = self.catalog.get::<Attachment>(&new.attachment).await?;
                 if named.is_some_and(|named| named.id != old.attachment_id)
-                    || new.hold_writes && !old.holds_writes
+                    || new.hold_writes == Some(true) && !old.holds_writes
                 {
                     return Err(Failure::Exists("migration", old.id));
                 }
@@ -182,7 +182,7 @@ impl Controller {
             state: State::Open,
             begun_ms: now_ms(),
             may_have_moved: false,
-            holds_writes: new.hold_writes,
+            holds_writes: new.hold_writes == Some(true),
         };
         (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
         transaction.put(&attachment);
