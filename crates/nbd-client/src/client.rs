@@ -83,6 +83,11 @@ impl Client {
         self.send(Command::Write, offset, data.len() as u32, data)
     }
 
+    /// Says that no more requests will come. The server is to finish those that it has been sent.
+    pub fn send_disconnect(&mut self) -> Result<(), Error> {
+        self.send(Command::Disconnect, 0, 0, &[]).map(drop)
+    }
+
     /// The next answer: its request, and a read's data or the error number.
     pub fn receive(&mut self) -> Result<(Request, Result<Vec<u8>, Errno>), Error> {
         let mut header = [0; REPLY_BYTES];

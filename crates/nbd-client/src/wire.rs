@@ -26,6 +26,7 @@ const OPTION_REPLY_BYTES_MAX: usize = 64 * 1024;
 pub enum Command {
     Read = 0,
     Write = 1,
+    Disconnect = 2,
     Flush = 3,
     Trim = 4,
     WriteZeroes = 6,

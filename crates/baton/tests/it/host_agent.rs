@@ -34,6 +34,27 @@ fn a_restarted_agent_serves_the_same_exports_with_no_controller() {
     assert_eq!(client.read(0, 4608).unwrap(), [noise(1, 4096), noise(2, 512)].concat());
 }
 
+#[test]
+fn writes_before_an_orderly_disconnect_land_and_never_on_top_of_later_ones() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let [mut staying, mut leaving] = [(); 2].map(|()| Client::connect(uri).unwrap());
+    // More than one read of the socket takes.
+    let mut expected = noise(1, 24 * 4096);
+    cluster.process("h1").pause().unwrap();
+    for (block, data) in expected.chunks(4096).enumerate() {
+        leaving.send_write(block as u64 * 4096, data).unwrap();
+    }
+    leaving.send_disconnect().unwrap();
+    drop(leaving);
+    expected[23 * 4096..].fill(2);
+    staying.send_write(23 * 4096, &[2; 4096]).unwrap();
+    cluster.process("h1").resume().unwrap();
+
+    staying.receive().unwrap().1.unwrap();
+    assert!(staying.read(0, 24 * 4096).unwrap() == expected);
+}
+
 /// Moves a VM from h1 to h2, short of the switch. Returns its exports there, a disk that is not its
 /// lead, and two nodes which that disk's majority needs and the lead's does not.
 fn begin_with_disks_apart(cluster: &TestCluster) -> (Exports, String, Vec<String>) {

@@ -13,6 +13,7 @@ use bytes::{Buf, Bytes};
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 
 use crate::nbd::{Command, Errno, Handshake, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
@@ -63,6 +64,8 @@ pub struct Client {
     is_shut: bool,
     /// It has sent all that it will, and is closed once that is answered.
     is_leaving: bool,
+    /// It has hung up after an orderly disconnect, and is kept until its last writes are taken.
+    is_gone: bool,
     unanswered: usize,
     outbox: Outbox,
     awaits_writable: bool,
@@ -99,6 +102,7 @@ impl Client {
             is_readable: false,
             is_shut: false,
             is_leaving: false,
+            is_gone: false,
             unanswered: 0,
             outbox,
             awaits_writable: false,
@@ -144,6 +148,13 @@ impl Client {
         }
     }
 
+    pub fn volume(&self) -> Option<VolumeId> {
+        match &self.phase {
+            Phase::Transmission(terms) => Some(terms.volume),
+            Phase::Handshake(_) => None,
+        }
+    }
+
     pub fn handle_ready(&mut self, event: &mio::event::Event) {
         self.is_readable |= event.is_readable();
         self.is_shut |= event.is_read_closed();
@@ -154,6 +165,35 @@ impl Client {
         // With no flags, it reports only a hang-up or an error.
         let mut socket = [PollFd::new(&self.stream, PollFlags::empty())];
         rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
+    }
+
+    /// It can be sent nothing more. Says whether it has left requests that must still be taken:
+    /// those before an orderly disconnect.
+    pub fn note_hang_up(&mut self) -> bool {
+        self.is_gone = !self.is_leaving && self.has_disconnect_unread();
+        (self.is_readable, self.is_shut, self.outbox) = (true, true, Outbox::default());
+        self.recount();
+        self.is_gone
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.is_gone
+    }
+
+    /// Looks ahead through all that it has sent, and takes none of it.
+    fn has_disconnect_unread(&self) -> bool {
+        let mut queued = vec![0; rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize];
+        let length = recv(&self.stream, &mut queued[..], RecvFlags::PEEK).map_or(0, |it| it.0);
+        let input = [&self.unread, &queued[..length]].concat();
+        let mut next =
+            self.receiving.as_ref().map_or(0, |(it, data)| it.payload_bytes() - data.len());
+        while let Some(Ok(Some(request))) = input.get(next..).map(decode_request) {
+            if request.command == Command::Disconnect {
+                return self.volume().is_some();
+            }
+            next += REQUEST_BYTES + request.payload_bytes();
+        }
+        false
     }
 
     pub fn has_input(&self) -> bool {
@@ -171,7 +211,7 @@ impl Client {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_leaving && self.unanswered == 0 && self.outbox.is_empty()
+        self.is_leaving && (self.is_gone || self.unanswered == 0 && self.outbox.is_empty())
     }
 
     /// Takes in what one read of the socket brings, so that each client has its turn. All clients
@@ -210,7 +250,9 @@ impl Client {
         let Phase::Transmission(terms) = &self.phase else {
             unreachable!("requests come after the handshake");
         };
-        terms.reply(request, result, &mut self.outbox);
+        if !self.is_gone {
+            terms.reply(request, result, &mut self.outbox);
+        }
         self.unanswered -= 1;
         self.recount();
     }
@@ -275,6 +317,7 @@ impl Client {
 
     fn take_once_whole(&mut self, request: Request, data: Vec<u8>, intake: &mut impl Intake) {
         match &self.phase {
+            _ if self.is_gone && !request.command.changes_data() => {}
             Phase::Transmission(terms) if data.len() == request.payload_bytes() => {
                 self.unanswered += 1;
                 intake.take(terms, request, data.into());

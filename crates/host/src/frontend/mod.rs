@@ -1,5 +1,6 @@
 //! The NBD server: a socket for each generation, its clients, and their requests in the agent.
 
+mod rivals;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use rustix::net::sockopt::socket_peercred;
 use rustix::process::getpid;
 use tracing::{debug, warn};
 
+use self::rivals::Rivals;
 use crate::client::{Client, ClientError, Held, Intake};
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
@@ -42,16 +44,9 @@ struct Door {
     /// `None` until the archive has made it.
     listener: Option<UnixListener>,
     disks: Vec<Offered>,
-    /// The client that made each disk's latest request.
-    last_askers: FxHashMap<VolumeId, Token>,
+    /// Its clients, and some that have been closed since the last one came.
+    clients: Vec<Token>,
     held: Held,
-}
-
-impl Door {
-    /// Whether another client may have used this one's disk since this one last did.
-    fn may_have_passed(&self, token: Token, client: &mut Client) -> bool {
-        client.terms_mut().is_none_or(|terms| self.last_askers.get(&terms.volume) != Some(&token))
-    }
 }
 
 /// A request that the agent has yet to answer.
@@ -139,8 +134,8 @@ impl Frontend {
             door.disks = disks;
         } else {
             let token = self.next_token();
-            let (last_askers, held) = Default::default();
-            self.doors.insert(generation, Door { token, listener: None, disks, last_askers, held });
+            let (clients, held) = Default::default();
+            self.doors.insert(generation, Door { token, listener: None, disks, clients, held });
         }
     }
 
@@ -162,9 +157,7 @@ impl Frontend {
         let token = event.token();
         let Some(client) = self.clients.get_mut(&token) else { return self.accept(token) };
         if event.is_write_closed() || event.is_error() {
-            // What it left unread must stay so. It may have reconnected and written newer data.
-            self.clients.remove(&token);
-            return;
+            return self.handle_hang_up(token);
         }
         let had_input = client.has_input();
         client.handle_ready(event);
@@ -178,8 +171,7 @@ impl Frontend {
 
     /// Whether [`receive`](Self::receive) has work to do without waiting for an event.
     pub fn can_receive(&self, agent: &Agent) -> bool {
-        let mut clients = self.with_input.iter().filter_map(|token| self.clients.get(token));
-        clients.any(|client| may_proceed(client, agent))
+        self.with_input.iter().any(|&token| self.may_proceed(token, agent))
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -271,7 +263,9 @@ impl Frontend {
         self.with_output.dedup();
         while let Some(token) = self.with_output.pop() {
             let Some(client) = self.clients.get_mut(&token) else { continue };
-            if client.send(&self.registry, token).is_err() || client.is_finished() {
+            if client.send(&self.registry, token).is_err() {
+                self.handle_hang_up(token);
+            } else if client.is_finished() {
                 self.clients.remove(&token);
             }
         }
@@ -286,31 +280,45 @@ impl Frontend {
 
     /// Says whether the client still has input.
     fn receive_from(&mut self, token: Token, now: Time, agent: &mut Agent) -> bool {
-        let Some(client) = self.clients.get_mut(&token) else { return false };
-        if !may_proceed(client, agent) {
-            return true;
+        if !self.may_proceed(token, agent) {
+            return self.clients.contains_key(&token);
         }
-        let generation = client.generation;
-        let door = self.doors.get_mut(&generation).expect("a door's clients go with it");
-        // It may have closed since the wait, and its newer requests have come by another way.
-        if door.may_have_passed(token, client) && client.has_hung_up() {
-            self.clients.remove(&token);
-            return false;
-        }
-        let (requests, last_askers) = (&mut self.requests, &mut door.last_askers);
-        let is_device = client.is_device;
-        let mut intake =
-            ToAgent { agent, requests, last_askers, now, generation, token, is_device };
-        match client.receive(&mut self.scratch, &door.disks, &mut intake) {
+        let mut client = self.clients.remove(&token).expect("it may proceed");
+        let (generation, is_device, is_gone) =
+            (client.generation, client.is_device, client.is_gone());
+        let rivals = Rivals::of(token, is_gone, &self.doors[&generation].clients, &self.clients);
+        let requests = &mut self.requests;
+        let mut intake = ToAgent { agent, requests, rivals, now, generation, token, is_device };
+        match client.receive(&mut self.scratch, &self.doors[&generation].disks, &mut intake) {
             Ok(()) => {
                 self.with_output.push(token);
-                return client.has_input();
+                return self.clients.entry(token).or_insert(client).has_input();
             }
             Err(ClientError::Protocol(error)) => warn!(%generation, %error, "closing a client"),
             Err(ClientError::Io(error)) => debug!(%generation, %error, "lost a client"),
         }
-        self.clients.remove(&token);
         false
+    }
+
+    fn may_proceed(&self, token: Token, agent: &Agent) -> bool {
+        let Some(client) = self.clients.get(&token) else { return false };
+        let generation = client.generation;
+        let rivals =
+            Rivals::of(token, client.is_gone(), &self.doors[&generation].clients, &self.clients);
+        client.may_proceed(|volume| {
+            agent.accepts(DiskKey { volume, generation }) && !rivals.is_known_to_go_first(volume)
+        })
+    }
+
+    /// Unless it has disconnected in order, what it left unread stays so.
+    fn handle_hang_up(&mut self, token: Token) {
+        let Some(client) = self.clients.get_mut(&token) else { return };
+        let had_input = client.has_input();
+        if !client.note_hang_up() {
+            self.clients.remove(&token);
+        } else if !had_input {
+            self.with_input.push(token);
+        }
     }
 
     fn reply(&mut self, now: Time, id: u64, result: Result<Completion, Errno>) {
@@ -345,17 +353,19 @@ impl Frontend {
     }
 
     fn welcome(&mut self, generation: Generation, stream: mio::net::UnixStream) {
-        let clients = self.clients.values().filter(|client| client.generation == generation);
-        if clients.count() >= CLIENTS_PER_GENERATION_MAX {
+        let token = self.next_token();
+        let door = self.doors.get_mut(&generation).expect("it came through that door");
+        door.clients.retain(|it| self.clients.contains_key(it));
+        if door.clients.len() >= CLIENTS_PER_GENERATION_MAX {
             return warn!(%generation, "turning away a client: the attachment has too many");
         }
-        let token = self.next_token();
         let is_device =
             self.has_devices && socket_peercred(&stream).is_ok_and(|it| it.pid == getpid());
         match Client::new(generation, stream, &self.registry, token) {
             Ok(mut client) => {
                 client.is_device = is_device;
-                self.clients.insert(token, client.sharing(&self.doors[&generation].held));
+                self.clients.insert(token, client.sharing(&door.held));
+                door.clients.push(token);
                 self.with_output.push(token);
             }
             Err(error) => warn!(%generation, %error, "can't serve a client"),
@@ -383,15 +393,11 @@ impl Frontend {
     }
 }
 
-fn may_proceed(client: &Client, agent: &Agent) -> bool {
-    client.may_proceed(|volume| agent.accepts(DiskKey { volume, generation: client.generation }))
-}
-
 /// Hands one client's requests to the agent.
 struct ToAgent<'a> {
     agent: &'a mut Agent,
     requests: &'a mut Requests,
-    last_askers: &'a mut FxHashMap<VolumeId, Token>,
+    rivals: Rivals<'a>,
     now: Time,
     generation: Generation,
     token: Token,
@@ -401,10 +407,10 @@ struct ToAgent<'a> {
 impl Intake for ToAgent<'_> {
     fn has_room(&self, volume: VolumeId) -> bool {
         self.agent.accepts(DiskKey { volume, generation: self.generation })
+            && !self.rivals.goes_first(volume)
     }
 
     fn take(&mut self, terms: &Terms, request: Request, data: Bytes) {
-        self.last_askers.insert(terms.volume, self.token);
         self.requests.last_id += 1;
         let id = self.requests.last_id;
         let key = DiskKey { volume: terms.volume, generation: self.generation };

@@ -12,6 +12,7 @@ use super::*;
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const HANDSHAKE: &[u8] = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04disk";
+const DISCONNECT: &[u8; 28] = b"\x25\x60\x95\x13\0\0\0\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 const OLD_BYTES: u32 = 512;
 const NEW_BYTES: u32 = 1024;
 
@@ -66,6 +67,7 @@ impl Host {
         events.iter().for_each(|event| self.frontend.handle_ready(event));
         in_a_stall();
         self.frontend.receive(Time(0), &mut self.agent);
+        self.frontend.send();
     }
 
     /// The lengths of the requests that the agent has been given, in order.
@@ -98,6 +100,26 @@ fn a_write_in_a_connection_that_closes_during_a_stall_is_never_taken_after_a_new
         });
         host.turn(|| {});
         assert_eq!(host.taken().last(), Some(&NEW_BYTES), "client {closed} closed");
+    }
+}
+
+#[test]
+fn only_an_orderly_disconnect_has_its_writes_taken_and_those_go_before_any_newer_one() {
+    for (closed, is_orderly) in [(0, true), (1, true), (0, false), (1, false)] {
+        let mut host = Host::new();
+        let clients = [host.connect(), host.connect()];
+        let (mut gone, mut next) = (&clients[closed], &clients[1 - closed]);
+        let new = write(NEW_BYTES);
+        next.write_all(&new[..4]).unwrap();
+        host.turn(|| {
+            gone.write_all(&write(OLD_BYTES).repeat(2)).unwrap();
+            gone.write_all(if is_orderly { DISCONNECT } else { &DISCONNECT[..27] }).unwrap();
+            gone.shutdown(Shutdown::Both).unwrap();
+            next.write_all(&new[4..]).unwrap();
+        });
+        (0..3).for_each(|_| host.turn(|| {}));
+        let all = [OLD_BYTES, OLD_BYTES, NEW_BYTES];
+        assert_eq!(host.taken(), all[if is_orderly { 0 } else { 2 }..], "client {closed} closed");
     }
 }
 

@@ -68,6 +68,12 @@ pub enum Command {
     Unknown,
 }
 
+impl Command {
+    pub fn changes_data(self) -> bool {
+        matches!(self, Self::Write | Self::Trim | Self::WriteZeroes)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Request {
     pub command: Command,
