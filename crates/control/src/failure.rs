@@ -270,10 +270,10 @@ pub enum Failure {
     )]
     UnrecordedRevocation,
     #[error(
-        "it is deleted, but the nodes that the catalog's last rebuild went without could undo that; \
-         bring them back and rebuild it again, or revoke those that are lost, and then try again"
+        "the catalog's last rebuild was incomplete, and may have left it out; bring the absent nodes \
+         back and rebuild it again, or revoke those that are lost, and then try again"
     )]
-    Backdated,
+    MayBeLeftOut,
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
     #[error(
@@ -308,7 +308,7 @@ impl Failure {
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             HungUp | Overtaken(..) | Unreturned(_) | Unrecorded(_) => Code::Unavailable,
-            UnrecordedRevocation | Backdated => Code::Unavailable,
+            UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,

@@ -5,6 +5,7 @@
 
 mod balance;
 pub mod cluster;
+pub mod ended;
 pub mod moves;
 pub mod placement;
 pub mod rebuild;

@@ -387,9 +387,10 @@ impl Controller {
         };
         let leaving: Vec<_> = disks.into_iter().zip(volumes).filter_map(undeleted).collect();
 
+        let deletions = self.deletions();
         let releases: Vec<_> = leaving
             .iter()
-            .map(|(volume, disk)| self.withdraw_and_release(volume, disk.generation))
+            .map(|(volume, disk)| deletions.end_grant(volume, disk.generation))
             .collect();
         let unexports: Vec<_> = over.iter().map(|&grant| self.unexport(grant)).collect();
         tokio::join!(try_join_all(releases), join_all(unexports)).0?;
@@ -411,12 +412,6 @@ impl Controller {
             transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
         }
         Ok(())
-    }
-
-    /// The Withdraw stops an Offer or a Claim that is still on its way.
-    async fn withdraw_and_release(&self, volume: &Volume, generation: Generation) -> Result<()> {
-        self.targets.commit(volume, Record::Withdraw(generation)).await?;
-        self.targets.commit(volume, Record::Release(generation)).await.map(drop)
     }
 }
 

@@ -24,6 +24,7 @@ use crate::http::Caller;
 use crate::intent::Intent;
 use crate::members::Described;
 use crate::paging;
+use crate::recovery::v18;
 use crate::snapshots::Clones;
 
 /// How often a new volume is looked at, and for how long, until its third replica has answered.
@@ -44,12 +45,7 @@ impl Controller {
                 && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
         };
         let volume = match transaction.get::<Volume>(&new.name).await? {
-            Some(volume) if is_same(&volume) && self.has_same_origin(&volume).await? => {
-                if volume.founders.is_none() {
-                    self.deletions().note_use(std::slice::from_ref(&volume), None).await?;
-                }
-                volume
-            }
+            Some(volume) if is_same(&volume) && self.has_same_origin(&volume).await? => volume,
             Some(_) => return Err(Failure::Exists("volume", new.name.clone())),
             None => self.record_volume(&mut transaction, new, size_blocks).await?,
         };
@@ -335,7 +331,6 @@ impl Controller {
             // Its host could not be told.
             self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
         }
-        self.deletions().note_use(std::slice::from_ref(&volume), None).await?;
         if let Some(blocks) = size_blocks {
             if volume.growing_to.is_some_and(|earlier| earlier > blocks) {
                 self.grow(&mut transaction, &mut volume).await?;
@@ -399,67 +394,64 @@ impl Controller {
     }
 
     pub async fn delete_volume(&self, name: &str, intent: &Intent) -> Result<()> {
-        let mut transaction = self.catalog.transaction();
+        let (mut transaction, deletions) = (self.catalog.transaction(), self.deletions());
         let volume = transaction.get::<Volume>(name).await?;
         let Some(volume) = volume.filter(|it| !intent.began_on_other_than(it.id.0)) else {
-            return self.deletions().confirm_earlier("volume", name).await;
+            for work in deletions.unfinished("volume", name).await? {
+                self.finish_deletion(&work).await?;
+            }
+            return Ok(());
         };
         if let Some(attachment) = volume.attachment.clone() {
-            // A volume with no majority never completes its detachment, and must still be
-            // deletable.
             let row: Attachment = transaction.get(&attachment).await?.ok_or(CONTENDED)?;
-            // Nor can its migration end, and one with no copy can't be salvaged.
+            // A migration can't end without its volumes, and one with no copy can't be salvaged.
             if row.migration.is_some() && self.is_lost_for_good(&volume).await? {
                 super::migrations::drop_disk(&mut transaction, row, &volume).await?;
-            } else if row
-                .disks
-                .iter()
-                .any(|it| it.id == volume.id && it.stage != DiskStage::Leaving)
-            {
-                return Err(Failure::Attached { volume: volume.name, attachment });
+            } else if let Some(disk) = row.disks.iter().find(|disk| disk.id == volume.id) {
+                if disk.stage != DiskStage::Leaving {
+                    return Err(Failure::Attached { volume: volume.name, attachment });
+                }
+                // Its detachment is confirmed as soon as the volume has lost its name.
+                deletions.end_grant(&volume, disk.generation).await?;
             }
         }
         intent.check_volume(&volume, None)?;
-        let (deletion, era) = match volume.has_had_snapshots {
-            true => {
-                let era = self.deletions().date(std::slice::from_ref(&volume)).await?;
-                (Deletion::Name(volume.id), era)
-            }
-            // So a rebuild has reached it, if there has been one.
-            false => (Deletion::Volume(volume.id), self.catalog.era().await?),
-        };
-        let work = Deletions::work("volume", name, deletion, era);
+        deletions.check_reach(&volume).await?;
+        let work = deletions.work("volume", name, Deletion::Name(volume.id)).await?;
         transaction.put(&work);
-        let is_heard = if volume.has_had_snapshots {
-            let name = take_name(transaction, volume, era).await?;
-            // The volume is deleted as far as anyone can see. The reconciler does the rest.
-            self.erase_unless_held(&name).await == Ok(true)
-        } else {
-            self.erase(transaction, &volume).await?
-        };
-        self.deletions().confirm(&work, is_heard).await
+        Caller::check_current()?;
+        take_name(transaction, volume, self.catalog.era().await?).await?;
+        self.finish_deletion(&work).await
     }
 
-    /// Returns whether a majority of its nodes have now heard that it is deleted.
-    pub async fn erase_unless_held(&self, nameless: &str) -> Result<bool> {
+    pub async fn finish_deletion(&self, work: &Unfinished) -> Result<()> {
+        let deletions = self.deletions();
+        match Deletions::of(work)? {
+            Deletion::Name(id) => {
+                if let Some(volume) = self.catalog.volume(id).await? {
+                    self.erase_unless_held(&volume.name).await?;
+                }
+            }
+            Deletion::Snapshot(_) => return self.snapshots().finish_deletion(work).await,
+            Deletion::Volume(id) => v18::finish_erasure(deletions, id).await?,
+        }
+        deletions.strike_off(work).await
+    }
+
+    /// Commits the deletion of a nameless volume, and then erases it, unless it has a hold.
+    pub async fn erase_unless_held(&self, nameless: &str) -> Result<()> {
         let (mut transaction, work) = (self.catalog.transaction(), Work::Erasure.on(nameless));
         // A hold that ends after this writes the row again, and so keeps it from being deleted.
         transaction.get::<Unfinished>(&work.key()).await?;
         transaction.delete(&work);
-        match transaction.get::<Volume>(nameless).await? {
-            Some(volume) if !self.snapshots().holds().is_held(volume.id).await? => {
-                self.erase(transaction, &volume).await
+        let volume = transaction.get::<Volume>(nameless).await?;
+        if let Some(volume) = volume.filter(|volume| is_nameless(&volume.name)) {
+            self.deletions().commit(&volume, Record::Label(Label::Deleted.into())).await?;
+            if !self.snapshots().holds().is_held(volume.id).await? {
+                return self.erase(transaction, &volume).await;
             }
-            Some(volume) => {
-                let row = transaction.get::<VolumeName>(&volume.id.to_string()).await?;
-                let era = row.ok_or(CONTENDED)?.era;
-                self.deletions().check(&volume, Deletion::Name(volume.id), era).await?;
-                self.targets.label(&volume, Label::Deleted).await?;
-                transaction.commit().await?;
-                Ok(true)
-            }
-            None => Ok(transaction.commit().await.map(|()| false)?),
         }
+        Ok(transaction.commit().await?)
     }
 
     pub async fn revert(
@@ -473,8 +465,8 @@ impl Controller {
     }
 
     /// A replica that this misses is found once it reports trouble, or else when the leader next
-    /// lists its shard. Returns whether a majority have heard.
-    async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<bool> {
+    /// lists its shard.
+    async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<()> {
         let history = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;
         history.iter().for_each(|happening| transaction.delete(happening));
         volume.placed().iter().for_each(|placed| transaction.delete(placed));
@@ -494,9 +486,9 @@ impl Controller {
         });
         transaction.commit().await?;
         self.targets.forget(volume.id);
-        let obeyed = self.deletions().erase(volume.id, &volume.placement.shards).await;
-        // In a move, or after a salvage, its majority may be on other shards.
-        Ok(obeyed > REPLICAS / 2 && volume.leaving.is_empty())
+        let shards = Vec::from_iter(volume.placement.shards.iter().chain(&volume.leaving).copied());
+        self.deletions().erase(volume.id, &shards).await;
+        Ok(())
     }
 
     /// `as_of` is the version of the placement under which they were found to be needless, and
@@ -518,7 +510,8 @@ impl Controller {
 async fn take_name(mut transaction: Transaction, mut volume: Volume, era: u64) -> Result<String> {
     let (id, name) = (volume.id, nameless(&volume));
     transaction.delete(&volume);
-    (volume.name, volume.attachment) = (name.clone(), None);
+    transaction.delete(&Work::Creation.on(&volume.name));
+    (volume.name, volume.attachment, volume.founders) = (name.clone(), None, None);
     transaction.put(&volume);
     transaction.put(&VolumeName { id, name: name.clone(), deleted: false, era });
     volume.placed().iter().for_each(|placed| transaction.put(placed));

@@ -200,6 +200,16 @@ pub struct VolumeName {
     pub era: u64,
 }
 
+impl super::Catalog {
+    /// By its id, since it may have lost its name. `None` once it has been erased.
+    pub async fn volume(&self, id: VolumeId) -> Result<Option<Volume>, Failure> {
+        let name = self.get::<VolumeName>(&id.to_string()).await?;
+        let Some(name) = name.filter(|row| !row.deleted) else { return Ok(None) };
+        let volume = self.get::<Volume>(&name.name).await?;
+        volume.filter(|volume| volume.id == id).map(Some).ok_or(crate::failure::CONTENDED)
+    }
+}
+
 /// The index from a shard to the volumes that are placed on it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Placed {
@@ -516,9 +526,9 @@ pub enum Work {
     Salvage,
     /// A volume has a size that it is growing to.
     Growth,
-    /// Of a volume or a snapshot, which only the catalog may know of.
+    /// Of a volume or a snapshot, whose log may have yet to commit it.
     Deletion,
-    /// A rebuild has found a volume or a snapshot in use, and its log has yet to say so.
+    /// A rebuild of version 18 has found a volume or a snapshot in use, and its log has yet to say so.
     Use,
 }
 
@@ -760,7 +770,7 @@ pub struct Era {
 }
 
 /// The last rebuild.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Rebuilt {
     pub report: baton_api::Rebuild,
     /// The nodes that were away from an incomplete one. The catalog is old again when any is back.

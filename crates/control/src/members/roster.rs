@@ -49,6 +49,10 @@ impl Roster {
         self.revoked.contains(&Identity::new(Role::Node, &node.name))
     }
 
+    pub fn is_expelled(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_none_or(|it| it.mode == NodeMode::Removed || self.is_revoked(it))
+    }
+
     /// The nodes that have not been removed.
     pub fn nodes_in_use(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|node| node.mode != NodeMode::Removed)

@@ -83,13 +83,6 @@ impl Targets {
         }
     }
 
-    /// For a volume that the catalog lacks. Returns whether it has been committed.
-    pub async fn try_to_label(&self, id: VolumeId, shards: Vec<ShardId>, label: Label) -> bool {
-        let asked = self.follow_routes(id, shards, Op::Commit(Record::Label(Box::new(label))));
-        let answer = timeout(PATIENCE, asked).await;
-        matches!(answer, Ok(Ok((_, Reply { answer: Answer::Committed { .. }, .. }))))
-    }
-
     /// Those of a snapshot that may hold data.
     pub async fn extents(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Extents> {
         match self.ask(volume, Op::Extents { snapshot }).await?.1.answer {

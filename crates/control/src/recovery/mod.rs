@@ -15,6 +15,7 @@ mod continuity;
 mod rewrite;
 mod rows;
 mod survey;
+pub mod v18;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,7 +28,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 pub use self::continuity::Continuity;
-use self::rewrite::Rewrite;
+pub use self::rewrite::Rewrite;
 use self::survey::Surveyed;
 use crate::catalog::rows::{Era, Rebuilt};
 use crate::catalog::{Catalog, CatalogError};
@@ -121,9 +122,8 @@ impl Parts {
             });
         }
         report.outcome = RebuildOutcome::Rebuilt;
-        let unfinished = surveyed.note_uses(&self.targets).await;
         rewrite.claim().await?;
-        rows::write(&mut rewrite, &self.targets, &surveyed, &report, unfinished).await?;
+        rows::write(&mut rewrite, &self.targets, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");
         self.last_rebuild().await

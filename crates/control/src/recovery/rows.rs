@@ -17,7 +17,6 @@ use super::rewrite::Rewrite;
 use super::survey::Surveyed;
 use crate::catalog::Row;
 use crate::catalog::rows::*;
-use crate::deletions::Deletions;
 use crate::failure::Result;
 use crate::members::Targets;
 
@@ -43,9 +42,8 @@ pub async fn write(
     targets: &Targets,
     surveyed: &Surveyed,
     report: &api::Rebuild,
-    unfinished: Vec<Unfinished>,
 ) -> Result<()> {
-    let (contents, mut tables) = (&surveyed.contents, Tables { unfinished, ..Tables::default() });
+    let (contents, mut tables) = (&surveyed.contents, Tables::default());
     let old = rewrite.catalog().all::<Attachment>("").await?;
     let lead = |it: &Attachment| Some(((it.disks.first()?.id, it.disks[0].generation), it.id));
     let ids: HashMap<_, _> = old.iter().filter_map(lead).collect();
@@ -55,11 +53,6 @@ pub async fn write(
     }
     tables.add_snapshots(contents);
     tables.add_volumes(surveyed);
-    // A repeat of such a call must not pass for confirmed.
-    for work in rewrite.catalog().all::<Unfinished>(&Work::Deletion.on("").key()).await? {
-        let counts = |(it, _): (Deletion, u64)| contents.deletions.contains_key(&it.tombstone());
-        tables.unfinished.extend(Deletions::of(&work).is_ok_and(counts).then_some(work));
-    }
 
     relabel(targets, &tables.volumes, contents).await;
     write_members(rewrite, surveyed).await?;

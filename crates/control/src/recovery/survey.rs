@@ -7,15 +7,14 @@ use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
 use baton_proto::admin::{Command, Deletion, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
-use baton_proto::{Generation, Label, Record, Salvaged, SnapshotId};
+use baton_proto::{Generation, Record, Salvaged};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Node, Volume, VolumeName, is_nameless, name_before_deletion};
-use crate::catalog::rows::{Erased, Release, Unfinished};
-use crate::deletions::Deletions;
+use crate::catalog::rows::{Erased, Release};
 use crate::failure::Result;
 use crate::members::{Links, Targets};
 
@@ -106,28 +105,6 @@ impl Surveyed {
         Ok(Self { roster, contents, unheard, reached, growing, has_stale_tombstones, silent_hosts })
     }
 
-    /// A guest may go on under a grant from before a deletion that this rebuild has missed, and no call
-    /// would tell of that. Returns the work that is left for the volumes that did not answer.
-    pub async fn note_uses(&self, targets: &Targets) -> Vec<Unfinished> {
-        let Contents { attachments, snapshots, volumes, era, .. } = &self.contents;
-        let disks = attachments.iter().flat_map(|it| &it.disks);
-        let mut uses = BTreeSet::from_iter(disks.map(|disk| (disk.volume, None)));
-        for snapshot in &snapshots.taken {
-            for export in &snapshot.exports {
-                for id in export.since.iter().map(|it| it.1).chain([snapshot.id]) {
-                    uses.extend(snapshot.disks.iter().map(|&(volume, _)| (volume, Some(id))));
-                }
-            }
-        }
-        let note = async |(id, snapshot): (VolumeId, Option<SnapshotId>)| {
-            let (found, label) = (&volumes[&id], Label::Used { snapshot, era: *era });
-            let shards = found.state.members.iter().map(|it| it.shard).collect();
-            let is_noted = found.is_confirmed && targets.try_to_label(id, shards, label).await;
-            (!is_noted).then(|| Deletions::use_work(id, snapshot))
-        };
-        in_turn(uses.into_iter().map(note).collect()).await.into_iter().flatten().collect()
-    }
-
     pub fn report(&self) -> api::Rebuild {
         let Self { roster, contents, silent_hosts, .. } = self;
         let nodes = roster.absent().map(|node| format!("node {}", roster.nodes[&node].node_name));
@@ -187,21 +164,29 @@ async fn ask_shard(links: &Links, shard: ShardId, survey: &Mutex<Survey>) -> Opt
         after = last.volume;
         page.into_iter().for_each(|copy| survey.lock().add_copy(shard, copy));
     }
-    after = VolumeId::default();
-    loop {
-        let Done::Tombstones(page) = ask(links, party, Command::Deleted { after }).await? else {
-            return None;
-        };
-        let Some(&(last, _)) = page.last().filter(|last| last.0 > after) else { break };
-        after = last;
-        survey.lock().add_tombstones(page);
-    }
+    let tombstones = tombstones(links, shard).await?;
+    survey.lock().add_tombstones(tombstones);
     if shard.index == 0 {
         ask_salvages(links, party, survey).await?;
     }
     let Done::Marks(marks) = ask(links, party, Command::Marks).await? else { return None };
     survey.lock().add_marks(marks);
     Some(())
+}
+
+/// Each with the era of its deletion.
+pub async fn tombstones(links: &Links, shard: ShardId) -> Option<Vec<(VolumeId, u64)>> {
+    let mut all: Vec<(VolumeId, u64)> = Vec::new();
+    loop {
+        let after = all.last().map(|last| last.0).unwrap_or_default();
+        match ask(links, Party::Shard(shard), Command::Deleted { after }).await? {
+            Done::Tombstones(page) if page.last().is_some_and(|it| it.0 > after) => {
+                all.extend(page)
+            }
+            Done::Tombstones(_) => return Some(all),
+            _ => return None,
+        }
+    }
 }
 
 async fn ask_salvages(links: &Links, node: Party, survey: &Mutex<Survey>) -> Option<()> {

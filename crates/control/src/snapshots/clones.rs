@@ -12,14 +12,13 @@ use futures_util::future::join_all;
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
-use crate::catalog::rows::{Deed, Snapshot, Source, Volume, Work};
+use crate::catalog::rows::{Deed, Source, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
 
 /// Half of what a call may take.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 const TOLD_AT_ONCE: usize = 128;
-const OTHERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Clones<'a>(pub(super) Parts<'a>);
 
@@ -46,7 +45,6 @@ impl Clones<'_> {
             transaction.commit().await?;
             return Err(Failure::SnapshotLost(from.snapshot.clone(), from.volume.clone()));
         };
-        self.note_use(&source, &snapshot).await?;
         let pin = self.0.new_number(&states).await?;
         let source = Source {
             volume: source.id,
@@ -57,22 +55,6 @@ impl Clones<'_> {
             pin,
         };
         Ok((source, size_blocks.unwrap_or(disk.size_blocks)))
-    }
-
-    /// The snapshot's other volumes are told too, since a rebuild may see only those. But one that
-    /// has no majority holds up no call.
-    async fn note_use(&self, volume: &Volume, snapshot: &Snapshot) -> Result<()> {
-        if snapshot.id.0 > self.0.catalog.era().await? {
-            return Ok(());
-        }
-        let others = async {
-            let mut others = self.0.volumes_of(snapshot).await?;
-            others.retain(|other| other.id != volume.id);
-            let note = |it| self.0.deletions.note_use(std::slice::from_ref(it), Some(snapshot.id));
-            Result::<_>::Ok(join_all(others.iter().map(note).collect::<Vec<_>>()).await)
-        };
-        let own = self.0.deletions.note_use(std::slice::from_ref(volume), Some(snapshot.id));
-        tokio::join!(own, tokio::time::timeout(OTHERS_TIMEOUT, others)).0
     }
 
     /// For the transaction that made the plan, and that records the clone.
@@ -182,7 +164,6 @@ impl Clones<'_> {
         let deed = Some(Deed::Revert(snapshot.id));
         intent.check_volume(&volume, deed)?;
         let state = self.0.targets.describe(&volume).await?.description.state;
-        self.note_use(&volume, &snapshot).await?;
         let is_under_way = state.snapshots.origin().is_some_and(|it| it.snapshot == snapshot.id);
         if is_under_way && state.snapshots.was_reverted_by(state.ownership.highest) {
             // This call is a repeat, and no host has had the volume since.

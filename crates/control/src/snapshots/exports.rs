@@ -78,10 +78,13 @@ impl Exports<'_> {
                 let named = intent.named().generation;
                 export.host == host && named.is_none_or(|it| it == export.generation.0)
             };
-            match snapshot.exports.iter().position(is_meant) {
-                Some(index) => self.remove(&mut transaction, &mut snapshot, index).await?,
-                None => return Ok(()),
-            }
+            let Some(index) = snapshot.exports.iter().position(is_meant) else { return Ok(()) };
+            // The logs come first, so that a repeat finds the export until they all have this.
+            let unpin = Record::Unpin(snapshot.exports[index].generation);
+            let volumes = self.0.volumes_of(&snapshot).await?;
+            let commit = |volume| self.0.deletions.commit(volume, unpin.clone());
+            try_join_all(volumes.iter().map(commit).collect::<Vec<_>>()).await?;
+            self.remove(&mut transaction, &mut snapshot, index).await?;
         }
     }
 
@@ -179,9 +182,6 @@ impl Exports<'_> {
             } else {
                 CONTENDED
             });
-        }
-        for id in export.since_id().into_iter().chain([snapshot.id]) {
-            self.0.deletions.note_use(volumes, Some(id)).await?;
         }
         let label =
             |it| self.0.targets.label(it, Label::Reader(export.generation, export.host.clone()));

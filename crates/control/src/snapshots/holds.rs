@@ -61,7 +61,7 @@ impl Holds<'_> {
                 Record::DeleteSnapshot(it) => Snapshots(self.0).deletion(&volume, it).await?,
                 ref record => record.clone(),
             };
-            self.0.targets.commit(&volume, record).await.map(drop)
+            self.0.deletions.commit(&volume, record).await
         };
         let commits: Vec<_> = release.volumes.iter().map(commit).collect();
         join_all(commits).await.into_iter().collect::<Result<()>>()?;

@@ -32,9 +32,7 @@ use futures_util::future::{join_all, try_join_all};
 pub use self::clones::Clones;
 pub use self::exports::Exports;
 pub use self::holds::Holds;
-use crate::catalog::rows::{
-    DISKS_MAX, Erased, Snapshot, SnapshotDisk, Volume, VolumeName, Work, now_ms,
-};
+use crate::catalog::rows::{DISKS_MAX, Snapshot, SnapshotDisk, Unfinished, Volume, Work, now_ms};
 use crate::catalog::{Catalog, Counter, Transaction};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
@@ -45,7 +43,6 @@ use crate::metrics::SnapshotMetrics;
 
 /// A host answers once its volumes have, which may have to wait for a failover.
 const HOST_TIMEOUT: Duration = Duration::from_secs(3);
-const RECOVERED_REPEAT_AGE_MAX: Duration = Duration::from_secs(30 * 60);
 
 /// The parts of a controller that snapshots use. All their state is in the catalog and the logs.
 #[derive(Clone, Copy)]
@@ -101,12 +98,10 @@ impl<'a> Snapshots<'a> {
         if let Some(taken) = earlier.as_ref().filter(|earlier| earlier.is_taken) {
             let named = transaction.get_each::<Volume>(&new.volumes).await?;
             let is_same = taken.disks.iter().map(|disk| &disk.volume).eq(&new.volumes)
-                && taken.volume_ids().zip(named).all(|(id, it)| it.is_none_or(|it| it.id == id))
-                && !self.may_be_back_from_deletion(taken).await?;
+                && taken.volume_ids().zip(named).all(|(id, it)| it.is_none_or(|it| it.id == id));
             if !is_same {
                 return Err(Failure::Exists("snapshot", new.name.clone()));
             }
-            self.0.deletions.note_use(&self.0.volumes_of(taken).await?, Some(taken.id)).await?;
             return Ok(shown(taken.clone(), &HashMap::new()));
         }
         let mut volumes = subjects(&mut transaction, &new.volumes).await?;
@@ -147,24 +142,30 @@ impl<'a> Snapshots<'a> {
         let (mut transaction, deletions) = (self.0.catalog.transaction(), self.0.deletions);
         let snapshot = transaction.get::<Snapshot>(name).await?;
         let Some(snapshot) = snapshot.filter(|it| !intent.began_on_other_than(it.id.0)) else {
-            return deletions.confirm_earlier("snapshot", name).await;
+            for work in deletions.unfinished("snapshot", name).await? {
+                self.finish_deletion(&work).await?;
+            }
+            return Ok(());
         };
         intent.check("snapshot", name, Meant::id(snapshot.id.0))?;
         if let Some(export) = snapshot.exports.first() {
             return Err(Failure::Exported { snapshot: snapshot.name, host: export.host.clone() });
         }
-        let era = match self.0.catalog.era().await? {
-            era if era < snapshot.id.0 => era,
-            _ => {
-                let volumes: Vec<_> = snapshot.volume_ids().map(|id| self.0.volume(id)).collect();
-                let volumes = try_join_all(volumes).await?.into_iter().flatten();
-                deletions.date(&Vec::from_iter(volumes)).await?
-            }
-        };
-        let work = Deletions::work("snapshot", name, Deletion::Snapshot(snapshot.id), era);
+        let volumes = self.0.volumes_of(&snapshot).await?;
+        try_join_all(volumes.iter().map(|it| deletions.check_reach(it)).collect::<Vec<_>>())
+            .await?;
+        let work = deletions.work("snapshot", name, Deletion::Snapshot(snapshot.id)).await?;
         transaction.put(&work);
-        let is_heard = self.erase(transaction, &snapshot, era).await?;
-        deletions.confirm(&work, is_heard).await
+        Caller::check_current()?;
+        self.erase(transaction, &snapshot).await?;
+        self.finish_deletion(&work).await
+    }
+
+    pub async fn finish_deletion(&self, work: &Unfinished) -> Result<()> {
+        if let Deletion::Snapshot(id) = Deletions::of(work)? {
+            self.holds().release(&id.0.to_string()).await?;
+        }
+        self.0.deletions.strike_off(work).await
     }
 
     /// Concludes a snapshot, or opens an export, that a call left half-done.
@@ -174,13 +175,6 @@ impl<'a> Snapshots<'a> {
             Some(snapshot) => self.resume(transaction, snapshot).await,
             None => Ok(()),
         }
-    }
-
-    /// A lost catalog takes with it a deletion that no log had yet. A call can't be told from a
-    /// repeat then, so it passes for one only while a repeat is the likelier.
-    async fn may_be_back_from_deletion(&self, snapshot: &Snapshot) -> Result<bool> {
-        let age = Duration::from_millis(now_ms().abs_diff(snapshot.created_ms));
-        Ok(age > RECOVERED_REPEAT_AGE_MAX && snapshot.id.0 <= self.0.catalog.era().await?)
     }
 
     /// It orders no marker, since the call whose instant that would have to be in is over.
@@ -276,7 +270,8 @@ impl<'a> Snapshots<'a> {
         let states = self.0.states(volumes).await?;
         let parts = states.iter().map(|state| &state.snapshots);
         let Some(parts) = baton_proto::Snapshot::if_whole(snapshot.id, parts) else {
-            self.erase(transaction, &snapshot, self.0.catalog.era().await?).await?;
+            self.erase(transaction, &snapshot).await?;
+            self.holds().try_to_release(snapshot.id.0).await;
             self.0.metrics.undone.inc();
             return Ok(None);
         };
@@ -294,23 +289,14 @@ impl<'a> Snapshots<'a> {
         Ok(Some(snapshot))
     }
 
-    /// Returns whether its volumes' logs have the deletion.
-    async fn erase(
-        &self,
-        mut transaction: Transaction,
-        snapshot: &Snapshot,
-        era: u64,
-    ) -> Result<bool> {
+    /// The catalog's part. It leaves a release for the volumes' logs.
+    async fn erase(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Result<()> {
         transaction.delete(snapshot);
         transaction.delete(&Work::Snapshot.on(&snapshot.name));
-        if snapshot.id.0 <= self.0.catalog.era().await? {
-            transaction.put(&Erased { snapshot: snapshot.id, era });
-        }
         let record = Record::DeleteSnapshot(snapshot.id);
         Holds::end(&mut transaction, snapshot.id.0, record, snapshot.volume_ids().collect())
             .await?;
-        transaction.commit().await?;
-        Ok(self.holds().release(&snapshot.id.0.to_string()).await.is_ok())
+        Ok(transaction.commit().await?)
     }
 
     /// Each volume is asked about one snapshot at a time, since counting takes its target's time.
@@ -335,12 +321,8 @@ impl<'a> Snapshots<'a> {
 }
 
 impl Parts<'_> {
-    /// By its id, since it may have lost its name. `None` once it has been erased.
     async fn volume(&self, id: VolumeId) -> Result<Option<Volume>> {
-        let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
-        let Some(name) = name.filter(|row| !row.deleted) else { return Ok(None) };
-        let volume = self.catalog.get::<Volume>(&name.name).await?;
-        volume.filter(|volume| volume.id == id).map(Some).ok_or(CONTENDED)
+        self.catalog.volume(id).await
     }
 
     /// None of them is erased before the snapshot is deleted.

@@ -5,7 +5,6 @@
 //! committed one. An export that it lacks is opened again by repeating its call.
 //! A snapshot that only the log has was missed by a rebuild, and is entered in the catalog.
 
-use baton_proto::admin::Deletion;
 use baton_proto::limits::PINS_MAX;
 use baton_proto::{Grant, Label, Pin, Reader, Record, SnapshotId, SnapshotLabel, State};
 use baton_proto::{Stamp, VolumeId};
@@ -70,9 +69,6 @@ impl Snapshots<'_> {
     /// A clone's pin may have gone to a history that a salvage was just ending. So may any record that
     /// comes before this one, and so they go together.
     pub(super) async fn deletion(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Record> {
-        if let Some(Erased { era, .. }) = self.0.catalog.get(&snapshot.to_string()).await? {
-            self.0.deletions.check(volume, Deletion::Snapshot(snapshot), era).await?;
-        }
         let mut pins = self.pins_of_clones(volume.id).await?;
         pins.retain(|pin| pin.snapshot == snapshot);
         pins.sort_by_key(|pin| pin.generation);

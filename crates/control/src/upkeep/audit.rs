@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use super::{absentees, leftovers};
+use super::leftovers;
 use crate::catalog::Row;
 use crate::catalog::rows::{Ended, Migration, Volume, VolumeName};
 use crate::catalog::rows::{WRITES_MAX, now_ms};
@@ -79,13 +79,7 @@ impl<'a> Auditor<'a> {
         let due: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(|(shard, _)| shard).collect();
         let at = Instant::now();
         let audits: Vec<_> = due.iter().map(|&shard| leftovers::clear(controller, shard)).collect();
-        if due.is_empty() {
-            return;
-        }
-        let tombstones = timeout(AUDIT_TIMEOUT, absentees::clear_shards(controller, &due));
-        let (audits, uncleared) = tokio::join!(join_all(audits), tombstones);
-        for (&shard, is_clean) in due.iter().zip(audits) {
-            let is_clean = is_clean && matches!(&uncleared, Ok(Ok(it)) if !it.contains(&shard));
+        for (&shard, is_clean) in due.iter().zip(join_all(audits).await) {
             let again_after = if is_clean { SHARD_INTERVAL } else { RETRY_INTERVAL };
             audited.insert(shard, Audited { at, again_after });
         }

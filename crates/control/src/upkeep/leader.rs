@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::audit::Auditor;
 use super::moves::Mover;
-use super::{absentees, drain, removals, write_offs};
+use super::{drain, removals, write_offs};
 use crate::catalog::rows::Leader;
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
@@ -23,7 +23,7 @@ pub async fn lead(controller: Arc<Controller>) {
     tokio::join!(
         Mover::new(controller.clone()).run(),
         Auditor::new(&controller).run(),
-        absentees::run(&controller),
+        crate::recovery::v18::take_in_absentees(&controller),
         removals::run(&controller),
         drain::run(&controller),
         write_offs::run(&controller),

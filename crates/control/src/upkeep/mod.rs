@@ -4,11 +4,10 @@
 //! the leader, also repairs, drains, balances and audits. Having only one merely limits the pace:
 //! two at once would do no harm.
 
-mod absentees;
 mod audit;
 mod drain;
 mod leader;
-mod leftovers;
+pub mod leftovers;
 mod moves;
 mod reconciler;
 mod removals;

@@ -99,10 +99,13 @@ impl Reconciler {
             Work::Snapshot => controller.snapshots().finish(name).await,
             Work::Fill => controller.snapshots().clones().tend(name).await,
             Work::Release => controller.snapshots().holds().release(name).await,
-            Work::Erasure => controller.erase_unless_held(name).await.map(drop),
+            Work::Erasure => controller.erase_unless_held(name).await,
             Work::Growth => controller.finish_growth(name).await,
-            Work::Deletion => controller.deletions().confirm(&work.on(name), false).await,
-            Work::Use => controller.deletions().finish_use(name).await,
+            Work::Deletion => controller.finish_deletion(&work.on(name)).await,
+            Work::Use => {
+                crate::recovery::v18::finish_use(controller.deletions(), name).await?;
+                controller.deletions().strike_off(&work.on(name)).await
+            }
             Work::Salvage => controller.finish_salvage(name).await,
         }
     }

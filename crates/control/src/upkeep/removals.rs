@@ -1,25 +1,22 @@
 //! Marking a node as removed, once nothing is placed on it and nothing needs what it holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_plan::moves as plan;
-use baton_proto::limits::REPLICAS;
 use baton_proto::{Identity, Role, ShardId, VolumeId};
-use futures_util::future::{join_all, try_join_all};
-use rand::seq::SliceRandom;
+use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::leftovers;
 use crate::catalog::rows::{Left, Move, Node, Placed, Superseded, VolumeName};
 use crate::controller::Controller;
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 const HELD_UP_INTERVAL: Duration = Duration::from_secs(1);
 const NEEDED_BY_MAX: usize = 16;
-const HANDED_ON_AT_ONCE: usize = 64;
 /// A shard whose flush has taken this long is no longer waited for.
 const STUCK_FLUSH_US: u32 = 10_000_000;
 
@@ -53,46 +50,10 @@ async fn complete_removal(controller: &Controller, node: &Node) -> Result<()> {
     let needed_by = volumes_that_need(controller, node).await?;
     let mode = if needed_by.is_empty() { NodeMode::Removed } else { NodeMode::Removing };
     let next = Node { mode, needed_by, ..node.clone() };
-    if mode == NodeMode::Removed {
-        hand_on_tombstones(controller, node).await?;
-    }
     if next != *node {
         transaction.put(&next);
         controller.registrar.commit(transaction).await?;
         tracing::info!(node = node.name, %mode, needed_by = ?next.needed_by, "vacated");
-    }
-    Ok(())
-}
-
-/// A node whose replicas were moved while it was down may return with copies of volumes that have been
-/// deleted since. Their last tombstones must not leave with another node, so three racks are given them.
-async fn hand_on_tombstones(controller: &Controller, leaving: &Node) -> Result<()> {
-    let (catalog, roster) = (&controller.catalog, controller.fleet.roster());
-    let others =
-        || roster.nodes.values().filter(|it| it.name != leaving.name && !roster.is_revoked(it));
-    let mut ids = BTreeSet::new();
-    for other in others() {
-        ids.extend(catalog.all::<Left>(&format!("{}/", other.id())).await?.iter().map(|it| it.id));
-    }
-    let first_shard = |node: &Node| ShardId { node: node.id(), index: 0 };
-    let mut heirs: Vec<_> =
-        others().filter(|it| it.is_staying() && controller.fleet.is_up(first_shard(it))).collect();
-    // So that one which can't commit does not hold up the next round too.
-    heirs.shuffle(&mut rand::rng());
-    let heirs = BTreeMap::from_iter(heirs.into_iter().map(|it| (&it.rack, first_shard(it))));
-    let heirs: Vec<_> = heirs.into_values().take(REPLICAS).collect();
-    let hand_on = async |id: &VolumeId| {
-        let is_deleted =
-            catalog.get::<VolumeName>(&id.to_string()).await?.is_some_and(|it| it.deleted);
-        match is_deleted
-            && controller.deletions().erase(*id, &heirs).await < heirs.len().div_ceil(2).max(1)
-        {
-            true => Err(Failure::Unrecorded("deleted")),
-            false => Ok(()),
-        }
-    };
-    for some in Vec::from_iter(ids).chunks(HANDED_ON_AT_ONCE) {
-        try_join_all(some.iter().map(hand_on).collect::<Vec<_>>()).await?;
     }
     Ok(())
 }

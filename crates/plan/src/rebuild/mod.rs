@@ -18,6 +18,7 @@ mod roster;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+pub mod v18;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
