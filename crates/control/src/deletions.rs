@@ -154,8 +154,7 @@ impl Deletions<'_> {
             ),
             Done::Copies(copies) if copies.iter().all(|it| !it.is_member) => Reach::NoMember,
             _ => {
-                let replica =
-                    self.held(shard, volume).await?.into_iter().find(|it| !it.is_set_aside);
+                let replica = self.held(shard, volume).await?.into_iter().find(|it| !it.is_remnant);
                 replica.map_or(Reach::Silent, |it| Reach::Member(it.state.into()))
             }
         })

@@ -274,7 +274,7 @@ fn a_rebuild_does_not_call_a_migration_aborted_whose_only_disk_was_salvaged() {
 }
 
 #[test]
-fn deletions_that_their_own_nodes_missed_outlast_the_catalog() {
+fn deletions_wait_for_their_own_nodes_and_then_outlast_the_catalog() {
     let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
     let api = &cluster.api;
     create(api, "plain");
@@ -290,13 +290,14 @@ fn deletions_that_their_own_nodes_missed_outlast_the_catalog() {
     nodes.sort();
     assert!(nodes_of(api, "held").iter().all(|node| nodes.contains(node)));
     kill(&cluster, &nodes);
-    for path in ["volumes/plain", "snapshots/gone", "volumes/held"] {
-        assert_eq!(api.delete(path).status, 204);
-    }
+    let paths = ["volumes/plain", "snapshots/gone", "volumes/held"];
+    assert_eq!(paths.map(|path| api.send("DELETE", path, "").status), [503; 3]);
+    assert_eq!(paths.map(|path| api.get(path).status), [200; 3]);
+    revive(&cluster, &nodes[..2]);
+    assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);
 
-    kill(&cluster, &spares[..1]);
     lose_catalog(&cluster);
-    revive(&cluster, &nodes);
+    cluster.revive(&nodes[2]);
     rebuild(&cluster);
     let paths = ["volumes/plain", "snapshots/gone", "volumes/held", "snapshots/kept"];
     assert_eq!(paths.map(|path| api.get(path).status), [404, 404, 404, 200]);
@@ -315,7 +316,7 @@ fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
         assert_eq!(api.send("DELETE", path, "").status, 503, "{path}");
     }
     for command in ["volume delete plain", "snapshot delete gone"] {
-        cluster.baton(&format!("{command} --retry-for 0")).failed(7, "too few nodes have heard");
+        cluster.baton(&format!("{command} --retry-for 0")).failed(7, "in touch with a majority");
     }
     cluster.revive("n1");
     wait_until("it was back", || is_up(api, "n1"));
