@@ -14,6 +14,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
+- [Forgotten epochs](bug-L62-too-many-elections.md): a replica that can no longer be checked is set aside.
+- [Zeros that keep their space](bug-W86-zeros-without-holes.md): the agent writes them, and no format changes.
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
 - [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.

@@ -6,6 +6,8 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Bug {
+    /// Lowers a limit that would take a simulation minutes to reach. It must break no promise.
+    FewEpochsRemembered,
     NoFence,
     AckBeforeMajority,
     DeposedRead,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
+use crate::planted::Bug;
 use crate::{
     Ancestor, Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member,
     MemberRole, Outcome, Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId,
@@ -282,7 +283,12 @@ impl State {
     /// Whether it has had to forget the epochs that a member needs which has applied up to `index`.
     /// That member can't tell which of its entries were committed, so it must not catch up from here.
     pub fn has_outrun(&self, index: Index) -> bool {
-        self.epochs.len() == EPOCHS_MAX && index < self.epochs[0].index
+        self.are_epochs_full() && index < self.epochs[0].index
+    }
+
+    fn are_epochs_full(&self) -> bool {
+        let few = Bug::FewEpochsRemembered.is_planted();
+        self.epochs.len() == if few { 4 * EPOCHS_KEPT } else { EPOCHS_MAX }
     }
 
     fn epochs_to_forget(&self, before: Index) -> usize {
@@ -334,7 +340,7 @@ impl State {
     fn advance(&mut self, stamp: Stamp) {
         assert_eq!(stamp.index, self.applied.index + 1, "entries are applied in order");
         if stamp.epoch != self.applied.epoch {
-            if self.epochs.len() == EPOCHS_MAX {
+            if self.are_epochs_full() {
                 self.epochs.remove(0);
             }
             self.epochs.push(stamp);
