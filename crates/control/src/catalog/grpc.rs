@@ -5,12 +5,17 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use prost::Message;
+use tokio::time::{Instant, timeout_at};
 
 use super::backend::{CatalogError, Value};
 
-/// After this, the next member is tried. An election in etcd takes about as long.
-const MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this, the next member is asked as well. An election in etcd takes about as long.
+const MEMBER_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long a member's answer is still listened for. A slow flush delays all members alike, and
+/// a second copy of a write would be refused because of the first.
+const ANSWER_TIMEOUT: Duration = MEMBER_PATIENCE.saturating_mul(3);
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 /// A byte that says "not compressed", and the message's length.
@@ -31,7 +36,6 @@ impl Members {
             .no_proxy()
             .http2_prior_knowledge()
             .http2_keep_alive_interval(PING_INTERVAL)
-            .timeout(MEMBER_TIMEOUT)
             .build()
             .expect("these settings are valid");
         let method = |url: &String| format!("{}/etcdserverpb.KV/Txn", url.trim_end_matches('/'));
@@ -44,16 +48,34 @@ impl Members {
         let (count, message) = (txn.success.len(), txn.encode_to_vec());
         let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
         let first = self.current.load(Ordering::Relaxed);
-        let mut failures = Vec::new();
-        for member in (first..self.urls.len()).chain(0..first) {
-            match self.call(&self.urls[member], frame.clone()).await {
-                Ok(done) if !done.succeeded || done.responses.len() == count => {
+        let mut unasked = (first..self.urls.len()).chain(0..first).peekable();
+        let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let (frame, deadline) = (&frame, Instant::now() + ANSWER_TIMEOUT);
+        let mut until = deadline;
+        loop {
+            if let Some(member) = unasked.next() {
+                asked.push(
+                    async move { (member, self.call(&self.urls[member], frame.clone()).await) },
+                );
+                until = Instant::now() + MEMBER_PATIENCE;
+            }
+            let is_last = unasked.peek().is_none();
+            match timeout_at(if is_last { until.max(deadline) } else { until }, asked.next()).await
+            {
+                Ok(Some((member, Ok(done))))
+                    if !done.succeeded || done.responses.len() == count =>
+                {
                     self.current.store(member, Ordering::Relaxed);
                     return Ok(done.succeeded.then_some(done.responses));
                 }
-                Ok(_) => failures.push("an answer of the wrong length".into()),
-                Err(why) => failures.push(why),
+                Ok(Some((_, Ok(_)))) => failures.push("an answer of the wrong length".into()),
+                Ok(Some((_, Err(why)))) => failures.push(why),
+                Err(_) if !is_last => {}
+                Ok(None) | Err(_) => break,
             }
+        }
+        if !asked.is_empty() {
+            failures.push(format!("no answer in time from {} of its members", asked.len()));
         }
         Err(CatalogError::Unavailable(format!("etcd: {}", failures.join("; "))))
     }

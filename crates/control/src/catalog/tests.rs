@@ -267,6 +267,24 @@ async fn a_saved_mark_is_never_lowered(a: &Catalog, b: &Catalog) {
     assert_eq!(Marks::new(b.clone()).highest(node, disk).await, Ok(Some(high)));
 }
 
+/// As when its disk is busy. The member that was asked first must still be heard when it answers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_succeeds_though_etcd_stalls_for_two_seconds() {
+    let etcd = Etcd::start(1).await;
+    let (catalog, row) = (etcd.catalog("test"), count("x", 1));
+    let signal = |name: &str| {
+        let command = format!("kill -{name} {}", etcd.members[0].id());
+        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    };
+    signal("STOP");
+    let wake = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        signal("CONT");
+    };
+    tokio::join!(put(&catalog, &row), wake);
+    assert_eq!(catalog.get("x").await, Ok(Some(row)));
+}
+
 #[tokio::test]
 async fn etcd_keeps_serving_without_a_member_and_keeps_clusters_apart() {
     let mut etcd = Etcd::start(3).await;
