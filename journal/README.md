@@ -54,6 +54,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Controllers](controllers.md): no locks, and the lead volume's log as the judge.
 - [Gateways](gateways.md): one control connection for each machine, and controllers that forward for each other.
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
+- [A slow etcd](slow-etcd.md): the next member is asked, and the first is still heard.
 - [Rebuilding the catalog](catalog-rebuild.md): labels in the logs, and marks by which an old catalog is found out.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.

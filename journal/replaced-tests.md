@@ -909,3 +909,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` | It killed a node as soon as its volumes were healthy, and demanded that nothing be repaired. On a busy machine 4 MiB were, once, presumably since that node was still behind. | It first waits until the replicas are level. | A reviewer read it. It is as strict about what it is for: nothing may be repaired, every byte is read back, and no limit has changed. A current replica may lag, so the old demand was wrong. The wait is bounded, and comes before the kill, so it hides nothing that a restart loses. A node that lags is no longer killed at that step. That lag caused the one failure is likely, and not shown. |
 | The simulator's drill of lasting faults | It follows checks that read each store directly, and take its events. If those found rot, the shard never heard of it, and was then blamed for not repairing it (seed 1900004263). | Such a node is first restarted, as before the drill of a salvage, and must repair that in the usual 20 s. No other run changes. | As strict, by the diff. The restart comes after all the first checks have passed, and touches only a node whose flaw those kept from it. Repair is still demanded |
+
+## The upgrade tests
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| The four in `upgrade.rs` | They rolled to a patched copy of the tree, so no two real releases ever met. | They roll from d2047c4's binary, with the same load, steps and limits. The patch's invented feature is gone, and the default hold shows instead that nothing new starts before finalising. | |
