@@ -22,4 +22,5 @@ The last: `State::has_outrun`. The price is that this replica can't make a major
 ## What went wrong
 
 The first test played all 32,768 elections, and took 347 s. It now lowers the limit to 64.
-That run also ended in a violation whose text was not kept. The story had not yet told the judge that this replica is rightly lost, as the other stories of diverged replicas do.
+The story also failed twice by faults of its own. It had not told the judge that this replica is rightly lost, as the other stories of diverged replicas do.
+And it let the replica return while the target still had the whole log, from which it rightly caught up.
