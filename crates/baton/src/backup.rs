@@ -8,7 +8,9 @@
 //! A snapshot's name can be used again, and a file can be overwritten. So each file has a label
 //! that says which snapshot it holds, and another for the one that it builds on. qcow2 has no field
 //! for such text, so the labels are the names of empty bitmaps. QEMU marks any later write in those.
+//! Two more labels have [its sum](crate::sums), and that of the file that it builds on.
 
+use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::ErrorKind;
 use std::mem;
@@ -22,17 +24,18 @@ use std::time::Duration;
 use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
 use baton_proto::union;
 use indicatif::ProgressBar;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use crate::chain::{BUILDS_ON, Chain, Format, HOLDS, is_labelled};
+use crate::chain::{BASE_SUM, BUILDS_ON, Chain, Format, HOLDS, SUM, is_labelled};
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
 use crate::size;
+use crate::sums::{CLUSTER_BYTES, Contents, NO_BASE};
 use crate::tool::{Interruptions, NBDINFO, QEMU_IMG, QEMU_IO, check_in_reach};
 
-const CLUSTER_BYTES: u64 = 64 << 10;
 const READ_BYTES_MAX: u64 = 1 << 20;
 const STEPS_AT_ONCE: usize = 16;
 const ZERO_BYTES_MAX: u64 = 1 << 30;
@@ -52,6 +55,19 @@ pub struct Backup {
     since: Option<String>,
 }
 
+/// Checks a chain as a restore would.
+pub async fn verify(last: &Path, out: Output) -> Result<(), Error> {
+    let chain = Chain::open(last, Some(Format::Qcow2))?;
+    chain.verify().await?;
+    let last = last.display();
+    match chain.sum() {
+        Some(_) => out.done(format!("{last} and all that it builds on match their sums")),
+        None => Err(Error::Conflict(format!(
+            "{last} has no sum, so its data can't be checked. It can be imported all the same"
+        ))),
+    }
+}
+
 /// One volume's file.
 #[derive(Serialize)]
 struct Image {
@@ -63,6 +79,9 @@ struct Image {
     copied_bytes: u64,
     #[serde(skip)]
     labels: Vec<String>,
+    /// What it builds on.
+    #[serde(skip)]
+    chain: Option<Chain>,
 }
 
 /// What qemu-io is to do, in whole clusters.
@@ -168,12 +187,14 @@ impl Image {
         let mut labels = vec![format!("{HOLDS}{}", identity(snapshot))];
         // A disk that the VM has gained since then starts a chain of its own.
         let since = since.filter(|since| since.volumes.contains(volume));
+        let mut chain = None;
         if let Some(since) = since {
             let base = folder.join(file(since));
             // A restore follows no link.
-            if !base.symlink_metadata().is_ok_and(|it| it.is_file())
-                || Chain::open(&base, Some(Format::Qcow2))?.holds() != Some(&identity(since))
-            {
+            if base.symlink_metadata().is_ok_and(|it| it.is_file()) {
+                chain = Some(Chain::open(&base, Some(Format::Qcow2))?);
+            }
+            if chain.as_ref().and_then(Chain::holds) != Some(&identity(since)) {
                 return Err(Error::Conflict(format!(
                     "{} is not a backup of the snapshot {} that the cluster has; leave out --since",
                     base.display(),
@@ -182,31 +203,68 @@ impl Image {
             }
             labels.push(format!("{BUILDS_ON}{}", identity(since)));
         }
-        Ok(Self { volume: volume.clone(), path, base: since.map(file), copied_bytes: 0, labels })
+        let base = since.map(file);
+        Ok(Self { volume: volume.clone(), path, base, copied_bytes: 0, labels, chain })
     }
 
     async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<Draft, Error> {
+        let base_sum = match &self.chain {
+            Some(chain) => chain.sum_as_base().await?,
+            None => NO_BASE.into(),
+        };
         let draft = Draft::create(&self.path)?;
         let (file, cluster) = (draft.target()?, format!("cluster_size={CLUSTER_BYTES}"));
         let overlay = ["create", "-f", "qcow2", "-o", &cluster, "-F", "raw", "-b", uri];
         QEMU_IMG.run(|it| it.args(overlay).arg(&file)).await?;
         carry_out(steps, &file, bar).await?;
+        // These tools write the tables and the labels as they close it, and ignore any failure of that.
+        let sum = sum_if_stored(steps, &file, &base_sum).await?;
+        let sums = [format!("{SUM}{sum}"), format!("{BASE_SUM}{base_sum}")];
+        let labels = [&self.labels[..], &sums].concat();
         // Before it has its base, which qemu-img could not find from this path.
-        for label in &self.labels {
+        for label in &labels {
             let add = ["bitmap", "--add", "-f", "qcow2"];
             QEMU_IMG.run(|it| it.args(add).arg(&file).arg(label)).await?;
         }
-        // These tools write the tables and the labels as they close it, and ignore any failure of that.
-        check_stored(steps, &file).await?;
         let base = match &self.base {
             Some(base) => vec!["-F", "qcow2", "-b", base],
             None => vec!["-b", ""],
         };
         QEMU_IMG.run(|it| it.args(["rebase", "-u", "-f", "qcow2"]).args(base).arg(&file)).await?;
-        if !is_labelled(&file, &self.labels, self.base.as_deref())? {
+        if !is_labelled(&file, &labels, self.base.as_deref())? {
             return Err(QEMU_IMG.failed("it has not stored the labels; is the folder full?"));
         }
+        if let Some(chain) = self.chain.as_ref().filter(|it| it.sum().is_none()) {
+            self.compare(&file, chain, uri).await?;
+        }
         Ok(draft)
+    }
+
+    /// The first sum in a chain vouches for the older files too, which may be damaged already.
+    async fn compare(&self, file: &Path, chain: &Chain, uri: &str) -> Result<(), Error> {
+        let path = self.path.display();
+        if chain.check_private().is_err() {
+            eprintln!(
+                "warning: {path} builds on files that have no sums, and that others can write to. \
+                 They are summed as they are now, and not compared with the snapshot"
+            );
+            return Ok(());
+        }
+        let node = |path: &Path| {
+            let file = json!({ "driver": "file", "filename": path.to_string_lossy() });
+            json!({ "driver": "qcow2", "file": file })
+        };
+        let mut whole = node(file);
+        whole["backing"] = node(&chain.source()?);
+        let compare = ["compare", "-q", "-f", "raw", "-F", "qcow2", uri, &format!("json:{whole}")];
+        let mut child = QEMU_IMG.spawn(|it| it.args(compare))?;
+        match child.wait().await?.code() {
+            Some(1) => Err(Error::Conflict(format!(
+                "the backups that {path} would build on are damaged: with them it differs from the \
+                 snapshot. Leave out --since"
+            ))),
+            _ => QEMU_IMG.finish(child).await.map(drop),
+        }
     }
 }
 
@@ -288,25 +346,13 @@ async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<
     if left == 0 { Ok(()) } else { Err(QEMU_IO.failed(format!("it skipped {left} requests"))) }
 }
 
-/// Whether the overlay itself has every cluster of the steps, and leaves none to its backing file.
-async fn check_stored(steps: &[Step], overlay: &Path) -> Result<(), Error> {
-    #[derive(Deserialize)]
-    struct Run {
-        start: u64,
-        length: u64,
-        depth: u32,
-    }
-    let map = QEMU_IMG.run(|it| it.args(["map", "--output=json", "-f", "qcow2"]).arg(overlay));
-    let runs: Vec<Run> = serde_json::from_slice(&map.await?).map_err(|it| QEMU_IMG.failed(it))?;
-    let own = runs.iter().filter(|it| it.depth == 0).map(|it| it.start..it.start + it.length);
-    let own = union(own.collect());
-    let is_stored = |(Step::Copy(bytes) | Step::Zero(bytes)): &Step| {
-        let run = own.get(own.partition_point(|run| run.end <= bytes.start));
-        run.is_some_and(|run| run.start <= bytes.start && bytes.end <= run.end)
-    };
-    match steps.iter().all(is_stored) {
-        true => Ok(()),
-        false => Err(QEMU_IO.failed("it has not stored all that it read; is the folder full?")),
+/// The overlay's sum, if it has every cluster of the steps itself, and leaves none to its backing file.
+async fn sum_if_stored(steps: &[Step], overlay: &Path, base_sum: &str) -> Result<String, Error> {
+    let mut wanted = steps.iter().map(|(Step::Copy(bytes) | Step::Zero(bytes))| bytes);
+    match Contents::read(&File::open(overlay)?, base_sum).await {
+        Ok(contents) if wanted.all(|bytes| contents.covers(bytes)) => Ok(contents.sum),
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
+        _ => Err(QEMU_IO.failed("it has not stored all that it read; is the folder full?")),
     }
 }
 

@@ -5,7 +5,7 @@
 //! only other file that it may lead to is the backup that its label names, in its own folder.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -15,17 +15,19 @@ use rustix::process::geteuid;
 use serde_json::json;
 
 use crate::error::Error;
+use crate::foreign::{SECTOR_BYTES, objection};
+use crate::sums::{Contents, NO_BASE};
 use crate::tool::{QEMU_IMG, path_of};
 
 /// A backup's labels: each of these, followed by `VOLUME@SNAPSHOT of TIME`.
 pub const HOLDS: &str = "baton holds ";
 pub const BUILDS_ON: &str = "baton builds on ";
+/// And each of these, followed by a [sum](crate::sums). Backups of release 0.1.0 have neither.
+pub const SUM: &str = "baton sum ";
+pub const BASE_SUM: &str = "baton base sum ";
 
 const WRITABLE_BY_OTHERS: u32 = 0o022;
-const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
-/// How files of some formats begin: qcow2, VMDK in two ways, VHDX, VHD, VDI and QED.
-const MAGICS: [&[u8]; 7] =
-    [QCOW2_MAGIC, b"KDMV", b"# Disk DescriptorFile", b"vhdxfile", b"conectix", b"<<< ", b"QED\0"];
+pub const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -81,17 +83,15 @@ impl Chain {
         let folder = open(folder, OFlags::PATH).map_err(Error::file(folder))?;
         let mut chain =
             Self { format: format.unwrap_or(Format::Raw), folder, path, layers: Vec::new() };
-        chain.layers = chain.read()?;
-        if format.is_none() {
-            let mut start = [0; 32];
-            let read = chain.file(&chain.path).and_then(|file| file.read_at(&mut start, 0));
-            read.map_err(Error::file(&chain.path))?;
-            if MAGICS.iter().any(|magic| start.starts_with(magic)) {
-                let why =
-                    "may not be raw: give --format, or convert it if it is neither raw nor qcow2";
+        // If it can't be opened, reading the chain says why.
+        if let Ok(file) = chain.file(&chain.path) {
+            let mut start = Vec::new();
+            (&file).take(SECTOR_BYTES).read_to_end(&mut start).map_err(Error::file(&chain.path))?;
+            if let Some(why) = objection(&chain.path, &start, file.metadata()?.len(), format) {
                 return Err(refuse(&chain.path, why));
             }
         }
+        chain.layers = chain.read()?;
         Ok(chain)
     }
 
@@ -104,13 +104,73 @@ impl Chain {
         self.layers[0].label(HOLDS)
     }
 
+    /// The sum that it is labelled with.
+    pub fn sum(&self) -> Option<&str> {
+        self.layers[0].label(SUM)
+    }
+
+    /// All that can be checked of an image without copying it.
+    pub async fn verify(&self) -> Result<(), Error> {
+        self.check_private()?;
+        self.check_whole().await?;
+        let has_sums = |it: &Layer| it.label(SUM).or(it.label(BASE_SUM)).is_some();
+        match self.layers.iter().position(has_sums) {
+            Some(newest) => self.check_sums(newest).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// The sum on which a later backup builds. If it has no such label, all of it is read.
+    pub async fn sum_as_base(&self) -> Result<String, Error> {
+        match self.sum() {
+            Some(sum) => Ok(sum.into()),
+            None => self.check_sums(0).await,
+        }
+    }
+
+    /// Reads the layers from the oldest up to this one, and returns its sum.
+    async fn check_sums(&self, newest: usize) -> Result<String, Error> {
+        let mut sum = NO_BASE.to_owned();
+        for (path, layer) in self.paths().iter().zip(&self.layers).skip(newest).rev() {
+            let labelled = (layer.label(BASE_SUM), layer.label(SUM));
+            if let Some(base) = &layer.backing
+                && labelled.0.is_some_and(|wanted| wanted != sum)
+            {
+                let why = format!("it does not match the sum that {path:?} has of it");
+                return Err(damaged(&path.with_file_name(base), why));
+            }
+            let found = match async { Contents::read(&self.file(path)?, &sum).await }.await {
+                Ok(contents) => contents.sum,
+                Err(error) => {
+                    return Err(match error.kind() {
+                        ErrorKind::InvalidData => damaged(path, error),
+                        ErrorKind::UnexpectedEof => damaged(path, "it has been cut short"),
+                        _ => Error::file(path)(error),
+                    });
+                }
+            };
+            if labelled != (None, None) && labelled != (Some(&sum), Some(&found)) {
+                return Err(damaged(path, "it does not match its sum"));
+            }
+            sum = found;
+        }
+        Ok(sum)
+    }
+
+    /// Each layer's.
+    fn paths(&self) -> Vec<PathBuf> {
+        let below = self.layers.iter().filter_map(|it| it.backing.as_deref());
+        [self.path.clone()]
+            .into_iter()
+            .chain(below.map(|it| self.path.with_file_name(it)))
+            .collect()
+    }
+
     /// qemu-img reads zeros for whatever lies beyond the end of a file that has been cut short.
-    pub async fn check_whole(&self) -> Result<(), Error> {
+    async fn check_whole(&self) -> Result<(), Error> {
         // It also exits with 3 for clusters that are merely wasted.
         const HARMLESS: [Option<i32>; 2] = [Some(0), Some(3)];
-        let below = self.layers.iter().filter_map(|it| it.backing.as_deref()).map(Path::new);
-        for path in [&*self.path].into_iter().chain(below).filter(|_| self.format == Format::Qcow2)
-        {
+        for path in self.paths().iter().filter(|_| self.format == Format::Qcow2) {
             let file =
                 json!({ "driver": "file", "filename": self.in_folder(path)?.to_string_lossy() });
             let alone =
@@ -162,6 +222,9 @@ impl Chain {
                     "has been written to, and so no longer holds its snapshot. \
                      If you want it all the same, flatten it with `qemu-img convert`",
                 )),
+                Ok(layer) if layer.label(BUILDS_ON).is_some() && layer.backing.is_none() => {
+                    Err(damaged(path, "it builds on an earlier backup, but names no backing file"))
+                }
                 Err(error) if error.kind() == ErrorKind::InvalidData => Err(refuse(path, error)),
                 layer => layer.map_err(Error::file(path)),
             }
@@ -211,8 +274,12 @@ impl Layer {
         let stamp = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
         let layer = match format {
             Format::Raw => Self { size_bytes: file.seek(SeekFrom::End(0))?, ..Self::default() },
-            Format::Qcow2 => Self::parse(file)
-                .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "can't be read as qcow2"))?,
+            Format::Qcow2 => Self::parse(file).ok_or_else(|| {
+                io::Error::new(
+                    ErrorKind::InvalidData,
+                    "can't be read as qcow2: it is damaged, cut short or of another format",
+                )
+            })?,
         };
         let is_ours = [0, geteuid().as_raw()].contains(&metadata.uid());
         let is_shared =
@@ -303,6 +370,12 @@ fn file_of(label: &str) -> Option<String> {
 
 fn open(path: &Path, flags: OFlags) -> io::Result<File> {
     File::options().read(true).custom_flags(flags.bits() as i32).open(path)
+}
+
+fn damaged(path: &Path, sign: impl std::fmt::Display) -> Error {
+    let cure = "Use another copy of it, or an earlier backup. To take what the chain holds all the \
+                same, flatten it with `qemu-img convert`";
+    refuse(path, format!("is damaged, or has been changed: {sign}. {cure}"))
 }
 
 fn refuse(path: &Path, why: impl std::fmt::Display) -> Error {

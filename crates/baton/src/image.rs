@@ -49,14 +49,11 @@ pub struct Export {
 impl Import {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let image = Chain::open(&self.image, self.format.or(Format::named_by(&self.image)))?;
-        image.check_private()?;
-        image.check_whole().await?;
         let needed = image.size_bytes();
         let size = self.size.unwrap_or(needed.next_multiple_of(BLOCK_BYTES as u64));
         if size < needed {
             return Err(Error::Usage(format!("the image needs {}", size::show(needed))));
         }
-        let mut interruptions = Interruptions::catch()?;
         // Only a new volume is known to be all zeros, and is ours to delete if the copy fails.
         let run = unique("unfinished-import");
         let maybe_left =
@@ -68,6 +65,8 @@ impl Import {
             Err(error) => return Err(error.into()),
             Ok(_) => return Err(exists()),
         }
+        image.verify().await?;
+        let mut interruptions = Interruptions::catch()?;
         let volume = match api.create_new_volume(&self.name, size, &run).await {
             Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
             Err(error) => {

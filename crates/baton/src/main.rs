@@ -10,10 +10,12 @@ mod chain;
 mod draft;
 mod drive;
 mod error;
+mod foreign;
 mod host;
 mod hypervisor;
 mod image;
 mod install;
+mod local_paths;
 mod logging;
 mod migration;
 mod node;
@@ -23,6 +25,7 @@ mod role;
 mod size;
 mod snapshot;
 mod status;
+mod sums;
 mod tool;
 mod up;
 mod upgrade;
@@ -32,7 +35,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use baton_proto::Role;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::error::Error;
@@ -110,7 +113,10 @@ enum Command {
 
 fn main() -> ExitCode {
     make_room_for_descriptors();
-    match run(Cli::parse().command) {
+    let mut grammar = Cli::command();
+    let given = grammar.get_matches_mut();
+    let cli = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit());
+    match local_paths::check(&grammar, &given).and_then(|()| run(cli.command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }

@@ -44,16 +44,21 @@ impl Remote {
         &self,
         command: impl AsyncFnOnce(&Client, Output) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let runtime = runtime()?;
-        let result = self.find().and_then(|(apis, token, ca)| {
+        self.run(async |out| {
+            let (apis, token, ca) = self.find()?;
             let client = client(&apis, &token, ca.as_deref())?;
             let client = client.retrying_for(Duration::from_secs(self.retry_for));
-            let result = runtime.block_on(async {
+            let result = async {
                 client.probe().await?;
-                command(&client, Output { json: self.json }).await
-            });
-            result.map_err(|error| explain(&apis, error))
-        });
+                command(&client, out).await
+            };
+            result.await.map_err(|error| explain(&apis, error))
+        })
+    }
+
+    /// Runs a command, which may need no cluster.
+    pub fn run(&self, command: impl AsyncFnOnce(Output) -> Result<(), Error>) -> Result<(), Error> {
+        let result = runtime()?.block_on(command(Output { json: self.json }));
         result.map_err(|error| if self.json { Error::Json(error.into()) } else { error })
     }
 

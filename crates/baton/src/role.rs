@@ -74,7 +74,9 @@ pub fn check(role: Role, config: &Path) -> Outcome<Credentials> {
 
 pub fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
     let text = fs::read_to_string(path).map_err(Error::file(path))?;
-    Ok(toml::from_str(&text).map_err(|error| format!("{}: {error}", path.display()))?)
+    let malformed = |error| format!("{}: {error}", path.display());
+    crate::local_paths::check_config(&toml::from_str(&text).map_err(malformed)?)?;
+    Ok(toml::from_str(&text).map_err(malformed)?)
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,8 +1,10 @@
 //! `baton snapshot`
 
+use std::path::PathBuf;
+
 use baton_api::{Client, Meant, Snapshot, SnapshotDisk, SnapshotExport};
 
-use crate::backup::Backup;
+use crate::backup::{self, Backup};
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
 use crate::remote::{Remote, if_found, unless_changed};
@@ -16,6 +18,7 @@ Examples:
   baton snapshot export tuesday --host h1 --since monday
   baton snapshot backup monday /backups/db --host h1
   baton snapshot backup tuesday /backups/db --host h1 --since monday
+  baton snapshot verify /backups/db/db-data@tuesday.qcow2
   baton volume import restored /backups/db/db-data@tuesday.qcow2 --host h1
   baton volume revert db-data --to monday";
 
@@ -30,6 +33,17 @@ pub struct Snapshots {
 
 #[derive(clap::Subcommand)]
 enum Verb {
+    #[command(flatten)]
+    Cluster(ClusterVerb),
+    /// Check a chain of backups against its sums, as a restore does; this needs no cluster
+    Verify {
+        /// The chain's last file
+        file: PathBuf,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum ClusterVerb {
     /// Snapshot a volume, or a VM's disks at one instant; no data is copied and no I/O pauses
     Create {
         name: String,
@@ -73,11 +87,14 @@ enum Verb {
 
 impl Snapshots {
     pub fn run(self) -> Result<(), Error> {
-        self.remote.call(async |api, out| self.verb.run(api, out).await)
+        match self.verb {
+            Verb::Cluster(verb) => self.remote.call(async |api, out| verb.run(api, out).await),
+            Verb::Verify { file } => self.remote.run(async |out| backup::verify(&file, out).await),
+        }
     }
 }
 
-impl Verb {
+impl ClusterVerb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         match self {
             Self::Create { name, volumes, attachment } => {
