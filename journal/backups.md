@@ -1,6 +1,6 @@
 # Backups as chains of plain qcow2 files
 
-**Status:** current.
+**Status:** current. Files now also have [sums](backup-sums.md).
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # W52: status said that volumes had no majority when one node had only lost its peers
 
+**Status:** replaced by [true reports](true-reports.md), but for version 18.
+
 ## How it showed
 
 A tester cut one node from the other two, and not from the controller. Writes were served throughout, while `status` and the alert called every volume of that node held.

@@ -915,3 +915,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The four in `upgrade.rs` | They rolled to a patched copy of the tree, so no two real releases ever met. | They roll from d2047c4's binary, with the same load, steps and limits. The patch's invented feature is gone, and the default hold shows instead that nothing new starts before finalising. | |
+## True reports
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are` | Nothing. It expected `<main class="">`, for a page that is neither hidden nor dimmed. Stale content is now hidden, and the class is gone. | It expects `<main>`, with no `hidden`. | |
+| `an_image_leads_to_no_file_or_address_but_a_backups_own_chain` | Its good chain ended in a file that was labelled as building on another, and had no backing file. That is an incremental backup cut off from its base (W81). | Only a forged file with a backing file gets that label. No assertion has changed. | |

@@ -371,6 +371,11 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/undrain", name)).await
     }
 
+    pub async fn catch_up(&self, node: &str, from_id: u64) -> Result<crate::CatchUp, Error> {
+        let from = crate::CatchUpFrom { from_id };
+        self.answer(Method::GET, &path!("nodes/{}/catch-up", node), &|it| it.query(&from)).await
+    }
+
     /// Starts a removal, which is done when [`node`](Self::node) shows [`NodeMode::Removed`].
     pub async fn remove_node(&self, name: &str) -> Result<Node, Error> {
         self.call(Method::POST, &path!("nodes/{}/remove", name)).await

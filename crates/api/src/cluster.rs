@@ -1,7 +1,7 @@
 //! Nodes, hosts, and the state of the whole.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Migration, Versions, words};
 
@@ -29,7 +29,7 @@ pub struct Node {
     pub capacity_bytes: u64,
     /// The replicas that the catalog places here. A removal is done when none is left.
     pub replicas: u64,
-    /// A drain is done when none is left.
+    /// Those that are in touch with a majority. A drain is done when none is left.
     pub targets: u64,
     /// Those that its targets serve.
     pub requests_per_s: u64,
@@ -53,6 +53,24 @@ pub struct Node {
     /// The one that it waits for.
     #[serde(default)]
     pub write_off: Option<WriteOff>,
+}
+
+/// How far a node is from having caught up. Its volumes are asked in order of id, until some are
+/// found behind or the call's time is up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CatchUp {
+    /// The volumes whose replicas here are behind, or have yet to be asked about.
+    pub left: u64,
+    /// The `from_id` for the next call, or null if none is left.
+    pub next_id: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct CatchUpFrom {
+    /// Skip the volumes with lower ids, which an earlier call has found current.
+    pub from_id: u64,
 }
 
 /// A node's request to give up data that it can't read.
@@ -206,9 +224,10 @@ pub struct Status {
     #[serde(default)]
     pub catalog: crate::CatalogState,
     pub nodes: Vec<Node>,
+    /// Those that have not been revoked.
     pub hosts: u64,
     pub hosts_up: u64,
-    /// Volumes that have a working target.
+    /// Volumes whose target is in touch with a majority.
     pub volumes: u64,
     /// The snapshots that they have. One of a whole VM counts once for each disk.
     #[serde(default)]
@@ -221,7 +240,7 @@ pub struct Status {
     /// count is an estimate if more are degraded than are listed.
     #[serde(default)]
     pub stranded: Sample,
-    /// Volumes with no working target. The count is an estimate.
+    /// Volumes with no such target.
     pub unavailable: Sample,
     /// Volumes with blocks that no replica can read.
     #[serde(default)]
@@ -237,6 +256,9 @@ pub struct Status {
     pub rebuild_left_s: Option<u64>,
     /// The first of the migrations under way.
     pub migrations: Vec<Migration>,
+    /// How many more there are.
+    #[serde(default)]
+    pub more_migrations: u64,
     pub latency: Latency,
     #[serde(default)]
     pub versions: Versions,

@@ -6,7 +6,7 @@ use baton_api::{Client, Drive, DriveState, Meant, Node};
 use serde::Serialize;
 
 use crate::error::Error;
-use crate::output::{Output, Row};
+use crate::output::{Output, Row, or_dash};
 use crate::size;
 
 const POLL: Duration = Duration::from_millis(200);
@@ -52,6 +52,8 @@ pub struct NodeDrive {
     node: String,
     #[serde(flatten)]
     drive: Drive,
+    /// If not, this is as the node last reported it.
+    node_up: bool,
 }
 
 impl Verb {
@@ -60,7 +62,7 @@ impl Verb {
             Self::List { node: None } => return out.list(of_all(&api.all::<Node>().await?)),
             Self::List { node: Some(node) } => match api.node(&node).await? {
                 Node { up: true, .. } => (api.drives(&node).await?, node),
-                down => (down.drives, node),
+                down => return out.list(of_all(&[down])),
             },
             Self::Add(Which { node, path }) => (api.add_drive(&node, &path).await?, node),
             Self::Drain { which, timeout } => (drain(api, out, &which, timeout).await?, which.node),
@@ -71,16 +73,16 @@ impl Verb {
                 None => (api.drives(&node).await?, node),
             },
         };
-        out.list(of(&node, &drives).collect())
+        out.list(of(&node, true, &drives).collect())
     }
 }
 
 pub fn of_all(nodes: &[Node]) -> Vec<NodeDrive> {
-    nodes.iter().flat_map(|node| of(&node.name, &node.drives)).collect()
+    nodes.iter().flat_map(|node| of(&node.name, node.up, &node.drives)).collect()
 }
 
-fn of(node: &str, drives: &[Drive]) -> impl Iterator<Item = NodeDrive> {
-    drives.iter().map(|drive| NodeDrive { node: node.into(), drive: drive.clone() })
+fn of(node: &str, node_up: bool, drives: &[Drive]) -> impl Iterator<Item = NodeDrive> {
+    drives.iter().map(move |drive| NodeDrive { node: node.into(), drive: drive.clone(), node_up })
 }
 
 async fn drain(
@@ -123,15 +125,15 @@ impl Row for NodeDrive {
         &["NODE", "DRIVE", "STATE", "USED", "LOG", "CAPACITY", "LATENCY", "ERRORS"];
 
     fn cells(&self) -> Vec<String> {
-        let Self { node, drive } = self;
+        let Self { node, drive, node_up } = self;
         vec![
             node.clone(),
             drive.path.clone(),
-            drive.state.to_string(),
+            format!("{}{}", if *node_up { "" } else { "was " }, drive.state),
             size::show(drive.used_bytes),
             size::show(drive.log_bytes),
             size::show(drive.capacity_bytes),
-            format!("{:.2} ms", drive.latency_us as f64 / 1000.0),
+            or_dash(node_up.then(|| format!("{:.2} ms", drive.latency_us as f64 / 1000.0))),
             drive.errors.to_string(),
         ]
     }

@@ -1,13 +1,14 @@
 //! `baton node`
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, Code, Doubts, Node, NodeMode};
+use baton_api::{CatchUp, Client, Code, Doubts, Node, NodeMode};
 use baton_proto::Role;
 
 use crate::error::Error;
 use crate::output::{Output, Row};
-use crate::remote::Remote;
+use crate::remote::{Remote, if_found};
 use crate::{drive, role, size};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -107,15 +108,18 @@ impl ClusterVerb {
                 let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
                 let left = async |node: &Node| match node.targets {
                     0 if node.mode == NodeMode::Removed => Ok(None),
-                    0 => check_again(api, &name).await.map(|()| None),
+                    // A target that had lost its majority was not counted, and may have it again.
+                    0 => Ok(Some(check_again(api, &name).await?.targets).filter(|it| *it > 0)),
                     left => Ok(Some(left)),
                 };
                 wait.watch(api, out, node, left).await
             }
             Self::Undrain { name, timeout } => {
                 let node = api.undrain_node(&name).await?;
-                let wait = Wait { doing: "catching up", unit: "extents", timeout_s: Some(timeout) };
-                wait.watch(api, out, node, async |node| catch_up_left(api, node).await).await
+                let wait = Wait { doing: "catching up", unit: "volumes", timeout_s: Some(timeout) };
+                let from_id = Cell::new(0);
+                let left = async |node: &Node| catch_up_left(api, node, &from_id).await;
+                wait.watch(api, out, node, left).await
             }
             Self::Remove { name, timeout } => {
                 let node = api.remove_node(&name).await?;
@@ -130,14 +134,14 @@ impl ClusterVerb {
 
 /// Only its new target can tell whether a volume's other replicas reach each other. It may take a
 /// moment to hear from them.
-async fn check_again(api: &Client, name: &str) -> Result<(), Error> {
+async fn check_again(api: &Client, name: &str) -> Result<Node, Error> {
     for _ in 0..4 {
         match api.check_drain(name).await {
             Err(error) if error.code() == Some(Code::Unsafe) => {}
-            checked => return Ok(checked.map(drop)?),
+            checked => return Ok(checked?),
         }
     }
-    Ok(api.check_drain(name).await.map(drop)?)
+    Ok(api.check_drain(name).await?)
 }
 
 async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Result<(), Error> {
@@ -166,13 +170,40 @@ impl Row for Doubts {
     }
 }
 
-/// Only the other nodes' targets know that this one's logs are behind, and they count those volumes
-/// as degraded. While some other node is down that count says nothing, and is not waited for.
-async fn catch_up_left(api: &Client, node: &Node) -> Result<Option<u64>, Error> {
-    let status = api.status().await?;
-    let all_are_up = status.nodes.iter().all(|node| node.up || node.mode == NodeMode::Removed);
-    let is_behind = node.rebuilding_extents > 0 || (all_are_up && status.degraded.count > 0);
-    Ok((is_behind || !node.up).then_some(node.rebuilding_extents))
+/// How many of the node's volumes are not known to be current there, if any. Those below `from_id`
+/// have been seen current since it came up.
+async fn catch_up_left(
+    api: &Client,
+    node: &Node,
+    from_id: &Cell<u64>,
+) -> Result<Option<u64>, Error> {
+    if !node.up {
+        from_id.set(0);
+        return Ok(Some(node.replicas));
+    }
+    let left = match if_found(api.catch_up(&node.name, from_id.get()).await)? {
+        Some(CatchUp { left, next_id }) => {
+            from_id.set(next_id.unwrap_or(0));
+            left
+        }
+        None => v18::volumes_behind(api, &node.name).await?,
+    };
+    Ok((left > 0).then_some(left))
+}
+
+/// A controller of release 0.1.0 can't be asked about one node's volumes, but only about all.
+mod v18 {
+    use baton_api::{Client, Error, ReplicaState, Volume};
+    use baton_proto::limits::REPLICAS;
+
+    pub async fn volumes_behind(api: &Client, node: &str) -> Result<u64, Error> {
+        let is_behind = |Volume { replicas, .. }: &Volume| {
+            // One on an empty disk is removed from its group before it is added again.
+            replicas.len() < REPLICAS
+                || replicas.iter().any(|it| it.node == node && it.state != ReplicaState::Current)
+        };
+        Ok(api.all::<Volume>().await?.into_iter().filter(is_behind).count() as u64)
+    }
 }
 
 /// A wait for work that the cluster does by itself.

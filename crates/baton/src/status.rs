@@ -59,6 +59,9 @@ fn describe(status: &Status) -> String {
     if !status.migrations.is_empty() {
         parts.push(table(&status.migrations));
     }
+    if status.more_migrations > 0 {
+        parts.push(format!("and {} more: see `baton migration list`", status.more_migrations));
+    }
     parts.join("\n\n")
 }
 

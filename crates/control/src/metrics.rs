@@ -27,7 +27,7 @@ pub struct Metrics {
     pub snapshots: SnapshotMetrics,
     pub calls: Family<Call, Counter>,
     pub call_seconds: Histogram,
-    pub leader: Gauge,
+    leader: Gauge,
     pub unfinished: Gauge,
     pub stuck: Gauge,
     pub moves: Gauge,
@@ -79,16 +79,16 @@ impl Metrics {
             catalog_old: gauge("catalog_old", "1 if it is empty or old, and must be rebuilt"),
             nodes: gauge("nodes", "Nodes that have not been removed"),
             nodes_down: gauge("nodes_down", "Those of them with a shard that is not reporting"),
-            hosts: gauge("hosts", "Hosts that have joined"),
+            hosts: gauge("hosts", "Hosts that have joined, and are not revoked"),
             hosts_down: gauge("hosts_down", "Those of them that are not connected"),
-            volumes_served: gauge("volumes_served", "Volumes that have a target"),
+            volumes_served: gauge("volumes_served", "Volumes whose target has a majority"),
             volumes_degraded: gauge(
                 "volumes_degraded",
                 "Volumes with a replica that is not current",
             ),
             volumes_filling: gauge("volumes_filling", "Volumes still copying from a snapshot"),
             volume_snapshots: gauge("volume_snapshots", "Snapshots, counted once for each volume"),
-            volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no target"),
+            volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no such target"),
             volumes_unreadable: gauge(
                 "volumes_unreadable",
                 "Volumes with blocks that no replica can read",
@@ -98,6 +98,15 @@ impl Metrics {
                 "Volumes with a copy from before a salvage",
             ),
         }
+    }
+
+    /// Says that this controller leads, until the guard is dropped. Only a leader counts the moves.
+    pub fn lead(&self) -> impl Sized {
+        self.leader.set(1);
+        scopeguard::guard(self, |metrics| {
+            metrics.leader.set(0);
+            metrics.moves.set(0);
+        })
     }
 }
 
@@ -109,14 +118,37 @@ impl Controller {
         metrics.catalog_old.set((self.catalog_state() == CatalogState::Old).into());
         metrics.nodes.set(nodes.len() as i64);
         metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
-        metrics.hosts.set(roster.hosts.len() as i64);
-        metrics.hosts_down.set(self.absent_hosts(&roster).len() as i64);
-        metrics.volumes_served.set(nodes.iter().map(|node| node.targets as i64).sum());
-        metrics.volumes_degraded.set(self.tally(|report| &report.degraded).count as i64);
-        metrics.volumes_unavailable.set(self.unavailable().count as i64);
-        metrics.volumes_unreadable.set(self.tally(|report| &report.unreadable).count as i64);
-        metrics.volumes_filling.set(self.fleet.total(|report| report.filling) as i64);
-        metrics.volume_snapshots.set(self.fleet.total(|report| report.snapshots) as i64);
-        metrics.volumes_set_aside.set(self.tally(|report| &report.remnants).count as i64);
+        let (hosts, absent_hosts) = self.hosts_and_absentees(&roster);
+        metrics.hosts.set(hosts as i64);
+        metrics.hosts_down.set(absent_hosts.len() as i64);
+        let reports = self.fleet.reports();
+        let service = reports.service(self.unheld.list());
+        for (gauge, count) in [
+            (&metrics.volumes_served, service.served),
+            (&metrics.volumes_filling, service.filling),
+            (&metrics.volume_snapshots, service.snapshots),
+            (&metrics.volumes_unavailable, service.unavailable.count()),
+            (&metrics.volumes_degraded, reports.by_targets(|it| &it.degraded).count()),
+            (&metrics.volumes_unreadable, reports.by_targets(|it| &it.unreadable).count()),
+            (&metrics.volumes_set_aside, reports.by_replicas(|it| &it.remnants).count()),
+        ] {
+            gauge.set(count as i64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W93
+    #[test]
+    fn a_controller_that_has_stopped_leading_tells_of_no_moves() {
+        let metrics = Metrics::new(&mut Registry::default());
+        let leading = metrics.lead();
+        metrics.moves.set(7);
+        assert_eq!(metrics.leader.get(), 1);
+        drop(leading);
+        assert_eq!([metrics.leader.get(), metrics.moves.get()], [0, 0]);
     }
 }

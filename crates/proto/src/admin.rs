@@ -11,7 +11,7 @@ use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
     BootId, Build, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId,
-    Salvage, Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
+    Salvage, Salvaged, ShardId, Since, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -234,6 +234,7 @@ pub struct Report {
     /// A drive has had one of its operations for over a second.
     pub waits_for_drive: bool,
     pub replicas: u32,
+    /// Those of them that are targets, and in touch with a majority.
     pub targets: u32,
     /// The snapshots that those targets have, and how many of them are being filled from one.
     pub snapshots: u32,
@@ -272,6 +273,15 @@ pub struct Report {
     pub takeovers: Vec<Takeover>,
     /// The node's, which its first shard reports.
     pub drives: Vec<DriveReport>,
+    /// Each of its `targets`.
+    pub served: Since<19, Vec<Served>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Served {
+    pub volume: VolumeId,
+    pub snapshots: u32,
+    pub is_filling: bool,
 }
 
 /// A time by a shard's own clock, which means nothing in another boot.
@@ -290,6 +300,13 @@ impl Moment {
 }
 
 impl Report {
+    pub fn add_served(&mut self, served: Served) {
+        self.targets += 1;
+        self.snapshots += served.snapshots;
+        self.filling += u32::from(served.is_filling);
+        self.served.0.push(served);
+    }
+
     pub fn moment(&self) -> Moment {
         Moment { boot: self.boot, time: self.sent }
     }
@@ -397,7 +414,7 @@ pub enum Cause {
     NoTarget,
 }
 
-/// How many volumes there are of some kind, and the first few of them.
+/// How many of a shard's volumes are of some kind, and which.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
     pub count: u32,
@@ -405,7 +422,8 @@ pub struct Sample {
 }
 
 impl Sample {
-    const FIRST_MAX: usize = 64;
+    /// More than a shard is meant to hold. It keeps a report within a frame.
+    const FIRST_MAX: usize = 1 << 16;
 
     pub fn add(&mut self, volume: VolumeId) {
         self.count += 1;

@@ -205,6 +205,6 @@ fn a_chain_without_sums_restores_and_is_covered_by_those_of_the_backup_that_cont
 #[test]
 fn the_sum_of_a_given_chain_never_changes() {
     let labels = Rig::start().labels("b");
-    let sum = "baton sum PINNED";
+    let sum = "baton sum 10a3d59311d0d07ebeda366c75f249bdcbc98b17b656fca1f847f04789c361bd";
     assert!(labels.iter().any(|it| it == sum), "{labels:?}");
 }

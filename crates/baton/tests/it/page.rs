@@ -1,22 +1,85 @@
 //! The controller's live page, in a real browser.
 
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::Command;
 
-use baton_api::{Status, Volume};
-use serde_json::json;
+use baton_api::{Migration, Status, Volume};
+use baton_local::Shape;
+use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::harness::{GIB, Load, Ran, TestCluster, run, temporary_folder, wait_until};
+use crate::harness::{
+    Background, GIB, Load, PATIENCE, Ran, TestCluster, run, temporary_folder, wait_until,
+};
+
+fn make_headless<'a>(chromium: &'a mut Command, profile: &Path) -> &'a mut Command {
+    chromium.args(["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server"]);
+    chromium.args(["--disable-background-networking", "--disable-component-update"]);
+    chromium.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*");
+    // Chromium's sandbox refuses to start for root.
+    chromium.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    chromium.arg(format!("--user-data-dir={}", profile.display()))
+}
+
+/// A page that is left open. It is read by the DevTools protocol, on descriptors 3 and 4.
+struct Tab {
+    pipe: BufReader<UnixStream>,
+    session: Option<Value>,
+    _browser: Background,
+    _profile: TempDir,
+}
+
+impl Tab {
+    fn open(cluster: &TestCluster, volume: &str) -> Self {
+        let (profile, (ours, theirs)) = (temporary_folder(), UnixStream::pair().unwrap());
+        ours.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut command = Background::command("sh -c");
+        command.args([r#"exec chromium --remote-debugging-pipe "$@" 3<&0 4>&0"#, "sh"]);
+        make_headless(&mut command, profile.path()).stdin(OwnedFd::from(theirs));
+        let (pipe, browser) = (BufReader::new(ours), Background::spawn(&mut command));
+        let mut tab = Self { pipe, session: None, _browser: browser, _profile: profile };
+        let manifest = cluster.manifest();
+        let url = format!("{}/#token={}&volume={volume}", manifest.api, manifest.read_token);
+        let mut target = tab.call("Target.createTarget", json!({ "url": url }));
+        target["flatten"] = true.into();
+        tab.session = Some(tab.call("Target.attachToTarget", target)["sessionId"].take());
+        tab
+    }
+
+    fn call(&mut self, method: &str, params: Value) -> Value {
+        let mut call = json!({ "id": 1, "method": method, "params": params });
+        if let Some(session) = &self.session {
+            call["sessionId"] = session.clone();
+        }
+        write!(self.pipe.get_mut(), "{call}\0").unwrap();
+        let messages = (&mut self.pipe).split(0);
+        let mut messages =
+            messages.map(|it| serde_json::from_slice::<Value>(&it.unwrap()).unwrap());
+        messages.find(|it| it["id"] == 1).expect("the browser has gone")["result"].take()
+    }
+
+    /// The words that a reader sees in an element, with a space between each two and at both ends.
+    fn text(&mut self, selector: &str) -> String {
+        let expression = format!("document.querySelector({selector:?})?.innerText");
+        let answer = self.call("Runtime.evaluate", json!({ "expression": expression }));
+        let words = answer["result"]["value"].as_str().unwrap_or_default().split_whitespace();
+        format!(" {} ", Vec::from_iter(words).join(" "))
+    }
+
+    #[track_caller]
+    fn wait_for(&mut self, selector: &str, words: &str) {
+        wait_until(&format!("{selector} said {words:?}"), || self.text(selector).contains(words));
+    }
+}
 
 /// What the page holds after a few seconds at that address, without its script and style.
 fn render(cluster: &TestCluster, fragment: &str) -> String {
     let profile = temporary_folder();
     let mut chromium = Command::new("chromium");
-    chromium.args(["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server"]);
-    chromium.args(["--disable-background-networking", "--disable-component-update"]);
-    chromium.args(["--dump-dom", "--virtual-time-budget=3000"]);
-    // Chromium's sandbox refuses to start for root.
-    chromium.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    chromium.arg(format!("--user-data-dir={}", profile.path().display()));
+    make_headless(&mut chromium, profile.path()).args(["--dump-dom", "--virtual-time-budget=3000"]);
     let page = Ran::from(chromium.arg(format!("{}/#{fragment}", cluster.manifest().api))).ok();
     page[page.find("<header>").unwrap()..page.find("<script").unwrap()].to_owned()
 }
@@ -49,7 +112,7 @@ fn the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are() {
     let token = cluster.manifest().read_token;
     let page = render(&cluster, &format!("token={token}&volume=disk-999"));
     for expected in [
-        "<main class=\"\">",
+        "<main>",
         "<b>r2</b>",
         "data-node=\"n1 up\"",
         "data-node=\"n2 down\"",
@@ -106,4 +169,58 @@ fn without_a_good_token_the_page_asks_for_one_and_shows_nothing() {
         let page = render(&cluster, fragment);
         assert!(page.contains("<form id=\"login\">") && !page.contains("data-node"), "{page}");
     }
+}
+
+/// W89, W95
+#[test]
+fn a_page_that_is_left_open_on_a_volume_follows_its_move_and_the_death_of_two_nodes() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    let mut tab = Tab::open(&cluster, "disk");
+    let mut wait_for = |words| ["#volumes", "#volume"].map(|part| tab.wait_for(part, words));
+    wait_for("healthy vm h1");
+    cluster.api.begin("move", "vm", "h2");
+    cluster.api.step("move", "finish").ok::<Migration>();
+    wait_for("healthy vm h2");
+    ["n2", "n3"].into_iter().for_each(|node| cluster.process(node).kill().unwrap());
+    wait_for("unknown unavailable vm unknown");
+    tab.wait_for("title", "critical");
+    tab.wait_for("#figures", "Volumes served 0");
+    assert!(!tab.text("body").contains("healthy"));
+}
+
+/// W89
+#[test]
+fn nothing_on_the_page_says_that_all_is_well_while_its_controller_is_frozen_or_dead() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    let (mut tab, controller) = (Tab::open(&cluster, "disk"), cluster.process("c1"));
+    let mut lose_it_by = |fault: &dyn Fn()| {
+        tab.wait_for("title", "Baton: ok");
+        tab.wait_for("#volume", "disk is healthy");
+        fault();
+        tab.wait_for("title", "no news");
+        let text = tab.text("body");
+        assert!(
+            ![" ok ", "healthy", "current", " up "].iter().any(|it| text.contains(it)),
+            "{text}"
+        );
+    };
+    lose_it_by(&|| controller.pause().unwrap());
+    controller.resume().unwrap();
+    lose_it_by(&|| controller.kill().unwrap());
+}
+
+/// W95
+#[test]
+fn the_page_counts_neither_a_removed_node_nor_its_space() {
+    let cluster =
+        TestCluster::with(Shape { nodes: 4, capacity_bytes: Some(GIB), ..Shape::default() });
+    let mut tab = Tab::open(&cluster, "none");
+    tab.wait_for("#figures", "Nodes up 4 of 4");
+    let capacity = |tab: &mut Tab| tab.text("#figures").rsplit_once(" of ").unwrap().1.to_owned();
+    let before = capacity(&mut tab);
+    cluster.baton("node remove n4").ok();
+    tab.wait_for("#figures", "Nodes up 3 of 3");
+    assert_ne!(capacity(&mut tab), before);
 }

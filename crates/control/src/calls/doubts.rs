@@ -8,7 +8,7 @@ use baton_proto::admin::{Command, CommandError};
 use baton_proto::{Party, Reader, ShardId};
 use futures_util::future::join_all;
 
-use super::status::{critical, list, or_else};
+use super::status::{LISTED_MAX, critical, list, or_else};
 use crate::catalog::rows::{RosterVersion, VolumeName};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
@@ -27,7 +27,7 @@ impl Controller {
         api::Doubts {
             nodes,
             boots: doubtful.iter().map(|(_, it)| it.report.boot.to_string()).collect(),
-            volumes: self.named(self.tally(|report| &report.in_doubt)).await,
+            volumes: self.named(&self.fleet.reports().by_replicas(|report| &report.in_doubt)).await,
             risk: RISK.into(),
         }
     }
@@ -75,7 +75,7 @@ impl Controller {
         if count == 0 {
             return None;
         }
-        let clones = or_else(async { self.clones_of_the_doubted().await.ok() }, || None).await;
+        let clones = or_else(async { self.clones_of_the_doubted().await.ok()? }, || None).await;
         let clones = match clones.as_deref() {
             Some([]) => String::new(),
             Some(it) => format!(
@@ -98,8 +98,13 @@ impl Controller {
     }
 
     /// The names of the volumes that fill from one that waits, or from a clone of it that does.
-    async fn clones_of_the_doubted(&self) -> Result<Vec<String>> {
-        let mut sources = Vec::from_iter(self.tally(|report| &report.in_doubt).first());
+    /// `None` if too many wait to ask about each.
+    async fn clones_of_the_doubted(&self) -> Result<Option<Vec<String>>> {
+        let doubted = self.fleet.reports().by_replicas(|report| &report.in_doubt);
+        if doubted.count() > LISTED_MAX as u64 {
+            return Ok(None);
+        }
+        let mut sources = Vec::from_iter(doubted.listed().iter().copied());
         let (mut seen, mut names) = (BTreeSet::from_iter(sources.clone()), Vec::new());
         while let Some(source) = sources.pop() {
             for pin in self.snapshots().pins_of_clones(source).await? {
@@ -113,7 +118,7 @@ impl Controller {
             }
         }
         names.sort();
-        Ok(names)
+        Ok(Some(names))
     }
 
     fn doubtful_shards(&self) -> Vec<(ShardId, Sighting)> {

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use baton_api::{self as api, Problem};
 use baton_proto::{Description, Outcome, Record};
-use futures_util::future::join_all;
 
 use super::status::{list, or_else, warning};
 use crate::catalog::rows::{Move, Volume};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
+use crate::members::Reports;
 
 impl Controller {
     pub async fn plan_volume_write_off(&self, name: &str, fill: bool) -> Result<api::WriteOffPlan> {
@@ -73,15 +73,15 @@ impl Controller {
         Ok((record, plan("move", placement.version, loss)))
     }
 
-    pub(super) async fn last_copy_problems(&self) -> Vec<Problem> {
-        let stalled = self.tally(|report| &report.stalled_fills);
-        let lacking = self.tally(|report| &report.lacking);
-        let moves = lacking.first().chain(stalled.first()).map(|id| {
-            or_else(async move { self.catalog.get::<Move>(&id.to_string()).await.ok()? }, || None)
-        });
-        let moves = join_all(moves.collect::<Vec<_>>()).await;
-        let kept =
-            Vec::from_iter(BTreeSet::from_iter(moves.into_iter().flatten().map(|it| it.name)));
+    pub(super) async fn last_copy_problems(&self, reports: &Reports) -> Vec<Problem> {
+        let stalled = reports.by_replicas(|report| &report.stalled_fills);
+        let short = reports.by_targets(|report| &report.lacking).listed() | stalled.listed();
+        let moves = match short.is_empty() {
+            true => None,
+            false => or_else(async { self.catalog.all::<Move>("").await.ok() }, || None).await,
+        };
+        let kept = moves.into_iter().flatten().filter(|it| short.contains(&it.id));
+        let kept = Vec::from_iter(BTreeSet::from_iter(kept.map(|it| it.name)));
         let mut problems = Vec::new();
         if !kept.is_empty() {
             problems.push(warning(
@@ -95,7 +95,7 @@ impl Controller {
                  that data: `baton volume write-off NAME --accept-data-loss`.",
             ));
         }
-        let api::Sample { count, first } = self.named(stalled).await;
+        let api::Sample { count, first } = self.named(&stalled).await;
         if count > 0 {
             problems.push(warning(
                 format!("{count} volumes can't get the rest of the snapshot that they fill from: {}", list(&first)),

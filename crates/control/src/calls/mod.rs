@@ -5,6 +5,7 @@
 //! on another controller, and the reconciler can take it up from wherever it stopped.
 
 mod attachments;
+mod catch_up;
 mod connections;
 mod doubts;
 mod drives;
@@ -20,6 +21,7 @@ mod volumes;
 
 use baton_api::{Page, Paging};
 
+pub use self::catch_up::catch_up;
 pub use self::nodes::Stake;
 use crate::catalog::Row;
 use crate::controller::Controller;

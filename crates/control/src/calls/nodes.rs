@@ -20,7 +20,7 @@ use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Roster;
 
 /// How many volumes a drain asks at a time whether they can spare the node.
-const ASKED_AT_ONCE: usize = 256;
+pub(super) const ASKED_AT_ONCE: usize = 256;
 /// A volume that is just being created, deleted or handed over has no current follower for a
 /// moment, which is no reason to refuse a drain.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -202,7 +202,7 @@ impl Controller {
     /// A drain is done when the node shows no targets, so no earlier report may be shown: it may
     /// be from before the node had any. Likewise, after a restart, for other nodes' reports of
     /// what it still lacks.
-    async fn await_reports(&self) {
+    pub(super) async fn await_reports(&self) {
         let now = Instant::now();
         while self.fleet.sightings().iter().any(|(_, sighting)| sighting.at < now) {
             tokio::time::sleep(REPORT_INTERVAL / 20).await;

@@ -1,11 +1,11 @@
-//! What is wrong, and what to do about it. It comes from the reports in memory and the first rows
-//! of two indexes, so it costs the same however many volumes there are.
+//! What is wrong, and what to do about it. It comes from the reports in memory and the indexes
+//! of work under way, so it reads no more of the catalog however many volumes there are.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_api::{self as api, CatalogState, DriveState, NodeMode, Problem, Severity};
-use baton_proto::admin::{Report, Sample};
+use baton_proto::admin::Report;
 use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use baton_proto::peer::Space;
 use baton_proto::{Identity, Party, Role, VolumeId};
@@ -15,10 +15,10 @@ use crate::catalog::CatalogError;
 use crate::catalog::rows::{Migration, Move, Node, Placed, Rebuilt, Unfinished, VolumeName, Work};
 use crate::controller::Controller;
 use crate::failure::Result;
-use crate::members::{Roster, STALL};
+use crate::members::{Reports, Roster, STALL, Tally};
 
 /// The longest list of volumes or migrations.
-const LISTED_MAX: usize = 50;
+pub(super) const LISTED_MAX: usize = 50;
 /// The most names in one problem's message.
 pub(super) const NAMED_MAX: usize = 8;
 /// Status is needed most when the catalog is slow or down.
@@ -29,48 +29,50 @@ pub(super) const STUCK_FLUSH_US: u64 = 10_000_000;
 const START_S: u64 = 5;
 const NEARLY_FULL_PERCENT: u64 = 85;
 
-/// Some volumes, by the reports.
-#[derive(Default)]
-pub struct Tally {
-    pub count: u64,
-    first: BTreeSet<VolumeId>,
-}
-
-impl Tally {
-    pub fn first(&self) -> impl Iterator<Item = VolumeId> {
-        self.first.iter().copied().take(LISTED_MAX)
-    }
-}
-
 impl Controller {
     pub async fn status(&self) -> Result<api::Status> {
         let roster = self.fleet.roster();
+        let reports = self.fleet.reports();
+        let service = reports.service(self.unheld.list());
         let mut nodes: Vec<_> = roster.nodes.values().collect();
         nodes.sort_by_key(|node| (&node.rack, &node.name));
         let shown = nodes
             .iter()
             .map(|&node| or_else(self.show_node(node.clone()), || self.node_as_reported(node)));
-        let (nodes, degraded, unavailable, unreadable, set_aside, rebuilding, migrations) = tokio::join!(
+        let degraded = async {
+            let degraded = self.named(&reports.by_targets(|report| &report.degraded)).await;
+            (self.stranded(&degraded).await, degraded)
+        };
+        let unreadable = reports.by_targets(|report| &report.unreadable);
+        let set_aside = reports.by_replicas(|report| &report.remnants);
+        let volumes = async {
+            let unavailable = self.named(&service.unavailable);
+            tokio::join!(degraded, unavailable, self.named(&unreadable), self.named(&set_aside))
+        };
+        // All at once, so that the waits for a catalog which is down don't add up.
+        let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, doubts, last_copies) = tokio::join!(
             join_all(shown.collect::<Vec<_>>()),
-            self.named(self.tally(|report| &report.degraded)),
-            self.named(self.unavailable()),
-            self.named(self.tally(|report| &report.unreadable)),
-            self.named(self.tally(|report| &report.remnants)),
+            volumes,
             or_else(async { self.rebuilding().await.ok() }, || None),
             or_else(async { self.migrations_under_way().await.ok() }, || None),
+            or_else(async { self.rebuild_left_s().await.ok()? }, || None),
+            or_else(self.catalog_problem(), || None),
+            self.doubt_problem(),
+            self.last_copy_problems(&reports),
         );
-        let (stranded, remedies) = self.stranded(&degraded).await;
-        let rebuild_left_s = or_else(async { self.rebuild_left_s().await.ok()? }, || None).await;
+        let (((stranded, remedies), degraded), unavailable, unreadable, set_aside) = volumes;
         let is_partial = rebuilding.is_none() || migrations.is_none();
+        let (migrations, more_migrations) = migrations.unwrap_or_default();
+        let (hosts, absent_hosts) = self.hosts_and_absentees(&roster);
         let mut status = api::Status {
             health: Severity::Ok,
             problems: Vec::new(),
             catalog: self.catalog_state(),
-            hosts: roster.hosts.len() as u64,
-            hosts_up: (roster.hosts.len() - self.absent_hosts(&roster).len()) as u64,
-            volumes: nodes.iter().map(|node| node.targets).sum(),
-            snapshots: self.fleet.total(|report| report.snapshots),
-            filling: self.fleet.total(|report| report.filling),
+            hosts: hosts as u64,
+            hosts_up: (hosts - absent_hosts.len()) as u64,
+            volumes: service.served,
+            snapshots: service.snapshots,
+            filling: service.filling,
             nodes,
             degraded,
             stranded,
@@ -79,12 +81,12 @@ impl Controller {
             set_aside,
             rebuilding: rebuilding.unwrap_or_default(),
             rebuild_left_s,
-            migrations: migrations.unwrap_or_default(),
+            migrations,
+            more_migrations,
             latency: self.waits.summary(),
             versions: self.versions.show(),
         };
-        let mut problems = Vec::from_iter(or_else(self.catalog_problem(), || None).await);
-        problems.extend(self.doubt_problem().await);
+        let mut problems = Vec::from_iter(catalog.into_iter().chain(doubts));
         if is_partial && status.catalog == CatalogState::Current {
             problems.push(warning(
                 "the catalog did not answer, so migrations and moves under way are not listed"
@@ -94,11 +96,11 @@ impl Controller {
         }
         // An old roster would mislead.
         if status.catalog != CatalogState::Old {
-            problems.extend(self.volume_problems(&status));
+            problems.extend(self.volume_problems(&status, &reports));
             problems.extend(remedies);
-            problems.extend(self.last_copy_problems().await);
+            problems.extend(last_copies);
             problems.extend(self.node_problems(&status.nodes));
-            problems.extend(self.control_problems());
+            problems.extend(self.control_problems(&absent_hosts));
             problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problem());
         }
@@ -142,40 +144,17 @@ impl Controller {
         }
     }
 
-    pub fn tally(&self, of: fn(&Report) -> &Sample) -> Tally {
-        self.tally_without(of, &BTreeSet::new())
+    /// How many hosts there are, and which of them are not connected. Revoked ones don't count.
+    pub fn hosts_and_absentees(&self, roster: &Roster) -> (usize, Vec<String>) {
+        let mut hosts = Vec::from_iter(&roster.hosts);
+        hosts.retain(|(_, name)| !roster.revoked.contains(&Identity::new(Role::Host, *name)));
+        let absent = hosts.iter().filter(|(host, _)| !self.links.is_up(Party::Host(**host)));
+        let mut absent: Vec<_> = absent.map(|(_, name)| (*name).clone()).collect();
+        absent.sort();
+        (hosts.len(), absent)
     }
 
-    /// Those that a report does not list are taken to be left out as often as those that it does.
-    fn tally_without(&self, of: fn(&Report) -> &Sample, left_out: &BTreeSet<VolumeId>) -> Tally {
-        let mut tally = Tally::default();
-        for (_, sighting) in self.fleet.sightings() {
-            let sample = of(&sighting.report);
-            let kept: Vec<_> = sample.first.iter().filter(|it| !left_out.contains(it)).collect();
-            let count = (u64::from(sample.count) * kept.len() as u64)
-                .checked_div(sample.first.len() as u64);
-            let repeats = kept.into_iter().filter(|&&volume| !tally.first.insert(volume)).count();
-            tally.count += count.unwrap_or(sample.count.into()).saturating_sub(repeats as u64);
-        }
-        tally
-    }
-
-    /// The volumes whose replicas know of no target, and those with no replica left to say so.
-    pub fn unavailable(&self) -> Tally {
-        // A replica that is cut off knows of none. Only a working target calls its volume degraded.
-        let served = self.tally(|report| &report.degraded).first;
-        let mut tally = self.tally_without(|report| &report.leaderless, &served);
-        let unheld = self.unheld.list().into_iter();
-        tally.count += unheld.filter(|&volume| tally.first.insert(volume)).count() as u64;
-        tally
-    }
-
-    pub fn absent_hosts(&self, roster: &Roster) -> Vec<String> {
-        let absent = roster.hosts.iter().filter(|&(&host, _)| !self.links.is_up(Party::Host(host)));
-        absent.map(|(_, name)| name.clone()).collect()
-    }
-
-    pub(super) async fn named(&self, tally: Tally) -> api::Sample {
+    pub(super) async fn named(&self, tally: &Tally) -> api::Sample {
         let name = async |id: VolumeId| {
             let row = or_else(
                 async { self.catalog.get::<VolumeName>(&id.to_string()).await.ok()? },
@@ -183,10 +162,10 @@ impl Controller {
             );
             row.await.map_or_else(|| Some(id.to_string()), |row| (!row.deleted).then_some(row.name))
         };
-        let names = join_all(tally.first.into_iter().take(LISTED_MAX).map(name)).await;
+        let names = join_all(tally.listed().iter().copied().take(LISTED_MAX).map(name)).await;
         let deleted = names.iter().filter(|name| name.is_none()).count() as u64;
         api::Sample {
-            count: tally.count.saturating_sub(deleted),
+            count: tally.count().saturating_sub(deleted),
             first: names.into_iter().flatten().collect(),
         }
     }
@@ -223,15 +202,18 @@ impl Controller {
         Ok((extents > 0).then(|| extents.div_ceil(per_s)))
     }
 
-    async fn migrations_under_way(&self) -> Result<Vec<api::Migration>> {
+    /// The first few, and how many more there are.
+    async fn migrations_under_way(&self) -> Result<(Vec<api::Migration>, u64)> {
         let prefix = crate::catalog::Row::key(&Work::Migration.on(""));
-        let open = self.catalog.page::<Unfinished>(&prefix, None, LISTED_MAX).await?;
+        let open = self.catalog.all::<Unfinished>(&prefix).await?;
+        let (open, more) = open.split_at(open.len().min(LISTED_MAX));
         let rows: Vec<_> =
             open.iter().map(|work| self.catalog.get::<Migration>(&work.name)).collect();
-        Ok(try_join_all(rows).await?.into_iter().flatten().map(super::migrations::shown).collect())
+        let rows = try_join_all(rows).await?.into_iter().flatten();
+        Ok((rows.map(super::migrations::shown).collect(), more.len() as u64))
     }
 
-    fn volume_problems(&self, status: &api::Status) -> Vec<Problem> {
+    fn volume_problems(&self, status: &api::Status, reports: &Reports) -> Vec<Problem> {
         let api::Status { unavailable, unreadable, set_aside, degraded, .. } = status;
         let mut problems = Vec::new();
         if unavailable.count > 0 {
@@ -266,7 +248,7 @@ impl Controller {
                 "They catch up by themselves once their nodes are up. Restart no other node until then.",
             ));
         }
-        let quarantined = self.tally(|report| &report.quarantined).count;
+        let quarantined = reports.by_replicas(|report| &report.quarantined).count();
         if quarantined > 0 {
             problems.push(warning(
                 format!(
@@ -389,17 +371,11 @@ impl Controller {
         warning(format!("node {name} in rack {} {state} for {away_s} s", node.rack), advice)
     }
 
-    fn control_problems(&self) -> Vec<Problem> {
+    fn control_problems(&self, absent: &[String]) -> Vec<Problem> {
         let mut problems = Vec::new();
-        let mut absent = self.absent_hosts(&self.fleet.roster());
-        let revoked = &self.fleet.roster().revoked;
-        absent.retain(|name| {
-            !revoked.contains(&baton_proto::Identity::new(baton_proto::Role::Host, name))
-        });
-        absent.sort();
         if !absent.is_empty() {
             problems.push(warning(
-                format!("{} hosts are not connected: {}", absent.len(), list(&absent)),
+                format!("{} hosts are not connected: {}", absent.len(), list(absent)),
                 "Start their agents. To force a VM off a dead host, migrate it and call `switch`. \
                  Revoke a host that is gone for good.",
             ));

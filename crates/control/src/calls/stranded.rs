@@ -55,9 +55,13 @@ impl Controller {
         let count =
             |names: &[String]| degraded.count * names.len() as u64 / degraded.first.len() as u64;
         let first: Vec<_> = by_remedy.values().flatten().cloned().collect();
+        let about = if degraded.count > degraded.first.len() as u64 { "about " } else { "" };
         let problems = by_remedy.into_iter().take(NAMED_MAX).map(|(advice, names)| {
-            let message =
-                format!("{} volumes can't get a third copy: {}", count(&names), list(&names));
+            let message = format!(
+                "{about}{} volumes can't get a third copy: {}",
+                count(&names),
+                list(&names)
+            );
             Problem { severity: Severity::Warning, message, advice }
         });
         (api::Sample { count: count(&first), first }, problems.collect())

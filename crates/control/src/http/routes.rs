@@ -61,6 +61,7 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(node))
             .routes(routes!(drain_node))
             .routes(routes!(undrain_node))
+            .routes(routes!(catch_up))
             .routes(routes!(remove_node))
             .routes(routes!(add_drive, drives))
             .routes(routes!(drain_drive))
@@ -496,6 +497,17 @@ async fn drain_node(
     responses((status = OK, body = Node)))]
 async fn undrain_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
     repeat(|| control.set_node_mode(&name, NodeMode::Active)).await.map(Json)
+}
+
+/// Asks the targets of a node's volumes whether its replicas are current.
+#[utoipa::path(get, path = "/v1/nodes/{name}/catch-up", params(("name" = String, Path), CatchUpFrom),
+    responses((status = OK, body = CatchUp)))]
+async fn catch_up(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Filtered(from): Filtered<CatchUpFrom>,
+) -> Result<Json<CatchUp>> {
+    repeat(|| crate::calls::catch_up(&control, &name, from.from_id)).await.map(Json)
 }
 
 /// Starts to move a node's replicas away, whether it is alive or not.

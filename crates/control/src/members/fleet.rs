@@ -14,7 +14,7 @@ use baton_proto::peer::Space;
 use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::Roster;
+use super::{Reports, Roster};
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
 
@@ -233,10 +233,8 @@ impl Fleet {
         self.inner.lock().sightings.iter().map(|(&shard, it)| (shard, it.clone())).collect()
     }
 
-    /// A figure's sum over the latest reports of the shards that are up.
-    pub fn total(&self, of: fn(&Report) -> u32) -> u64 {
-        let inner = self.inner.lock();
-        inner.sightings.values().filter(|it| it.up).map(|it| u64::from(of(&it.report))).sum()
+    pub fn reports(&self) -> Reports {
+        Reports::new(self.sightings().into_iter().map(|(_, it)| it.report).collect())
     }
 
     /// The highest volume id in any shard's latest report.

@@ -167,7 +167,9 @@ impl Reception {
         }
         // A catalog that has lost the node has lost its marks too, and is no witness.
         if report.replicas == 0 || controller.fleet.roster().nodes.contains_key(&shard.node) {
-            let (controller, alone) = (controller.clone(), report.alone.first.clone());
+            // Each takes two reads of the catalog. The others are in the next report again.
+            let alone = report.alone.first.iter().copied().take(64).collect();
+            let controller = controller.clone();
             tokio::spawn(async move {
                 if let Ok(mark) = controller.marks.highest(shard.node, disk).await
                     && let Ok(placed) = placement_versions(&controller, alone).await

@@ -18,8 +18,7 @@ const TERM: Duration = Duration::from_secs(8);
 
 /// Does the leader's work for ever. A lone controller calls this with no election.
 pub async fn lead(controller: Arc<Controller>) {
-    controller.metrics.leader.set(1);
-    let _step_down = scopeguard::guard((), |()| _ = controller.metrics.leader.set(0));
+    let _leading = controller.metrics.lead();
     tokio::join!(
         Mover::new(controller.clone()).run(),
         Auditor::new(&controller).run(),

@@ -20,7 +20,7 @@ mod repair;
 mod source;
 mod target;
 
-use baton_proto::admin::{Busy, Report, Takeover};
+use baton_proto::admin::{Busy, Report, Served, Takeover};
 use baton_proto::peer::{Appended, Body, Envelope, PeerMessage};
 use baton_proto::{
     Blocks, DiskId, Extent, Index, Payload, ReplicaId, Request, ShardId, Stamp, Time, VolumeId,
@@ -390,11 +390,13 @@ impl Replica {
         let group = &mut self.group;
         group.need_peers(cx);
         report.replicas += 1;
-        if self.target.is_some() {
+        if self.target.as_ref().is_some_and(|target| target.is_working()) {
             let snapshots = &group.state(cx).snapshots;
-            report.targets += 1;
-            report.snapshots += snapshots.live().count() as u32;
-            report.filling += u32::from(snapshots.origin().is_some());
+            report.add_served(Served {
+                volume: group.volume,
+                snapshots: snapshots.live().count() as u32,
+                is_filling: snapshots.origin().is_some(),
+            });
         }
         if self.is_at_rest {
             return;

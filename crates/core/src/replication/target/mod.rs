@@ -308,6 +308,11 @@ impl Target {
         is_idle && self.working && are_current && is_whole && is_readable && !self.has_work(group)
     }
 
+    /// Whether it is in touch with a majority.
+    pub fn is_working(&self) -> bool {
+        self.working
+    }
+
     /// Those that it has served since the last report.
     pub fn requests(&self) -> u32 {
         self.requests

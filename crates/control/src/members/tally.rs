@@ -1,0 +1,171 @@
+//! Counting volumes from the shards' reports. Up to three replicas speak of each volume, and two
+//! targets for a moment after a handover. So every figure is the size of a set, and never a sum.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use baton_proto::VolumeId;
+use baton_proto::admin::{Report, Sample, Served};
+
+/// The latest report of each shard that is up, all taken at one instant.
+pub struct Reports(Vec<Arc<Report>>);
+
+/// The volumes of some kind.
+pub struct Tally {
+    listed: BTreeSet<VolumeId>,
+    unlisted: u64,
+}
+
+/// Which volumes have a working target, and what those have.
+pub struct Service {
+    pub served: u64,
+    pub snapshots: u64,
+    pub filling: u64,
+    pub unavailable: Tally,
+}
+
+impl Tally {
+    pub fn count(&self) -> u64 {
+        self.listed.len() as u64 + self.unlisted
+    }
+
+    pub fn listed(&self) -> &BTreeSet<VolumeId> {
+        &self.listed
+    }
+}
+
+impl Reports {
+    pub fn new(reports: Vec<Arc<Report>>) -> Self {
+        Self(reports)
+    }
+
+    /// Of a kind that only a volume's target reports.
+    pub fn by_targets(&self, of: fn(&Report) -> &Sample) -> Tally {
+        let unlisted = self.0.iter().map(|it| v18::unlisted(of(it))).sum();
+        Tally { listed: self.listed(of).collect(), unlisted }
+    }
+
+    /// Of a kind that any of its replicas may report.
+    pub fn by_replicas(&self, of: fn(&Report) -> &Sample) -> Tally {
+        v18::at_least(self.listed(of).collect(), self.0.iter().map(|it| of(it)))
+    }
+
+    /// `unheld` are the volumes with no replica left to speak of them.
+    pub fn service(&self, unheld: BTreeSet<VolumeId>) -> Service {
+        let served = self.0.iter().flat_map(|report| &report.served.0);
+        let served: BTreeMap<_, _> = served.map(|it| (it.volume, it)).collect();
+        let total = |of: fn(&Served) -> u32, sum: fn(&Report) -> u32| {
+            let listed: u64 = served.values().map(|it| u64::from(of(it))).sum();
+            listed + v18::total(self, sum)
+        };
+        // A replica that is cut off, or left over from a move, knows of no target though there is one.
+        let also_served = v18::served(self);
+        let mut lost = BTreeSet::from_iter(self.listed(|it| &it.leaderless).chain(unheld));
+        lost.retain(|it| !served.contains_key(it) && !also_served.contains(it));
+        Service {
+            served: total(|_| 1, |it| it.targets),
+            snapshots: total(|it| it.snapshots, |it| it.snapshots),
+            filling: total(|it| it.is_filling.into(), |it| it.filling),
+            unavailable: v18::at_least(lost, self.0.iter().map(|it| &it.leaderless)),
+        }
+    }
+
+    fn listed(&self, of: fn(&Report) -> &Sample) -> impl Iterator<Item = VolumeId> {
+        self.0.iter().flat_map(move |report| &of(report).first).copied()
+    }
+}
+
+/// In version 18 a report only counts the volumes that it serves, and a node of release 0.1.0 lists
+/// no more than 64 of any other kind.
+mod v18 {
+    use super::*;
+
+    pub fn unlisted(sample: &Sample) -> u64 {
+        u64::from(sample.count).saturating_sub(sample.first.len() as u64)
+    }
+
+    pub fn total(reports: &Reports, of: fn(&Report) -> u32) -> u64 {
+        reports.0.iter().filter(|it| it.served.0.is_empty()).map(|it| u64::from(of(it))).sum()
+    }
+
+    /// Only a working target calls its volume degraded.
+    pub fn served(reports: &Reports) -> BTreeSet<VolumeId> {
+        reports.listed(|it| &it.degraded).collect()
+    }
+
+    /// No fewer than any one sample stands for. What that leaves out is taken to be like what it lists.
+    pub fn at_least<'a>(
+        listed: BTreeSet<VolumeId>,
+        samples: impl Iterator<Item = &'a Sample>,
+    ) -> Tally {
+        let counts = samples.filter(|it| unlisted(it) > 0).filter_map(|Sample { count, first }| {
+            let kept = first.iter().filter(|it| listed.contains(it)).count() as u64;
+            (u64::from(*count) * kept).checked_div(first.len() as u64)
+        });
+        Tally { unlisted: counts.max().unwrap_or(0).saturating_sub(listed.len() as u64), listed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOLUMES: u64 = 40_000;
+    const SHARDS: usize = 24;
+
+    /// Each volume is on three neighbouring shards, and `tell` gets the reports of the first few.
+    fn reports(replicas: usize, tell: impl Fn(&mut Report, VolumeId, usize)) -> Reports {
+        let mut reports = vec![Report::default(); SHARDS];
+        for id in 0..VOLUMES {
+            for rank in 0..replicas {
+                tell(&mut reports[(id as usize + rank) % SHARDS], VolumeId(id), rank);
+            }
+        }
+        Reports::new(reports.into_iter().map(Arc::new).collect())
+    }
+
+    /// W85
+    #[test]
+    fn a_volume_counts_once_however_many_of_its_replicas_report_it() {
+        let reports = reports(2, |report, volume, _| {
+            report.leaderless.add(volume);
+            report.in_doubt.add(volume);
+        });
+        assert_eq!(reports.by_replicas(|it| &it.in_doubt).count(), VOLUMES);
+        let unheld = [VolumeId(VOLUMES - 1), VolumeId(VOLUMES)];
+        assert_eq!(reports.service(unheld.into()).unavailable.count(), VOLUMES + 1);
+    }
+
+    /// W85
+    #[test]
+    fn a_volume_counts_once_while_its_old_and_new_targets_both_report_it() {
+        let reports = reports(2, |report, volume, _| {
+            report.add_served(Served { volume, snapshots: 2, is_filling: volume.0 < 7 });
+        });
+        let Service { served, snapshots, filling, .. } = reports.service(BTreeSet::new());
+        assert_eq!([served, snapshots, filling], [VOLUMES, 2 * VOLUMES, 7]);
+    }
+
+    /// W90
+    #[test]
+    fn a_healthy_volume_is_not_unavailable_for_a_leftover_replica_that_knows_of_no_target() {
+        let reports = reports(2, |report, volume, rank| match rank {
+            0 if volume.0 >= 5 => {
+                report.add_served(Served { volume, snapshots: 0, is_filling: false });
+            }
+            _ => report.leaderless.add(volume),
+        });
+        let service = reports.service(BTreeSet::new());
+        assert_eq!([service.served, service.unavailable.count()], [VOLUMES - 5, 5]);
+    }
+
+    #[test]
+    fn the_short_lists_of_older_nodes_add_up_to_no_more_volumes_than_there_are() {
+        let report = |from: u64| {
+            let sample = Sample { count: 300, first: (from..from + 64).map(VolumeId).collect() };
+            Arc::new(Report { leaderless: sample, targets: 10, ..Report::default() })
+        };
+        let service = Reports::new(vec![report(0), report(100)]).service(BTreeSet::new());
+        assert_eq!([service.served, service.unavailable.count()], [20, 300]);
+    }
+}
