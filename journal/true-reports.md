@@ -4,7 +4,7 @@
 
 ## Problem
 
-Commands said what was not so. The first six were shown by running them, and the others by reading for the same mistakes.
+Commands said what was not so. The first six and the last were shown by running them, and the others by reading for the same mistakes.
 
 | | What was said | Cause |
 | --- | --- | --- |
@@ -20,6 +20,7 @@ Commands said what was not so. The first six were shown by running them, and the
 | W93 | A former leader had moves under way | Its gauge kept the last value |
 | W94 | A dead node's drives are active | Its last report was shown as the present |
 | W95 | On the page, a removed node has space, a sick one is up, and an unavailable volume is empty and unowned | Its rules differed from the command's, and defaults were shown as facts |
+| W96 | 123 volumes have no majority, of 104 | They were deleted while a node was away, and only the first 50 were looked up |
 
 ## Options
 
@@ -39,6 +40,7 @@ For `undrain`, a node's own report can't do: a replica doesn't know what it has 
 - **Counts.** Each is the size of a set ([`members/tally.rs`](../crates/control/src/members/tally.rs)), which `status` and the metrics share. A volume is unavailable only if
   no target serves it. That removed `tally_without`, `Fleet::total` and the sums over nodes. Longer lists need no new format, but the list of served
   volumes is version 19's. Until then a handover may count twice for a second, and W90 remains. The count of stranded volumes is still an estimate beyond 50, and says "about".
+  The metrics read no catalog, so they count deleted volumes for the second or two until a returning node has erased them.
 - **`undrain`** has a controller ask the target of each of the node's volumes, in order of id and with a cursor. A volume with no target is not known to have caught up.
 - **The page** keeps each part true by one function, `follow`, which takes the part away if its answer fails or is late. Snapshots are asked for less often, since
   that makes their targets go through their maps.
@@ -47,5 +49,6 @@ For `undrain`, a node's own report can't do: a replica doesn't know what it has 
 
 ## What went wrong
 
+- The first fix of W88 believed each target. With one node dead and one rebooted, it said that 56 of 104 were served, and none was: a target counts a replica that is in doubt towards its majority. Volumes that wait so are now taken out.
 - `--format raw` first seemed a good way to insist. But it is what a user would say of `disk.raw.xz`, so a file that is both named and made like an archive is refused anyway.
 - Refusing any colon before the first slash, as `scp` reads it, would have refused folders that are named for the time of day.

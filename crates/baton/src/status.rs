@@ -26,6 +26,8 @@ fn describe(status: &Status) -> String {
     let up = in_use().filter(|node| node.up).count();
     let used = size::show(in_use().map(|node| node.used_bytes).sum());
     let capacity = size::show(in_use().map(|node| node.capacity_bytes).sum());
+    // Only a volume's target tells of its snapshots.
+    let at_least = if status.unavailable.count > 0 { "at least " } else { "" };
     let summary = [
         ("health", status.health.to_string()),
         ("version", status.versions.cluster.to_string()),
@@ -35,7 +37,10 @@ fn describe(status: &Status) -> String {
         ("volumes", format!("{} served", status.volumes)),
         (
             "snapshots",
-            format!("{} of volumes; {} filling from one", status.snapshots, status.filling),
+            format!(
+                "{at_least}{} of volumes; {} filling from one",
+                status.snapshots, status.filling
+            ),
         ),
     ];
     let latency = [("reads", status.latency.reads), ("writes", status.latency.writes)];

@@ -128,7 +128,7 @@ impl Controller {
             (&metrics.volumes_filling, service.filling),
             (&metrics.volume_snapshots, service.snapshots),
             (&metrics.volumes_unavailable, service.unavailable.count()),
-            (&metrics.volumes_degraded, reports.by_targets(|it| &it.degraded).count()),
+            (&metrics.volumes_degraded, service.degraded.count()),
             (&metrics.volumes_unreadable, reports.by_targets(|it| &it.unreadable).count()),
             (&metrics.volumes_set_aside, reports.by_replicas(|it| &it.remnants).count()),
         ] {

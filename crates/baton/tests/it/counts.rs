@@ -87,6 +87,35 @@ fn with_two_of_three_nodes_dead_no_volume_is_served_and_their_drives_are_not_act
     }
 }
 
+/// W88
+#[test]
+fn a_target_whose_only_follower_has_rebooted_and_waits_does_not_count_as_serving() {
+    let cluster = with_volumes(30);
+    ["n3", "n2"].into_iter().for_each(|node| cluster.process(node).kill().unwrap());
+    cluster.forget_boot("n2");
+    cluster.revive("n2");
+    wait_until("all waited", || cluster.api.get("doubts").ok::<Doubts>().volumes.count == 30);
+    wait_until("n1 had found n2", || status(&cluster).nodes[0].targets > 0);
+    let Status { volumes, degraded, unavailable, .. } = status(&cluster);
+    assert_eq!([volumes, degraded.count, unavailable.count], [0, 0, 30]);
+}
+
+/// W96
+#[test]
+fn volumes_that_were_deleted_while_a_node_was_away_are_not_unavailable_when_it_returns() {
+    let cluster = with_volumes(300);
+    cluster.process("n3").kill().unwrap();
+    for index in 0..300 {
+        assert_eq!(cluster.api.delete(&format!("volumes/v{index}")).status, 204);
+    }
+    cluster.revive("n3");
+    wait_until("it had erased them", || {
+        let Status { unavailable, nodes, .. } = status(&cluster);
+        assert_eq!(unavailable.count, 0);
+        nodes[2].up && nodes[2].replicas == 0
+    });
+}
+
 /// W91
 #[test]
 fn status_says_how_many_migrations_it_leaves_out() {

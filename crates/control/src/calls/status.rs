@@ -40,7 +40,7 @@ impl Controller {
             .iter()
             .map(|&node| or_else(self.show_node(node.clone()), || self.node_as_reported(node)));
         let degraded = async {
-            let degraded = self.named(&reports.by_targets(|report| &report.degraded)).await;
+            let degraded = self.named(&service.degraded).await;
             (self.stranded(&degraded).await, degraded)
         };
         let unreadable = reports.by_targets(|report| &report.unreadable);
@@ -162,12 +162,19 @@ impl Controller {
             );
             row.await.map_or_else(|| Some(id.to_string()), |row| (!row.deleted).then_some(row.name))
         };
-        let names = join_all(tally.listed().iter().copied().take(LISTED_MAX).map(name)).await;
-        let deleted = names.iter().filter(|name| name.is_none()).count() as u64;
-        api::Sample {
-            count: tally.count().saturating_sub(deleted),
-            first: names.into_iter().flatten().collect(),
+        let mut sample = api::Sample { count: tally.count(), first: Vec::new() };
+        // A node that was away reports deleted volumes until it is told. Where there are some, there are often more.
+        for some in Vec::from_iter(tally.listed().iter().copied()).chunks(LISTED_MAX) {
+            let names = join_all(some.iter().copied().map(name).collect::<Vec<_>>()).await;
+            let deleted = names.iter().filter(|name| name.is_none()).count() as u64;
+            sample.count -= deleted;
+            sample.first.extend(names.into_iter().flatten());
+            if deleted == 0 {
+                break;
+            }
         }
+        sample.first.truncate(LISTED_MAX);
+        sample
     }
 
     /// Each shard takes only a few moves at a time.

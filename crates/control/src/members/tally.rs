@@ -21,6 +21,7 @@ pub struct Service {
     pub served: u64,
     pub snapshots: u64,
     pub filling: u64,
+    pub degraded: Tally,
     pub unavailable: Tally,
 }
 
@@ -52,20 +53,28 @@ impl Reports {
 
     /// `unheld` are the volumes with no replica left to speak of them.
     pub fn service(&self, unheld: BTreeSet<VolumeId>) -> Service {
+        // A target counts a rebooted replica towards its majority, though that confirms nothing yet.
+        let waiting = BTreeSet::from_iter(self.listed(|it| &it.in_doubt));
+        let mut degraded = self.by_targets(|it| &it.degraded);
+        let miscounted = degraded.listed.extract_if(.., |it| waiting.contains(it)).count() as u64;
+
         let served = self.0.iter().flat_map(|report| &report.served.0);
+        let served = served.filter(|it| !waiting.contains(&it.volume));
         let served: BTreeMap<_, _> = served.map(|it| (it.volume, it)).collect();
         let total = |of: fn(&Served) -> u32, sum: fn(&Report) -> u32| {
             let listed: u64 = served.values().map(|it| u64::from(of(it))).sum();
             listed + v18::total(self, sum)
         };
         // A replica that is cut off, or left over from a move, knows of no target though there is one.
-        let also_served = v18::served(self);
         let mut lost = BTreeSet::from_iter(self.listed(|it| &it.leaderless).chain(unheld));
-        lost.retain(|it| !served.contains_key(it) && !also_served.contains(it));
+        lost.retain(|it| !served.contains_key(it) && !degraded.listed.contains(it));
+        lost.extend(waiting);
         Service {
-            served: total(|_| 1, |it| it.targets),
+            served: served.len() as u64
+                + v18::total(self, |it| it.targets).saturating_sub(miscounted),
             snapshots: total(|it| it.snapshots, |it| it.snapshots),
             filling: total(|it| it.is_filling.into(), |it| it.filling),
+            degraded,
             unavailable: v18::at_least(lost, self.0.iter().map(|it| &it.leaderless)),
         }
     }
@@ -86,11 +95,6 @@ mod v18 {
 
     pub fn total(reports: &Reports, of: fn(&Report) -> u32) -> u64 {
         reports.0.iter().filter(|it| it.served.0.is_empty()).map(|it| u64::from(of(it))).sum()
-    }
-
-    /// Only a working target calls its volume degraded.
-    pub fn served(reports: &Reports) -> BTreeSet<VolumeId> {
-        reports.listed(|it| &it.degraded).collect()
     }
 
     /// No fewer than any one sample stands for. What that leaves out is taken to be like what it lists.
