@@ -9,6 +9,7 @@ pub mod ended;
 pub mod moves;
 pub mod placement;
 pub mod rebuild;
+pub mod roster;
 pub mod salvage;
 mod spread;
 pub mod write_off;

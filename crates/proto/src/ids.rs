@@ -50,6 +50,8 @@ ids! {
     SnapshotId = "s{}";
     /// One run of a host agent on one volume and generation, drawn at random.
     SessionId = "session-{:x}";
+    /// Orders the certificates of one name. It is 0 until the name joins again, and survives renewals.
+    Serial = "serial {}";
     /// A point in a shard's journal. It only grows, also across restarts.
     Position = "@{}";
 }

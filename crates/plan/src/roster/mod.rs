@@ -1,0 +1,140 @@
+//! How the roster changes, so that no loss of the catalog undoes a change that was confirmed.
+//!
+//! The roster is one register on the nodes, with joint consensus for changes of those. The catalog
+//! is its only writer, and a rebuild takes that role over as a new era.
+
+#[cfg(test)]
+mod tests;
+pub mod v18;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::planted::Bug;
+use baton_proto::roster::{Entry, Header, Register, Roster};
+use baton_proto::{Identity, NodeId};
+
+/// The roster after the one with the header `last`. `confirmed` are the nodes of the latest that is
+/// confirmed. So one change is under way at a time, and takes in whatever is asked for meanwhile.
+pub fn propose(
+    last: &Header,
+    confirmed: &BTreeSet<NodeId>,
+    members: BTreeMap<Identity, Entry>,
+    tag: u64,
+) -> Roster {
+    let header = Header { number: last.number + 1, before: vec![confirmed.clone()], ..*last };
+    let mut roster = Roster { header, members };
+    if lacks_majority(&roster) {
+        roster.header.incarnation = last.incarnation.next(tag);
+    }
+    roster
+}
+
+/// Whether a change may be answered, once these nodes have flushed its roster: a majority, both
+/// before and after it. Where it expels too many for that, it needs all who are left.
+pub fn is_confirmed(roster: &Roster, saved: &BTreeSet<NodeId>) -> bool {
+    let nodes = roster.nodes();
+    let agree = |some| is_majority(saved, some) || (some & &nodes).is_subset(saved);
+    agree(&nodes) && (roster.header.before.iter().all(agree) || Bug::RosterNotJoint.is_planted())
+}
+
+fn lacks_majority(roster: &Roster) -> bool {
+    let nodes = roster.nodes();
+    roster.header.before.iter().any(|before| !before.is_empty() && !is_majority(&nodes, before))
+        && !Bug::MinorityKeepsIncarnation.is_planted()
+}
+
+fn is_majority(some: &BTreeSet<NodeId>, of: &BTreeSet<NodeId>) -> bool {
+    2 * some.intersection(of).count() > of.len()
+}
+
+/// What a rebuild of the catalog makes of the nodes' registers.
+#[derive(Debug)]
+pub struct Muster {
+    /// The first of a new era.
+    pub roster: Roster,
+    /// Those of its nodes that have not answered. The rebuild needs them all.
+    pub absent: BTreeSet<NodeId>,
+    pub is_new_incarnation: bool,
+}
+
+/// Two groups of nodes have each gone on without the other. One of them must be expelled.
+#[derive(Debug, PartialEq)]
+pub struct Rivals(pub BTreeSet<NodeId>, pub BTreeSet<NodeId>);
+
+impl Muster {
+    /// `registers` hold only rosters whose signatures are good. `catalog` is what is left of that.
+    pub fn new(
+        registers: &BTreeMap<NodeId, Register>,
+        catalog: &Roster,
+        expel: &BTreeSet<NodeId>,
+        tag: u64,
+    ) -> Result<Self, Rivals> {
+        let held = held(registers);
+        let mut roster = newest(&held, expel)?.unwrap_or(catalog).clone();
+        let Header { incarnation, era, .. } = roster.header;
+        // The catalog may be a change ahead. And one from a backup may have reused numbers.
+        for other in held.values().copied().chain([catalog]) {
+            if (other.header.incarnation, other.header.era) == (incarnation, era) {
+                let before = roster.nodes();
+                roster.absorb(other);
+                note_before(&mut roster, before);
+            }
+        }
+        let before = roster.nodes();
+        note_before(&mut roster, before);
+        for entry in roster.members.values_mut() {
+            if entry.node.as_ref().is_some_and(|it| expel.contains(&it.listing.node)) {
+                entry.expel();
+            }
+        }
+
+        let nodes = roster.nodes();
+        let promised = nodes.iter().filter_map(|node| Some(registers.get(node)?.promised));
+        let eras = promised.chain(held.values().map(|it| it.header.era));
+        (roster.header.era, roster.header.number) = (eras.fold(era, Ord::max).next(tag), 1);
+        let is_new_incarnation = lacks_majority(&roster);
+        if is_new_incarnation {
+            roster.header.incarnation = incarnation.next(tag);
+        }
+        let mut absent = &nodes - &registers.keys().copied().collect();
+        if Bug::RebuildFromQuorum.is_planted() && 2 * absent.len() < nodes.len() {
+            absent.clear();
+        }
+        Ok(Self { roster, absent, is_new_incarnation })
+    }
+
+    /// Whether a node has promised the era, and had accepted no other roster since it was `asked`.
+    /// Once all have, no earlier catalog can confirm a change that this muster lacks.
+    pub fn is_promised(&self, asked: &Register, now: &Register) -> bool {
+        let [then, held] = [asked, now].map(|it| it.held.as_ref().map(|signed| &signed.roster));
+        now.promised == self.roster.header.era && then == held
+    }
+}
+
+fn note_before(roster: &mut Roster, nodes: BTreeSet<NodeId>) {
+    if !roster.header.before.contains(&nodes) {
+        roster.header.before.push(nodes);
+    }
+}
+
+fn held(registers: &BTreeMap<NodeId, Register>) -> BTreeMap<NodeId, &Roster> {
+    registers.iter().filter_map(|(&node, it)| Some((node, &it.held.as_ref()?.roster))).collect()
+}
+
+/// The newest roster of the latest incarnation that has a node which is to stay.
+fn newest<'a>(
+    held: &BTreeMap<NodeId, &'a Roster>,
+    expel: &BTreeSet<NodeId>,
+) -> Result<Option<&'a Roster>, Rivals> {
+    let incarnations = held.iter().map(|(node, it)| (!expel.contains(node), it.header.incarnation));
+    let Some((_, incarnation)) = incarnations.max() else { return Ok(None) };
+    let (ours, mut others): (BTreeMap<_, &Roster>, BTreeMap<_, &Roster>) =
+        held.iter().partition(|(_, it)| it.header.incarnation == incarnation);
+    let newest = ours.values().max_by_key(|it| (it.header.era, it.header.number));
+    let newest = *newest.expect("some node holds that incarnation");
+    let stay = &(&newest.nodes() & &ours.into_keys().collect()) - expel;
+    others.retain(|node, other| {
+        !expel.contains(node) && stay.iter().any(|&it| other.expels_unknown_to(newest, it))
+    });
+    if others.is_empty() { Ok(Some(newest)) } else { Err(Rivals(stay, others.into_keys().collect())) }
+}
