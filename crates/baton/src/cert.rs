@@ -96,7 +96,7 @@ impl Certs {
             Verb::Revoked => remote.call(async |api, out| out.list(api.all::<Revocation>().await?)),
             Verb::Issue { role, name, authority, out } => {
                 let identity = Identity::new(role, name);
-                baton_net::Authority::load(&authority)?.issue(&identity, &out)?;
+                baton_net::Authority::load(&authority)?.issue_again(&identity, &out)?;
                 output::print(&format!("{} holds the credentials of {identity}", out.display()))
             }
             Verb::Etcd(paths) => {

@@ -253,10 +253,28 @@ pub enum Failure {
     #[error("{0} does not answer; try again once it is running")]
     Silent(String),
     #[error(
-        "no host named {0} has joined since the catalog was rebuilt; check the name, or try again \
-         once it is running"
+        "the change is made, but no majority of the nodes has saved it, so a lost catalog could undo \
+         it. Start the nodes that are down, or `baton cert revoke` those that are lost, and try again. \
+         If most have lost their credentials, first make them new ones with `baton cert issue`"
     )]
-    Unreturned(String),
+    Unconfirmed,
+    #[error("node {0} has a later roster than this catalog's; try again")]
+    Superseded(String),
+    #[error(
+        "no node that knows the cluster has answered, and is to stay: start the nodes. If this \
+         controller's log says that its key has been replaced, give it a new one with `baton cert issue`"
+    )]
+    NoRoster,
+    #[error(
+        "the cluster has split in two, which never merge: {0} on one side, and {1} on the other. \
+         Name the nodes of one side to be expelled (--expel)"
+    )]
+    Rivals(String, String),
+    #[error(
+        "node {0} has been expelled, and can only join anew: empty its data folder and its drives, and \
+         `baton invite {0} --as node --again`"
+    )]
+    Expelled(String),
     #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
     Untold(String),
     #[error(
@@ -307,9 +325,11 @@ impl Failure {
             NoAuthority(_) | Pki(_) | Incomplete(..) | IncompleteWithAll(_) => Code::Unavailable,
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
-            HungUp | Overtaken(..) | Unreturned(_) | Unrecorded(_) => Code::Unavailable,
             UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
+            HungUp | Overtaken(..) | Unconfirmed | Unrecorded(_) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
+            Superseded(_) | NoRoster => Code::Unavailable,
+            Rivals(..) | Expelled(_) => Code::Conflict,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,
             Migrating(_) => Code::Migrating,

@@ -13,7 +13,6 @@ use baton_proto::{Identity, Role, Version};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 
-use crate::catalog::rows::ReplacedKey;
 use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::controller::Controller;
 use crate::keys::{Keys, Signer};
@@ -135,6 +134,10 @@ async fn serve(config: Config) -> Result<(), Error> {
     let (name, address) = (config.name.clone(), at(config.port));
     parts.spawn(Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone()).run());
     parts.spawn(Reception::new(controller.clone()).run(notices));
+    parts.spawn({
+        let it = controller.clone();
+        async move { it.registrar.keep_publishing(&it.versions, &it.continuity).await }
+    });
     parts.spawn(members::digest_reports(controller.clone()));
     parts.spawn(members::save_marks(controller.clone()));
     parts.spawn(upkeep::watch_for_unheld(controller.clone()));
@@ -146,13 +149,10 @@ async fn serve(config: Config) -> Result<(), Error> {
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     let revoked = || controller.fleet.roster().revoked.clone();
-    let own_key = ReplacedKey::new(identity, credentials.certificate().key.fingerprint());
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
-        () = controller.registrar.follow_successions(&own_key) => {
-            Err(Error::Replaced(identity.clone()))
-        }
+        () = controller.registrar.follow_joins() => Err(Error::Replaced(identity.clone())),
         () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
         error = controller.versions.run() => Err(error.into()),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),

@@ -69,7 +69,12 @@ impl Trio {
         for (volume, grant) in
             [(VOLUME, GRANT), (NEIGHBOUR, Grant { generation: Generation(2), host: HostId(2) })]
         {
-            let open = Record::Open { grant, previous: None, session: SESSION };
+            let open = Record::Open {
+                grant,
+                previous: None,
+                session: SESSION,
+                serial: Default::default(),
+            };
             for record in [Record::Offer(grant), Record::Claim(grant), open] {
                 trio.ask(CONTROL, volume, Op::Commit(record));
             }
@@ -100,7 +105,12 @@ impl Trio {
             trio.run_ms(if first == 3 { 600 } else { 3 });
         }
         let zero = Record::Zero { writer: writer(BLOCKS_WRITTEN), blocks };
-        let open = Record::Open { grant, previous: Some(SESSION), session: SessionId(2) };
+        let open = Record::Open {
+            grant,
+            previous: Some(SESSION),
+            session: SessionId(2),
+            serial: Default::default(),
+        };
         let reads = [Op::Read { grant, blocks }, Op::Allocation { grant, blocks }, Op::Locate];
         for op in [zero, open, Record::Claim(grant)].map(Op::Commit).into_iter().chain(reads) {
             trio.ask(HOST, VOLUME, op);

@@ -4,8 +4,9 @@ use std::fs::{self, File, TryLockError};
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
-use baton_api::{CatalogState, NodeMode, Page, Revocation, Status};
+use baton_api::{CatalogState, Node, NodeMode, Page, Revocation, Status};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use crate::error::{At, Error};
 use crate::layout::Layout;
@@ -25,7 +26,7 @@ pub struct Cluster {
     processes: Vec<Process>,
     /// Keeps a launch on another thread from starting anything after a stop.
     stopped: Mutex<bool>,
-    /// As far as a launch has had to find out.
+    /// As far as a launch has had to find out. Nodes that are expelled are among them.
     revoked: Mutex<Vec<Revocation>>,
     _reservation: Reservation,
     _lock: File,
@@ -109,14 +110,21 @@ impl Cluster {
     }
 
     fn read_revocations(&self) {
-        let ask = |controller: &Process| {
-            let api = self.layout.api(controller.entry().address);
-            let body = http::get(&format!("{api}/v1/revocations?limit=1000"), Some(self.token()))?;
-            serde_json::from_str::<Page<Revocation>>(&body).ok()
-        };
-        if let Some(page) = self.with_role(Role::Control).find_map(ask) {
-            *self.revoked.lock() = page.items;
+        if let Some(mut revoked) = self.list::<Revocation>("revocations") {
+            let nodes = self.list::<Node>("nodes").unwrap_or_default().into_iter();
+            let expelled = nodes.filter(|it| it.mode == NodeMode::Removed);
+            revoked
+                .extend(expelled.map(|it| Revocation { role: Role::Node.into(), name: it.name }));
+            *self.revoked.lock() = revoked;
         }
+    }
+
+    fn list<T: DeserializeOwned>(&self, collection: &str) -> Option<Vec<T>> {
+        self.with_role(Role::Control).find_map(|controller| {
+            let api = self.layout.api(controller.entry().address);
+            let body = http::get(&format!("{api}/v1/{collection}?limit=1000"), Some(self.token()))?;
+            serde_json::from_str::<Page<T>>(&body).ok().map(|page| page.items)
+        })
     }
 
     fn is_revoked(&self, role: Role, name: &str) -> bool {

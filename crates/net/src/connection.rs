@@ -105,8 +105,8 @@ impl Connection {
         self.tls.peer()
     }
 
-    pub fn peer_key(&self) -> Option<crate::Fingerprint> {
-        self.tls.peer_key()
+    pub fn peer_certified(&self) -> Option<baton_proto::roster::Certified> {
+        self.tls.peer_certified()
     }
 
     pub fn is_resumed(&self) -> bool {

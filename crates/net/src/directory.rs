@@ -1,6 +1,8 @@
-//! What a member has learnt from the controllers about the others: where shards listen, who has
-//! been revoked, and which volumes have been salvaged. It is kept on disk, so that a member can
+//! What a member has learnt from the controllers about the others: where shards listen, the
+//! roster, and which volumes have been salvaged. It is kept on disk, so that a member can
 //! restart while no controller runs.
+
+mod rosters;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -11,11 +13,14 @@ use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
 use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection};
-use baton_proto::admin::{Revocation, SignedRevocations};
+use baton_proto::admin::{CommandError, Done, Revocation, SignedRevocations};
+use baton_proto::roster::{Roster, RosterCommand, SignedRoster};
 use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
 use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
+
+use self::rosters::Rosters;
 
 /// How often a mark is saved while it only rises. It is needed on disk only if the node restarts
 /// and the controllers have lost their own marks too.
@@ -43,6 +48,7 @@ struct Shared {
 struct Contents {
     nodes: BTreeMap<NodeId, Listing>,
     machines: BTreeSet<IpAddr>,
+    /// By version 18.
     revoked: BTreeSet<Revocation>,
     /// The proof of those, to show to others. The latest is first.
     signed: Vec<SignedRevocations>,
@@ -50,6 +56,9 @@ struct Contents {
     catalog_mark: Option<CatalogMark>,
     /// Each volume's latest salvage, for a rebuild of the catalog. Only a node is told of them.
     salvages: BTreeMap<VolumeId, u16>,
+    /// In the file it follows the rest, unless it is empty, as it is in version 18.
+    #[serde(skip)]
+    rosters: Rosters,
     #[serde(skip)]
     mark_saved_at: Option<Instant>,
     /// A controller is passing on each revocation as it is made.
@@ -191,6 +200,7 @@ impl Directory {
     pub(crate) fn forget_proven(&self) {
         let mut contents = self.contents();
         contents.proven.clear();
+        contents.rosters.forget_proven();
         contents.revision += 1;
     }
 
@@ -213,6 +223,67 @@ impl Directory {
             contents.unsaved = true;
         }
         self.save_soon(contents);
+    }
+
+    /// Whom to refuse, by a gateway's word and by what peers have proved.
+    pub(crate) fn enforced(&self) -> Roster {
+        self.contents().rosters.enforced()
+    }
+
+    pub(crate) fn shut_outs(&self) -> Option<SignedRoster> {
+        self.contents().rosters.shut_outs().cloned()
+    }
+
+    pub(crate) fn keep_shut_outs(&self, signed: SignedRoster) {
+        let mut contents = self.contents();
+        if contents.rosters.keep_shut_outs(signed) {
+            contents.note_change();
+        }
+        self.save_soon(contents);
+    }
+
+    /// Returns whether a peer's copy has news, and `is_genuine`.
+    pub(crate) fn note_shown(&self, shown: &Roster, is_genuine: impl Fn() -> bool) -> bool {
+        let news = self.contents().rosters.news_in(shown);
+        let Some(news) = news.filter(|_| is_genuine()) else { return false };
+        let mut contents = self.contents();
+        contents.rosters.note_proven(&news);
+        contents.revision += 1;
+        true
+    }
+
+    pub(crate) fn keep_roster(&self, signed: SignedRoster) {
+        let mut contents = self.contents();
+        let register = &mut contents.rosters.register;
+        contents.unsaved |= register.held.as_ref() != Some(&signed) && register.accept(signed);
+        self.save_soon(contents);
+    }
+
+    /// It waits for the disk.
+    pub fn obey(&self, command: RosterCommand) -> Result<Done, CommandError> {
+        let mut contents = self.contents();
+        let rosters = &mut contents.rosters;
+        let (before, mut has_changed) = (rosters.register.clone(), false);
+        let done = match command {
+            RosterCommand::Show => return Ok(Done::Register(before.into())),
+            RosterCommand::Promise(era) => {
+                rosters.register.promise(era);
+                Done::Register(rosters.register.clone().into())
+            }
+            RosterCommand::Save { whole, shut_outs } => {
+                let is_accepted = rosters.register.accept(*whole);
+                has_changed = is_accepted && rosters.keep_shut_outs(*shut_outs);
+                Done::Saved(is_accepted)
+            }
+        };
+        if has_changed || rosters.register != before {
+            contents.note_change();
+        }
+        drop(contents);
+        self.save().map(|()| done).map_err(|error| {
+            warn!(path = %self.0.path.display(), %error, "can't save the roster");
+            CommandError::Failed(format!("it can't save the roster: {error}"))
+        })
     }
 
     /// Takes in listings, and saves them in the background.
@@ -334,6 +405,9 @@ impl Contents {
 
     fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("it is plain data");
+        if !self.rosters.is_empty() {
+            bytes = postcard::to_extend(&self.rosters, bytes).expect("it is plain data");
+        }
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes
     }
@@ -341,7 +415,12 @@ impl Contents {
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         let body = intact(bytes).and_then(|body| body.strip_prefix(MAGIC));
         let body = body.ok_or_else(|| io::Error::other("its checksum or its format is wrong"))?;
-        postcard::from_bytes(body).map_err(io::Error::other)
+        let (mut contents, rest) =
+            postcard::take_from_bytes::<Self>(body).map_err(io::Error::other)?;
+        if !rest.is_empty() {
+            contents.rosters = postcard::from_bytes(rest).map_err(io::Error::other)?;
+        }
+        Ok(contents)
     }
 }
 
@@ -357,6 +436,7 @@ mod tests {
     fn the_files_match_the_samples() {
         baton_samples::sheet("directory", |sheet| {
             sheet.add_fixed::<super::Contents>("directory", baton_samples::Postcard);
+            sheet.add_fixed::<super::Rosters>("rosters", baton_samples::Postcard);
         });
     }
 }

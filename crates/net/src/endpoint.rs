@@ -11,6 +11,7 @@ mod fleet;
 mod pushback;
 mod renew;
 mod revocations;
+mod v18;
 mod version;
 mod watch;
 
@@ -22,6 +23,7 @@ use std::net::{IpAddr, SocketAddr};
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
 use baton_proto::peer::PeerMessage;
+use baton_proto::roster::Certified;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time, Version};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
@@ -32,7 +34,7 @@ use crate::dial::{Dials, Goal};
 use crate::fault::Fault;
 use crate::gateways::{Change, Gateways};
 use crate::greeting::Hello;
-use crate::{Credentials, Directory, Fingerprint, NEVER, entropy, socket};
+use crate::{Credentials, Directory, NEVER, entropy, socket};
 
 /// The endpoint uses tokens from this one up. Those below are the caller's.
 pub const FIRST_TOKEN: usize = 1 << 48;
@@ -98,7 +100,7 @@ struct Line {
     urgent: bool,
     stage: Stage,
     /// The other end's, once it has proved who it is.
-    key: Option<Fingerprint>,
+    certified: Option<Certified>,
     /// When the line came up. Until then, when we last took our turn in its handshake: the time that
     /// it waited for us must not count against it, or in a storm no handshake would ever end.
     since: Time,
@@ -154,6 +156,7 @@ pub struct Endpoint {
     connected: Vec<Token>,
     directory: Option<Directory>,
     revocations: revocations::Revocations,
+    v18: v18::Lists,
 
     /// Tokens are never reused, so a queue may safely hold that of a closed line.
     last_token: Token,
@@ -200,6 +203,7 @@ impl Endpoint {
             connected: Vec::new(),
             directory: None,
             revocations: revocations::Revocations::default(),
+            v18: v18::Lists::default(),
             last_token: LISTENER,
             lines: FxHashMap::default(),
             parties: FxHashMap::default(),
@@ -393,8 +397,8 @@ impl Endpoint {
     }
 
     /// The key that the party has proved to have, while its link is up.
-    pub fn key(&self, party: Party) -> Option<Fingerprint> {
-        self.lines[self.parties.get(&party)?].key
+    pub fn key(&self, party: Party) -> Option<u128> {
+        Some(self.lines[self.parties.get(&party)?].certified?.key)
     }
 
     #[cfg(test)]
@@ -490,9 +494,10 @@ impl Endpoint {
     }
 
     fn may_pass(&self, party: Party, message: &Message) -> bool {
+        use AdminMessage::{Revocations, ShutOuts};
         self.revocations.is_open()
             || matches!(party, Party::Control(_))
-            || matches!(message, Message::Admin(AdminMessage::Revocations(_)))
+            || matches!(message, Message::Admin(Revocations(_) | ShutOuts(_)))
     }
 
     fn deliver(&mut self, from: Party, message: Message) {
@@ -501,6 +506,14 @@ impl Endpoint {
             // Its line may have been closed for what it said a moment ago.
             _ if !self.is_up(from) => {}
             (_, message, _) if !self.may_pass(from, &message) => {}
+            (_, Message::Admin(AdminMessage::ShutOuts(signed)), _) => {
+                self.hear_shut_outs(from, *signed);
+            }
+            (_, Message::Admin(AdminMessage::Roster(signed)), directory) => {
+                if let Some(directory) = directory.as_ref().filter(|_| self.is_gateway(from)) {
+                    directory.keep_roster(*signed);
+                }
+            }
             (Party::Shard(_), Message::Admin(Revocations(list)), _) => self.hear_proof(&list),
             (_, Message::Admin(Revocations(list)), Some(directory)) if self.is_gateway(from) => {
                 directory.keep_signed(*list);
@@ -537,7 +550,8 @@ impl Endpoint {
                 self.take_certificates(certificates);
             }
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}
-            (Party::Host(_), message, _) if matches!(self.me, Party::Shard(_)) => {
+            (Party::Host(_), mut message, _) if matches!(self.me, Party::Shard(_)) => {
+                self.add_serial(from, &mut message);
                 self.hold(from, message);
             }
             (_, message, _) => self.events.push_back(Event::Message(from, message)),

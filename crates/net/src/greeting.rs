@@ -46,6 +46,8 @@ pub(crate) enum Refusal {
     Version,
     #[error("the key has been replaced, by a machine that has joined under the same name")]
     ReplacedKey,
+    #[error("the node has been expelled: it can only join again, with empty disks")]
+    Expelled,
 }
 
 impl Greeting {

@@ -24,7 +24,7 @@ pub use clock::{NEVER, entropy, now, until};
 pub use directory::Directory;
 pub use endpoint::{Endpoint, Event, FIRST_TOKEN, Place, Stats};
 pub use pki::{Authority, CERTIFICATE_LIFE, Certificate, ClusterId, Credentials, Fingerprint};
-pub use pki::{Key, PkiError, PublicKey, Trust, trusting_only, unix_s};
+pub use pki::{Key, PkiError, PublicKey, Trust, serial_after, trusting_only, unix_s};
 pub use poller::Poller;
 
 #[cfg(test)]

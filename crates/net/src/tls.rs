@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use baton_proto::roster::Certified;
 use baton_proto::{Identity, Role};
 use rustls::ClientConfig;
 use rustls::client::{Resumption, UnbufferedClientConnection};
@@ -11,7 +12,7 @@ use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
 use crate::Credentials;
 use crate::fault::Fault;
-use crate::pki::{Fingerprint, identity_in, key_in, server_name};
+use crate::pki::{certified_in, identity_in, server_name};
 
 /// What a dialler keeps from one connection to the next with the same peer, to resume its session.
 ///
@@ -76,9 +77,9 @@ impl Tls {
         certificate.and_then(identity_in).map(Some).ok_or(Fault::Nameless)
     }
 
-    /// The key of the [`peer`](Self::peer).
-    pub fn peer_key(&self) -> Option<Fingerprint> {
-        either!(self, end => end.peer_certificates()).and_then(<[_]>::first).and_then(key_in)
+    /// The key and the serial of the [`peer`](Self::peer).
+    pub fn peer_certified(&self) -> Option<Certified> {
+        either!(self, end => end.peer_certificates()).and_then(<[_]>::first).and_then(certified_in)
     }
 
     /// Takes in the whole records at the start of `input`, and returns their length. What TLS has

@@ -20,6 +20,7 @@ pub struct Approval {
     wanted: WriteOff,
     poll: Poll,
     endpoint: Endpoint,
+    directory: Directory,
     ask_at: Time,
 }
 
@@ -28,12 +29,14 @@ impl Approval {
         let (poll, place) =
             (Poll::new()?, Place { address: config.address, listen: None, shard: 0 });
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
-        endpoint.join(Directory::open(config.data.join("directory")), &config.controllers);
+        let directory = Directory::open(config.data.join("directory"));
+        endpoint.join(directory.clone(), &config.controllers);
         Ok(Self {
             me: credentials.identity().party(NO_SHARD),
             wanted,
             poll,
             endpoint,
+            directory,
             ask_at: now(),
         })
     }
@@ -68,10 +71,10 @@ impl Approval {
                     };
                     let approves =
                         command == Command::Drive(DriveCommand::WriteOff(self.wanted.id));
-                    let result = if approves {
-                        Ok(Done::Drives(Vec::new()))
-                    } else {
-                        Err(CommandError::Late)
+                    let result = match command {
+                        _ if approves => Ok(Done::Drives(Vec::new())),
+                        Command::Roster(command) => self.directory.obey(command),
+                        _ => Err(CommandError::Late),
                     };
                     self.send(from, AdminMessage::Done { tag, result });
                     is_given |= approves;

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
 use baton_proto::admin::{AdminMessage, Command, Done, Listing, Site};
 use baton_proto::gateway::{ControlMessage, Forwarded};
+use baton_proto::roster::RosterCommand;
 use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
 use mio::{Events, Poll, Registry, Token, Waker};
 
@@ -23,6 +25,8 @@ const WAITING_MAX: usize = 16 * 1024;
 /// The shards report at about the same moment. Each report waits this long for the others, since a
 /// controller pays for each packet.
 const GATHERING_TIME: Duration = Duration::from_millis(20);
+/// A node with this many rosters waiting to be saved has a hung disk, and drops any more.
+const ROSTERS_WAITING_MAX: usize = 8;
 
 /// What the uplink passes on to a shard.
 #[allow(clippy::large_enum_variant, reason = "nearly all news is an event")]
@@ -64,6 +68,7 @@ pub struct Uplink {
     /// Each shard's, by its index.
     inboxes: Vec<Arc<Mailbox<News>>>,
     outbox: Arc<Mailbox<(Party, Forwarded)>>,
+    roster_orders: SyncSender<RosterOrder>,
     /// Taken from the outbox, and due to be sent at `send_at`.
     gathered: Vec<(Party, Forwarded)>,
     send_at: Time,
@@ -83,6 +88,7 @@ impl Uplink {
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &config.controllers);
+        let outbox = Mailbox::new(poll.registry(), Token(0))?;
         Ok(Self {
             me: Listing {
                 node: NodeId::named(&config.name),
@@ -95,7 +101,8 @@ impl Uplink {
             directory: directory.clone(),
             revision: directory.revision(),
             inboxes: Vec::new(),
-            outbox: Mailbox::new(poll.registry(), Token(0))?,
+            roster_orders: keep_roster(directory.clone(), outbox.clone())?,
+            outbox,
             gathered: Vec::new(),
             send_at: NEVER,
             poll,
@@ -126,6 +133,7 @@ impl Uplink {
             self.endpoint.receive(now());
             if self.revision != self.directory.revision() {
                 self.revision = self.directory.revision();
+                self.endpoint.reread_directory();
                 self.tell_all(|| News::Directory);
             }
             while let Some(event) = self.endpoint.poll_event() {
@@ -164,6 +172,13 @@ impl Uplink {
                 if let Some(answer) = self.answer(&forwarded.message) {
                     let answer = Forwarded::wrap(forwarded.member, ControlMessage::Admin(answer));
                     self.endpoint.send(controller, answer);
+                } else if let ControlMessage::Admin(AdminMessage::Command {
+                    tag,
+                    command: Command::Roster(command),
+                }) = forwarded.message
+                {
+                    let order = RosterOrder { controller, member: forwarded.member, tag, command };
+                    drop(self.roster_orders.try_send(order));
                 } else if let Party::Shard(shard) = forwarded.member
                     && shard.node == self.me.node
                     && let Some(inbox) = self.inboxes.get(usize::from(shard.index))
@@ -216,6 +231,29 @@ impl Uplink {
     fn tell_all(&self, news: impl Fn() -> News) {
         self.inboxes.iter().for_each(|inbox| inbox.post(news()));
     }
+}
+
+struct RosterOrder {
+    controller: Party,
+    /// The shard that was asked.
+    member: Party,
+    tag: u64,
+    command: RosterCommand,
+}
+
+/// Starts a thread, since the uplink must not wait for a flush.
+fn keep_roster(
+    directory: Directory,
+    outbox: Arc<Mailbox<(Party, Forwarded)>>,
+) -> io::Result<SyncSender<RosterOrder>> {
+    let (sender, orders) = mpsc::sync_channel(ROSTERS_WAITING_MAX);
+    std::thread::Builder::new().name("roster".into()).spawn(move || {
+        for RosterOrder { controller, member, tag, command } in orders {
+            let done = AdminMessage::Done { tag, result: directory.obey(command) };
+            outbox.post((controller, Forwarded { member, message: ControlMessage::Admin(done) }));
+        }
+    })?;
+    Ok(sender)
 }
 
 /// A queue that wakes its reader's poll.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
+use crate::roster::{Register, RosterCommand, SignedRoster};
 use crate::{
     BootId, Build, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId,
     Salvage, Salvaged, ShardId, Since, SnapshotId, State, Time, VolumeCopy, VolumeId,
@@ -83,6 +84,11 @@ pub enum AdminMessage {
     WantsDirectory,
     /// From a controller, ahead of each `Revoked`. A shard shows it to whoever connects.
     Revocations(Box<SignedRevocations>),
+    /// From a controller to a node, which may have been away when it was asked to save this.
+    Roster(Box<SignedRoster>),
+    /// From a controller: the roster's [shut-outs](crate::roster::Roster::shut_outs). A shard shows
+    /// them to whoever connects. Version 18 has `Revoked` and `Revocations` instead.
+    ShutOuts(Box<SignedRoster>),
 }
 
 /// A member that is shut out, or just one of its keys, which another has replaced.
@@ -505,6 +511,8 @@ pub enum Command {
     Amend { volume: VolumeId, copy: ReplicaId, record: crate::Record },
     /// To a host: what its hypervisor says now of this export's guest.
     Whereabouts { generation: Generation },
+    /// To a node, as any of its shards. It is answered once its register is flushed.
+    Roster(RosterCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -535,6 +543,7 @@ pub enum Done {
     Remnants(Vec<crate::Remnant>),
     Extents(Extents),
     Whereabouts(Whereabouts),
+    Register(Box<Register>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

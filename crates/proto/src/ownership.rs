@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::FORMER_MAX;
 use crate::planted::Bug;
-use crate::{Generation, HostId, Outcome, SessionId, Writer};
 use crate::{HeldOffer, Hold, HoldReport, OwnerOnOffer};
+use crate::{Generation, HostId, Outcome, Serial, SessionId, Since, Writer};
 
 /// A generation, and the one host that it is bound to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Holder {
     pub session: Option<SessionId>,
     next_sequence: u64,
     released: bool,
+    /// The highest of any machine that has used the grant under its host's name.
+    serial: Since<19, Serial>,
 }
 
 impl Holder {
@@ -124,6 +126,15 @@ impl Ownership {
         self.former.iter().any(|holder| holder.grant.generation == former && holder.released)
     }
 
+    /// Whether a machine may open a session. One that has been replaced can't take the volume back
+    /// from its successor, even where no roster says so.
+    pub(crate) fn admit(&mut self, grant: Grant, serial: Serial) -> bool {
+        self.holders_mut().filter(|holder| holder.grant == grant).all(|holder| {
+            holder.serial.0 = holder.serial.0.max(serial);
+            holder.serial.0 == serial
+        })
+    }
+
     /// Starts a session, which shuts out the writes of the one before. The sender must name that
     /// one, so that a delayed `Open` from an agent's earlier run can't displace a later run's.
     pub fn open(&mut self, grant: Grant, previous: Option<SessionId>, new: SessionId) -> Outcome {
@@ -150,7 +161,13 @@ impl Ownership {
     pub fn offer(&mut self, grant: Grant) -> Outcome {
         if grant.generation > self.highest {
             (self.highest, self.hold.0) = (grant.generation, None);
-            self.offered = Some(Holder { grant, session: None, next_sequence: 0, released: false });
+            self.offered = Some(Holder {
+                grant,
+                session: None,
+                next_sequence: 0,
+                released: false,
+                serial: Since::default(),
+            });
             Outcome::Applied
         } else if self.owner.iter().chain(&self.offered).any(|holder| holder.grant == grant) {
             Outcome::Repeated

@@ -45,6 +45,8 @@ pub enum Record {
         grant: Grant,
         previous: Option<SessionId>,
         session: SessionId,
+        /// Of the host's certificate. The shard that it is connected to fills this in.
+        serial: crate::Since<19, crate::Serial>,
     },
     /// Lets a host read, and claim.
     Offer(Grant),

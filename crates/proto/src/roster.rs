@@ -113,7 +113,7 @@ impl Enrolment {
 
     /// A higher serial is never refused, so no stale roster bars a machine that has joined since.
     pub fn refuses(&self, Certified { key, serial }: Certified) -> bool {
-        let is_replaced = serial == Serial(0) && self.replaced.contains(&key);
+        let is_replaced = self.serial == Serial(0) && self.replaced.contains(&key);
         !self.keys.contains(&key) && (serial < self.serial || is_replaced)
     }
 
@@ -195,9 +195,10 @@ impl Roster {
     /// The entries that refuse some certificate. They are all that hosts need, and seldom change.
     pub fn shut_outs(&self) -> Self {
         let members = self.members.iter().filter(|(_, entry)| entry.shuts_out());
+        let short = |entry: &Entry| Entry { node: None, ..entry.clone() };
         Self {
             header: Header { era: self.header.era, ..Header::default() },
-            members: members.map(|(member, entry)| (member.clone(), entry.clone())).collect(),
+            members: members.map(|(it, entry)| (it.clone(), short(entry))).collect(),
         }
     }
 

@@ -150,7 +150,10 @@ impl State {
                 }
                 return outcome;
             }
-            Record::Open { grant, previous, session } => {
+            Record::Open { grant, serial, .. } if !self.ownership.admit(*grant, serial.0) => {
+                Outcome::Fenced
+            }
+            Record::Open { grant, previous, session, .. } => {
                 self.ownership.open(*grant, *previous, *session)
             }
             Record::Offer(grant) => self.ownership.offer(*grant),

@@ -113,7 +113,7 @@ fn a_host_that_forges_a_marker_does_not_use_up_the_clusters_numbers() {
     let mut volume = Volume::with_two_snapshots();
     let (grant, session) = (Grant { generation: Generation(3), host: HOST }, SessionId(1));
     volume.apply(Record::Offer(grant));
-    volume.apply(Record::Open { grant, previous: None, session });
+    volume.apply(Record::Open { grant, previous: None, session, serial: Default::default() });
     volume.apply(Record::Claim(grant));
     let (writer, id) = (Writer { grant, session, sequence: 0 }, SnapshotId(u64::MAX));
     volume.apply(Record::Marker { writer, take: Take { id, cut: 0 } });

@@ -131,7 +131,7 @@ fn a_host_touches_no_volume_that_is_not_its_own() {
         let session = SessionId(1);
         ops.extend([Op::Read { grant, blocks }, Op::Allocation { grant, blocks }]);
         let zero = Record::Zero { writer: Writer { grant, session, sequence: 0 }, blocks };
-        let open = Record::Open { grant, previous: None, session };
+        let open = Record::Open { grant, previous: None, session, serial: Default::default() };
         ops.extend([Record::Claim(grant), open, zero].map(Op::Commit));
     }
     for op in ops {

@@ -17,6 +17,7 @@ use crate::catalog::rows::{Left, Move, VolumeName};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::keys::enrolments;
 use crate::members::Roster;
 
 /// How many volumes a drain asks at a time whether they can spare the node.
@@ -90,7 +91,12 @@ impl Controller {
             shards: node.shard_count,
             retiring_shards: node.retiring,
             up: live().count() >= node.shard_count.into(),
-            mode: node.mode,
+            mode: match node.mode {
+                NodeMode::Removed if !self.fleet.roster().is_expelled(node.id()) => {
+                    NodeMode::Removing
+                }
+                mode => mode,
+            },
             used_bytes: last().map(|report| report.used_bytes).fold(0, u64::saturating_add),
             capacity_bytes: last().map(|report| report.capacity_bytes).fold(0, u64::saturating_add),
             replicas: last().map(|report| u64::from(report.replicas)).sum(),
@@ -177,6 +183,9 @@ impl Controller {
             }
             (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
                 return Ok(self.show_node(node).await);
+            }
+            (NodeMode::Removed, _) if enrolments::has_roster(&mut transaction).await? => {
+                return Err(Failure::Expelled(node.name));
             }
             // It only looks again. A commit that met an undrain would be repeated, and undo that.
             (NodeMode::Draining, NodeMode::Draining) => {
@@ -362,7 +371,13 @@ impl Controller {
         let member = Identity::new(role, &revocation.name);
         self.keys.invitations.check_revocable(&member).await?;
         // Or a late copy of this commit would put back an old version of the roster.
-        transaction.get::<Identity>(&member.key()).await?;
+        if transaction.get::<Identity>(&member.key()).await?.is_none()
+            && role == Role::Node
+            && let Some(node) = transaction.get::<Node>(&member.name).await?
+            && node.mode != NodeMode::Removed
+        {
+            transaction.put(&Node { has_lost_disk: baton_proto::Since(true), ..node });
+        }
         transaction.put(&member);
         self.registrar.commit(transaction).await?;
         self.registrar.confirm_revocation(&member).await?;

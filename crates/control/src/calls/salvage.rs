@@ -365,8 +365,10 @@ impl Controller {
         let silent = self.command_hosts(volume, Command::Exports).await?;
         let has_had_another_machine = |host: &String| {
             let member = Identity::new(Role::Host, host);
-            roster.replaced.iter().any(|it| it.member == member)
-                || roster.successions.contains_key(&member)
+            roster
+                .enrolments
+                .get(&member)
+                .is_some_and(|it| it.next.is_some() || !it.replaced.is_empty())
         };
         let mut hosts = self.hosts_of(volume).await?;
         hosts.retain(|host| silent.contains(host) || has_had_another_machine(host));

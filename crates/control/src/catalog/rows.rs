@@ -8,6 +8,7 @@ use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
 use baton_proto::admin::{self, Limits, Listing, Moment, Site};
 use baton_proto::limits::REPLICAS;
+use baton_proto::roster::{Enrolment, Header, NodeEntry};
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId, ReplicaId,
 };
@@ -64,6 +65,8 @@ tables! {
     Identity: "revoked", |member| member_key(member);
     Authorities: "authorities", |_| String::new();
     Holding: "certificates", long = true, |row| member_key(&row.member);
+    Enrolled: "enrolments", long = true, |row| member_key(&row.member);
+    RosterHead: "roster-head", |_| String::new();
     Succession: "successions", |row| member_key(&row.member);
     ReplacedKey: "replaced-keys", |row| format!("{}/{}", member_key(&row.member), row.key);
     Invitation: "invitations", |row| row.name.clone();
@@ -560,6 +563,9 @@ pub struct Node {
     /// It was drained when its removal began, and so may be stopped at any moment.
     #[serde(default)]
     pub was_drained: bool,
+    /// As in [`NodeEntry`].
+    #[serde(default)]
+    pub has_lost_disk: baton_proto::Since<19, bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -568,6 +574,35 @@ pub struct Shard {
 }
 
 impl Node {
+    /// The row that a rebuild makes. `old` is what is left of the catalog.
+    pub fn of(entry: &NodeEntry, old: Option<&Self>) -> Self {
+        let Listing { node_name, address, site, .. } = entry.listing.clone();
+        Self {
+            name: node_name,
+            rack: site.rack,
+            address,
+            joined_ms: old.map_or_else(now_ms, |old| old.joined_ms),
+            mode: match site.mode {
+                admin::NodeMode::Active => NodeMode::Active,
+                admin::NodeMode::Draining => NodeMode::Draining,
+                admin::NodeMode::Removing => NodeMode::Removing,
+                admin::NodeMode::Removed => NodeMode::Removed,
+            },
+            shard_count: site.shards,
+            retiring: 0,
+            shards: entry.disks.iter().map(|(&index, &disk)| (index, Shard { disk })).collect(),
+            needed_by: old.map(|old| old.needed_by.clone()).unwrap_or_default(),
+            // Only the lost catalog knew whether it was.
+            was_drained: site.mode == admin::NodeMode::Removing,
+            has_lost_disk: baton_proto::Since(entry.has_lost_disk),
+        }
+    }
+
+    pub fn entry(&self) -> NodeEntry {
+        let disks = self.shards.iter().map(|(&index, shard)| (index, shard.disk)).collect();
+        NodeEntry { listing: self.listing(), disks, has_lost_disk: self.has_lost_disk.0 }
+    }
+
     pub fn id(&self) -> NodeId {
         NodeId::named(&self.name)
     }
@@ -640,7 +675,7 @@ pub struct Holding {
 
 impl Holding {
     pub fn new(certificate: &Certificate, trust: &Trust) -> Self {
-        let Certificate { identity, key, authority, expires_s } = certificate.clone();
+        let Certificate { identity, key, authority, expires_s, .. } = certificate.clone();
         let (key, trust_version) = (key.fingerprint(), trust.version());
         let trust = trust.fingerprint();
         Self { member: identity, key, authority, trust, trust_version, expires_s }
@@ -651,8 +686,24 @@ impl Holding {
     }
 }
 
-/// A name has joined again with another key. Its earlier keys are shut out once that one has
-/// connected, so a join that is abandoned harms nobody.
+#[derive(Serialize, Deserialize)]
+pub struct Enrolled {
+    pub member: Identity,
+    pub enrolment: Enrolment,
+}
+
+/// The latest roster, but for its members, which are in the other rows.
+#[derive(Serialize, Deserialize)]
+pub struct RosterHead {
+    pub header: Header,
+    /// The rows that it was made of.
+    pub of: Option<RosterVersion>,
+    pub is_confirmed: bool,
+    /// Those of the latest roster that is confirmed.
+    pub nodes: BTreeSet<NodeId>,
+}
+
+/// Version 18's form of an [`Enrolment`] whose latest join has yet to connect.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Succession {
     pub member: Identity,
@@ -665,27 +716,11 @@ pub struct Succession {
     pub lacks_one: bool,
 }
 
-impl Succession {
-    pub fn has(&self, key: &Fingerprint) -> bool {
-        self.key == *key || self.earlier.contains(key)
-    }
-}
-
-/// A key that is shut out for good, though its name is not.
+/// Version 18's form of one of [`Enrolment::replaced`].
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplacedKey {
     pub member: Identity,
     pub key: Fingerprint,
-}
-
-impl ReplacedKey {
-    pub fn new(member: &Identity, key: Fingerprint) -> Self {
-        Self { member: member.clone(), key }
-    }
-
-    pub fn revocation(&self) -> admin::Revocation {
-        admin::Revocation { member: self.member.clone(), key: Some(self.key.into()) }
-    }
 }
 
 /// The latest invitation for a name.
@@ -704,7 +739,7 @@ pub struct Invitation {
     pub expires_s: u64,
 }
 
-/// A random number that changes whenever the nodes, hosts, revocations, successions or salvages do,
+/// A random number that changes whenever the nodes, hosts, revocations, enrolments or salvages do,
 /// so that controllers need poll only this row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);

@@ -676,7 +676,8 @@ async fn versions(State(control): Control) -> Json<Versions> {
 #[utoipa::path(post, path = "/v1/upgrade/finalise", request_body = Finalisation,
     responses((status = OK, body = Versions)))]
 async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
-    repeat(|| control.versions.finalise(Version(to.version))).await.map(Json)
+    let versions = repeat(|| control.versions.finalise(Version(to.version))).await?;
+    control.registrar.confirm().await.map(|()| Json(versions))
 }
 
 /// Makes the token with which one machine can join.
@@ -704,7 +705,8 @@ async fn withdraw_invitation(
 #[utoipa::path(post, path = "/v1/joins", request_body = Join, security(()),
     responses((status = OK, body = Joined)))]
 async fn join(State(control): Control, Body(body): Body<Join>) -> Result<Json<Joined>> {
-    repeat(|| control.keys.invitations.join(&body)).await.map(Json)
+    let joined = repeat(|| control.keys.invitations.join(&body)).await?;
+    control.registrar.confirm().await.map(|()| Json(joined))
 }
 
 /// Refills a catalog that is empty or old from the nodes and hosts. It is answered 503 until that

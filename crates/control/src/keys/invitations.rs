@@ -12,16 +12,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, ControllerSecrets, JoinToken};
-use baton_net::{Authority, Fingerprint, PublicKey, unix_s};
+use baton_net::{Authority, Fingerprint, PublicKey, serial_after, unix_s};
 use baton_proto::admin::Certificates;
-use baton_proto::{Identity, Role};
+use baton_proto::roster::Certified;
+use baton_proto::{Identity, Role, Serial};
 use parking_lot::Mutex;
 
-use super::is_replaced;
 use super::signer::Signer;
+use super::{enrolments, is_listed};
 use crate::Config;
-use crate::catalog::rows::{Holding, Host, Invitation, Node, Presence, member_key};
-use crate::catalog::rows::{RosterVersion, Succession};
+use crate::catalog::rows::{Enrolled, Holding, Host, Invitation, Node, Presence, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 
@@ -175,9 +175,11 @@ impl Invitations {
             Some(Some(_)) => return Err(Failure::Uninvited("has been used, by another machine")),
         };
         self.check_free(&mut transaction, &member, invitation.again || is_repeat).await?;
-        self.succeed(&mut transaction, &member, key.fingerprint()).await?;
+        let fingerprint = key.fingerprint().into();
+        let serial =
+            self.enrol(&mut transaction, &member, fingerprint, invitation.again, is_repeat).await?;
 
-        let Certificates { chain, trusted } = signing.certify(&member, &key)?;
+        let Certificates { chain, trusted } = signing.certify(&member, &key, serial)?;
         transaction.put(&Holding::new(&signing.trust.verify(&chain)?, &signing.trust));
         transaction.put(&invitation);
         transaction.commit().await?;
@@ -186,33 +188,30 @@ impl Invitations {
         Ok(api::Joined { chain, trusted, controllers: self.controllers().await?, secrets })
     }
 
-    /// Notes which keys of that name are to be shut out when this one connects.
-    async fn succeed(
+    /// Returns the serial for the key's certificate.
+    async fn enrol(
         &self,
         transaction: &mut Transaction,
         member: &Identity,
-        key: Fingerprint,
-    ) -> Result<()> {
-        if is_replaced(transaction, member, key).await? {
+        key: u128,
+        again: bool,
+        is_repeat: bool,
+    ) -> Result<Serial> {
+        let mut enrolment = enrolments::load(&self.catalog, transaction, member).await?;
+        if enrolment.replaced.contains(&key) {
             return Err(Failure::ReplacedKey(member.clone()));
+        } else if is_repeat && enrolment.knows(key) {
+            return Ok(enrolment.latest());
+        } else if again || is_listed(&self.catalog, member).await? {
+            let has_serials = enrolments::has_roster(transaction).await?;
+            let serial = if has_serials { serial_after(enrolment.latest()) } else { Serial(0) };
+            enrolment.join(Certified { key, serial });
+        } else {
+            enrolment.keys.insert(key);
         }
-        let last = transaction.get::<Succession>(&member_key(member)).await?;
-        let mut earlier = BTreeSet::new();
-        if let Some(known) = transaction.get::<Holding>(&member_key(member)).await?
-            && !is_replaced(transaction, member, known.key).await?
-        {
-            earlier.insert(known.key);
-        }
-        if let Some(last) = &last {
-            earlier.extend(last.earlier.iter().chain([&last.key]));
-        }
-        earlier.remove(&key);
-        if !earlier.is_empty() && last.is_none_or(|last| last.key != key) {
-            let (member, has_connected, lacks_one) = (member.clone(), false, false);
-            transaction.put(&Succession { member, key, has_connected, earlier, lacks_one });
-            transaction.put(&RosterVersion(rand::random()));
-        }
-        Ok(())
+        let serial = enrolment.latest();
+        enrolments::store(transaction, member, enrolment).await?;
+        Ok(serial)
     }
 
     async fn controllers(&self) -> Result<Vec<String>> {
@@ -246,7 +245,7 @@ impl Invitations {
         let key = member_key(member);
         if transaction.get::<Identity>(&key).await?.is_some() {
             Err(Failure::Revoked(member.clone()))
-        } else if transaction.get::<Holding>(&key).await?.is_some() && !again {
+        } else if enrolments::load(&self.catalog, transaction, member).await?.has_key() && !again {
             Err(Failure::HasJoined(member.clone()))
         } else if let Some(other) = self.namesake(member).await? {
             Err(Failure::Collision(member.clone(), other))
@@ -257,10 +256,9 @@ impl Invitations {
 
     /// Members are shut out by id, so revoking a stranger's name must not take a namesake with it.
     pub async fn check_revocable(&self, member: &Identity) -> Result<()> {
+        let own = enrolments::load(&self.catalog, &mut self.catalog.transaction(), member).await?;
         match self.namesake(member).await? {
-            Some(other) if self.catalog.get::<Holding>(&member_key(member)).await?.is_none() => {
-                Err(Failure::RevokesNamesake(member.clone(), other))
-            }
+            Some(other) if !own.has_key() => Err(Failure::RevokesNamesake(member.clone(), other)),
             _ => Ok(()),
         }
     }
@@ -279,6 +277,7 @@ impl Invitations {
             .chain(hosts.map(|it| Identity::new(Role::Host, it.name)))
             .chain(nodes.map(|it| Identity::new(Role::Node, it.name)))
             .chain(catalog.all::<Holding>("").await?.into_iter().map(|it| it.member))
+            .chain(catalog.all::<Enrolled>("").await?.into_iter().map(|it| it.member))
             .chain(catalog.all::<Identity>("").await?);
         Ok(all.find(|it| it != member && it.party(0) == member.party(0)).map(|it| it.name))
     }

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use baton_api as api;
-use baton_net::{PublicKey, Trust, unix_s};
+use baton_net::{Certificate, Trust, unix_s};
 use baton_proto::admin::{AdminMessage, Certificates};
 use baton_proto::{Identity, Role};
 use futures_util::future::join_all;
@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 
 use super::problems::problems;
 use super::signer::Signer;
-use super::{is_listed, is_replaced};
-use crate::catalog::rows::{Holding, Host, Node, Succession, member_key};
-use crate::catalog::{Catalog, CatalogError};
+use super::{RECORDED_AT_ONCE, enrolments, is_listed};
+use crate::catalog::rows::{Holding, Host, Node, member_key};
+use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result};
 use crate::members::{Links, Machine, Roster};
 
@@ -29,7 +29,6 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// How soon this controller learns what members have shown to the others, unless an authority is
 /// being replaced. It then looks in every round.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
-const RECORDED_AT_ONCE: usize = 64;
 
 pub struct Issuer {
     signer: Arc<Signer>,
@@ -50,7 +49,7 @@ struct Heard {
     machine: Machine,
     certificates: Arc<Certificates>,
     /// `None` until the certificates have been checked, and recorded in the catalog.
-    verdict: Option<Result<(Holding, PublicKey)>>,
+    verdict: Option<Result<(Holding, Certificate)>>,
 }
 
 impl Issuer {
@@ -106,7 +105,7 @@ impl Issuer {
         &self,
         member: &Identity,
         shown: &Certificates,
-    ) -> Result<Result<(Holding, PublicKey)>> {
+    ) -> Result<Result<(Holding, Certificate)>> {
         let mut transaction = self.catalog.transaction();
         let trust = self.signer.read(&mut transaction).await?.trust;
         let certificate = trust.verify(&shown.chain).ok().filter(|it| it.identity == *member);
@@ -115,39 +114,36 @@ impl Issuer {
             return Ok(Err(Failure::Uncertified(member.clone())));
         };
         let holding = Holding::new(&certificate, &its_trust);
-        // First, since this row goes as its earlier keys are replaced.
-        let succession = transaction.get::<Succession>(&member_key(member)).await?;
-        if is_replaced(&mut transaction, member, holding.key).await? {
+        let (mut enrolment, certified) = (
+            enrolments::load(&self.catalog, &mut transaction, member).await?,
+            certificate.certified(),
+        );
+        if enrolment.refuses(certified) {
             return Ok(Err(Failure::ReplacedKey(member.clone())));
-        }
-        let mut known = transaction.get::<Holding>(&member_key(member)).await?;
-        // A catalog from a backup has the key of that time.
-        if let Some(key) = known.as_ref().map(|it| it.key).filter(|key| *key != holding.key)
-            && is_replaced(&mut transaction, member, key).await?
-        {
-            known = None;
-        }
-        let are_both_known =
-            |keys: [_; 2]| succession.as_ref().is_some_and(|it| keys.iter().all(|key| it.has(key)));
-        match &known {
-            Some(known)
-                if known.key != holding.key && !are_both_known([known.key, holding.key]) =>
-            {
-                return Ok(Err(Failure::OtherKey(member.clone())));
-            }
-            None if (holding.authority != trust.newest() || holding.expires_s <= unix_s())
-                && !is_listed(&self.catalog, member).await? =>
-            {
+        } else if !enrolment.has_key() {
+            let is_outdated = holding.authority != trust.newest() || holding.expires_s <= unix_s();
+            if is_outdated && !is_listed(&self.catalog, member).await? {
                 return Ok(Err(Failure::Uncertified(member.clone())));
             }
-            _ => {}
+            enrolment.keys.insert(certified.key);
+            enrolments::store(&mut transaction, member, enrolment).await?;
+        } else if !enrolment.knows(certified.key) {
+            return Ok(Err(Failure::OtherKey(member.clone())));
         }
-        if known.as_ref() != Some(&holding) {
-            transaction.put(&holding);
+        self.record(transaction, &holding).await?;
+        Ok(Ok((holding, certificate)))
+    }
+
+    async fn record(&self, mut transaction: Transaction, holding: &Holding) -> Result<()> {
+        let member = &holding.member;
+        if transaction.get(&member_key(member)).await?.as_ref() != Some(holding) {
+            transaction.put(holding);
+        }
+        if transaction.has_writes() {
             transaction.commit().await?;
         }
         self.holdings.lock().insert(member.clone(), holding.clone());
-        Ok(Ok((holding, certificate.key)))
+        Ok(())
     }
 
     /// Renews certificates, and completes replacements of the authority, for ever.
@@ -190,14 +186,14 @@ impl Issuer {
             join_all(some.iter().map(|(member, ())| self.enrol(member)).collect::<Vec<_>>()).await;
         }
         let due = self.connected(|heard| {
-            let (holding, key) = heard.verdict.as_ref()?.as_ref().ok()?;
+            let (holding, certificate) = heard.verdict.as_ref()?.as_ref().ok()?;
             // The name may have been given to another key since the verdict.
             let is_its_key = self.holdings.lock().get(&holding.member)?.key == holding.key;
-            (is_its_key && signing.is_due(holding)).then(|| (heard.machine, key.clone()))
+            (is_its_key && signing.is_due(holding)).then(|| (heard.machine, certificate.clone()))
         });
-        for (member, (machine, key)) in due {
-            self.links
-                .tell_machine(machine, AdminMessage::Certify(signing.certify(&member, &key)?));
+        for (member, (machine, Certificate { key, serial, .. })) in due {
+            let certificates = signing.certify(&member, &key, serial)?;
+            self.links.tell_machine(machine, AdminMessage::Certify(certificates));
             tokio::task::yield_now().await;
         }
         Ok(())
@@ -215,15 +211,18 @@ impl Issuer {
     }
 
     /// A controller holds the authority's key, so nobody need vouch for its own.
-    async fn record_own(&self) -> Result<(), CatalogError> {
-        let holding = self.signer.own_holding();
+    async fn record_own(&self) -> Result<()> {
+        let (holding, own) = (self.signer.own_holding(), self.links.credentials().certificate());
         let mut transaction = self.catalog.transaction();
-        if transaction.get(&member_key(&holding.member)).await?.as_ref() != Some(&holding) {
-            transaction.put(&holding);
-            transaction.commit().await?;
+        let mut enrolment =
+            enrolments::load(&self.catalog, &mut transaction, &own.identity).await?;
+        if enrolment.refuses(own.certified()) {
+            return Err(Failure::ReplacedKey(own.identity));
+        } else if !enrolment.knows(holding.key.into()) {
+            enrolment.keys.insert(holding.key.into());
+            enrolments::store(&mut transaction, &own.identity, enrolment).await?;
         }
-        self.holdings.lock().insert(holding.member.clone(), holding);
-        Ok(())
+        self.record(transaction, &holding).await
     }
 
     /// Reads what every member holds, and returns those that are behind `trust`.
@@ -254,12 +253,13 @@ impl Issuer {
         })
     }
 
-    pub fn problems(&self, Roster { revoked, successions, .. }: &Roster) -> Vec<api::Problem> {
+    pub fn problems(&self, Roster { revoked, enrolments, .. }: &Roster) -> Vec<api::Problem> {
         let impostors = self.connected(|heard| match &heard.verdict {
             Some(Err(failure @ Failure::OtherKey(_))) => Some(failure.clone()),
-            Some(Ok((Holding { member, key, .. }, _))) => (successions.get(member)?.earlier)
-                .contains(key)
-                .then(|| Failure::EarlierKey(member.clone())),
+            Some(Ok((Holding { member, key, .. }, _))) => {
+                let next = enrolments.get(member)?.next?;
+                (next.key != u128::from(*key)).then(|| Failure::EarlierKey(member.clone()))
+            }
             _ => None,
         });
         let failures = impostors.into_iter().map(|(_, failure)| failure);

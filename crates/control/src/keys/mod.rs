@@ -3,24 +3,27 @@
 //! Every controller has the authority's key on its own disk, and signs for whichever members are
 //! connected to it. The catalog says which authorities are trusted, and what each member holds.
 
+pub mod enrolments;
 mod invitations;
 mod issuer;
 mod problems;
 mod signer;
+pub mod v18;
 
 use std::sync::Arc;
 
-use baton_net::Fingerprint;
 use baton_proto::{Identity, Role};
 
 use self::invitations::Invitations;
 use self::issuer::Issuer;
 pub use self::signer::Signer;
 use crate::Config;
-use crate::catalog::rows::{Host, Node, ReplacedKey};
-use crate::catalog::{Catalog, Row, Transaction};
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Host, Node};
 use crate::failure::Result;
 use crate::members::Links;
+
+const RECORDED_AT_ONCE: usize = 64;
 
 pub struct Keys {
     pub signer: Arc<Signer>,
@@ -46,12 +49,4 @@ async fn is_listed(catalog: &Catalog, Identity { role, name }: &Identity) -> Res
         Role::Host => catalog.get::<Host>(name).await?.is_some(),
         Role::Control => false,
     })
-}
-
-async fn is_replaced(
-    transaction: &mut Transaction,
-    member: &Identity,
-    key: Fingerprint,
-) -> Result<bool> {
-    Ok(transaction.get::<ReplacedKey>(&ReplacedKey::new(member, key).key()).await?.is_some())
 }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::{Authority, Credentials, PkiError, PublicKey, Trust, unix_s};
-use baton_proto::Identity;
 use baton_proto::admin::Certificates;
+use baton_proto::{Identity, Serial};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
@@ -102,7 +102,12 @@ impl Signer {
 
     fn renew_own(&self, signing: &Signing) -> Result<(), PkiError> {
         let own = self.credentials.certificate();
-        self.credentials.renew(&signing.sign(&own.identity, &own.key, &self.also_named)?)
+        self.credentials.renew(&signing.sign(
+            &own.identity,
+            &own.key,
+            own.serial,
+            &self.also_named,
+        )?)
     }
 
     /// Starts to replace the authority of that number, unless that has been done.
@@ -141,17 +146,24 @@ impl Signing {
         holding.is_behind(&self.trust) || holding.expires_s <= unix_s() + self.life.as_secs() / 3
     }
 
-    pub fn certify(&self, member: &Identity, key: &PublicKey) -> Result<Certificates, PkiError> {
-        self.sign(member, key, &[])
+    pub fn certify(
+        &self,
+        member: &Identity,
+        key: &PublicKey,
+        serial: Serial,
+    ) -> Result<Certificates, PkiError> {
+        self.sign(member, key, serial, &[])
     }
 
     fn sign(
         &self,
         member: &Identity,
         key: &PublicKey,
+        serial: Serial,
         also_named: &[String],
     ) -> Result<Certificates, PkiError> {
-        let chain = self.authority.sign(member, key, also_named, unix_s() + self.life.as_secs())?;
+        let expires_s = unix_s() + self.life.as_secs();
+        let chain = self.authority.sign(member, key, serial, also_named, expires_s)?;
         Ok(Certificates { chain, trusted: self.trust.pem().into() })
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_api::NodeMode;
 use baton_proto::admin::Report;
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{Generation, HostId, Identity, NodeId, Party, ShardId};
+use baton_proto::{DiskId, Generation, HostId, Identity, NodeId, Party, Serial, ShardId, Since};
 use futures_util::future::join;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::catalog::rows::{Host, Node, Shard, now_ms};
 use crate::controller::{Controller, repeat};
 use crate::failure::{Failure, Result, check_name};
+use crate::keys::enrolments;
 
 /// A node's shards start together, and are given this long to be admitted in one transaction.
 const GATHERING_TIME: Duration = Duration::from_millis(50);
@@ -31,7 +32,8 @@ pub struct NodeJoins {
     pub address: SocketAddr,
 }
 
-/// A shard's reports count only once the node's row agrees with them.
+/// A shard's reports count only once the node's row agrees with them, and a confirmed roster has the
+/// node. So no volume is placed on one that a rebuild of the catalog could overlook.
 pub struct NodeAdmission {
     applicant: Arc<Applicant>,
     waiting: mpsc::Sender<Reported>,
@@ -54,7 +56,8 @@ impl NodeAdmission {
     pub fn handle_report(&self, shard: ShardId, report: Arc<Report>) {
         let Applicant { controller, joins } = &*self.applicant;
         let roster = controller.fleet.roster();
-        if roster.nodes.get(&shard.node).is_some_and(|node| joins.agrees(node, shard, &report)) {
+        let known = roster.nodes.get(&shard.node).filter(|_| roster.is_confirmed(shard.node));
+        if known.is_some_and(|node| joins.agrees(node, shard, &report)) {
             self.applicant.accept((shard, report));
         } else {
             // If it is dropped, or its admission fails, the next report tries again.
@@ -93,7 +96,7 @@ impl Applicant {
         {
             return Err(Failure::Collision(identity.clone(), other.name.clone()));
         }
-        registrar.shut_out_earlier_keys(identity).await?;
+        registrar.promote(identity).await?;
         let mut transaction = catalog.transaction();
         let known = transaction.get::<Node>(&identity.name).await?;
         // The catalog has forgotten this node, and so its volumes. If it were let in, their ids
@@ -104,13 +107,29 @@ impl Applicant {
         if known.is_none() {
             self.controller.keys.issuer.enrol(identity).await?;
         }
-        let node = joins.row(known.as_ref(), reports);
+        let mut node = joins.row(known.as_ref(), reports);
+        if let Some(expelled) = known.as_ref().filter(|it| it.mode == NodeMode::Removed)
+            && enrolments::has_roster(&mut transaction).await?
+        {
+            let is_empty = |(_, report): &Reported| {
+                report.replicas == 0 && expelled.shards.values().all(|it| it.disk != report.disk)
+            };
+            if !reports.iter().all(is_empty)
+                || !registrar.promote_in(&mut transaction, identity).await?
+            {
+                return Err(Failure::Expelled(node.name));
+            }
+            (node.mode, node.has_lost_disk) = (NodeMode::Active, expelled.has_lost_disk);
+        }
         if known.as_ref() != Some(&node) {
             transaction.put(&node);
             registrar.commit(transaction).await?;
             for (shard, report) in reports {
                 tracing::info!(node = node.name, shard = shard.index, disk = %report.disk, "registered");
             }
+        }
+        if !self.controller.fleet.roster().is_confirmed(node.id()) {
+            registrar.confirm().await?;
         }
         Ok(())
     }
@@ -131,6 +150,12 @@ impl NodeJoins {
     /// The node's row, brought up to date.
     fn row(&self, known: Option<&Node>, reports: &[Reported]) -> Node {
         let mut shards = known.map(|node| node.shards.clone()).unwrap_or_default();
+        let is_replaced = |(shard, report): &Reported| {
+            let disk = shards.get(&shard.index).map(|it| it.disk).unwrap_or_default();
+            disk != DiskId::default() && disk != report.disk
+        };
+        let has_lost_disk =
+            known.is_some_and(|it| it.has_lost_disk.0) || reports.iter().any(is_replaced);
         shards.extend(reports.iter().map(|(shard, it)| (shard.index, Shard { disk: it.disk })));
         Node {
             name: self.identity.name.clone(),
@@ -141,6 +166,7 @@ impl NodeJoins {
             joined_ms: known.map_or_else(now_ms, |node| node.joined_ms),
             mode: known.map_or(NodeMode::Active, |node| node.mode),
             shards,
+            has_lost_disk: Since(has_lost_disk),
             was_drained: known.is_some_and(|node| node.was_drained),
             needed_by: known.map(|node| node.needed_by.clone()).unwrap_or_default(),
         }
@@ -203,7 +229,9 @@ impl HostAdmission {
                         join(reconcile, controller.resend_updates(*host, may_be_old)).await,
                     );
                 }
-                Err(Failure::Catalog(_) | Failure::TimedOut) => sleep(REPORT_INTERVAL).await,
+                Err(Failure::Catalog(_) | Failure::TimedOut | Failure::Unconfirmed) => {
+                    sleep(REPORT_INTERVAL).await
+                }
                 // A node may yet show that it is the catalog which is at fault.
                 Err(failure @ Failure::Stranger(_)) => {
                     controller.fleet.note_join(identity, Some(failure));
@@ -218,7 +246,10 @@ impl HostAdmission {
         let (Controller { registrar, catalog, .. }, identity) = (&*self.controller, &self.identity);
         let roster = registrar.refresh().await?;
         // Before it is given any export, which an earlier machine could take from it.
-        registrar.shut_out_earlier_keys(identity).await?;
+        registrar.promote(identity).await?;
+        if roster.enrolments.get(identity).is_some_and(|it| it.latest() > Serial(0)) {
+            registrar.confirm().await?;
+        }
         match roster.hosts.get(&self.host) {
             Some(name) if *name == identity.name => Ok(()),
             Some(other) => Err(Failure::Collision(identity.clone(), other.clone())),

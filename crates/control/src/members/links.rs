@@ -1,16 +1,17 @@
 //! Calls to members, whichever controller they are connected to. One thread owns the sockets.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_daemon::ClusterVersion;
-use baton_net::{Credentials, Endpoint, Event, Fingerprint, Place, now};
-use baton_proto::admin::Revocation;
+use baton_net::{Credentials, Endpoint, Event, Place, now};
+use baton_proto::NodeId;
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
+use baton_proto::roster::Roster;
 use baton_proto::{ControlId, Identity, Link, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -29,19 +30,20 @@ const NOTICES_MAX: usize = 16 * 1024;
 
 /// A change to whom the endpoint has connections with.
 enum Order {
-    Revoke(Revocation),
+    Enforce(Roster),
     DialPeers(BTreeSet<SocketAddr>),
     Open,
 }
 
 pub struct Links {
+    credentials: Credentials,
     waker: mio::Waker,
     switchboard: Mutex<Switchboard>,
     orders: Mutex<Vec<Order>>,
     /// When each member last let a command's whole time pass, unless it has answered one since.
     hung: Mutex<HashMap<Party, Instant>>,
     /// This controller's own is among them.
-    keys: Mutex<HashMap<Identity, BTreeSet<Fingerprint>>>,
+    keys: Mutex<HashMap<Identity, BTreeSet<u128>>>,
 }
 
 impl Links {
@@ -54,8 +56,9 @@ impl Links {
         let poll = mio::Poll::new()?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         endpoint.follow(version.clone());
-        let own_key = credentials.certificate().key.fingerprint();
+        let own_key = credentials.certificate().certified().key;
         let links = Arc::new(Self {
+            credentials: credentials.clone(),
             waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
             switchboard: Mutex::new(Switchboard::new(rand::random())),
             orders: Mutex::default(),
@@ -71,6 +74,10 @@ impl Links {
             }
         })?;
         Ok((links, receiver))
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
     }
 
     /// It has a gateway, or has only just lost it and is expected back.
@@ -96,6 +103,14 @@ impl Links {
         self.switchboard.lock().members().collect()
     }
 
+    /// Each node that is up, with a shard by which to reach it.
+    pub fn nodes(&self) -> BTreeMap<NodeId, Party> {
+        let mut members = self.members();
+        members.sort_by_cached_key(|&it| (self.is_responsive(it), std::cmp::Reverse(it)));
+        let of_node = |it| if let Party::Shard(shard) = it { Some((shard.node, it)) } else { None };
+        members.into_iter().filter_map(of_node).collect()
+    }
+
     pub fn tell(&self, member: Party, message: AdminMessage) {
         self.act(|board| board.send(member, ControlMessage::Admin(message)));
     }
@@ -119,12 +134,12 @@ impl Links {
         self.wake();
     }
 
-    pub fn revoke(&self, revocation: Revocation) {
-        self.order(Order::Revoke(revocation));
+    pub fn enforce(&self, shut_outs: Roster) {
+        self.order(Order::Enforce(shut_outs));
     }
 
     /// The keys with which that name has connected to this process.
-    pub fn keys_of(&self, member: &Identity) -> BTreeSet<Fingerprint> {
+    pub fn keys_of(&self, member: &Identity) -> BTreeSet<u128> {
         self.keys.lock().get(member).cloned().unwrap_or_default()
     }
 
@@ -319,7 +334,7 @@ impl Driver {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Open => self.is_open = true,
-            Order::Revoke(revocation) => self.endpoint.revoke(revocation),
+            Order::Enforce(shut_outs) => self.endpoint.enforce(shut_outs),
             Order::DialPeers(peers) => {
                 self.peers.difference(&peers).for_each(|&it| self.endpoint.forget_controller(it));
                 peers.iter().for_each(|&it| self.endpoint.dial_controller(it));

@@ -1,7 +1,7 @@
 //! Nodes and hosts: the way to them, who they are, and what they report.
 //!
 //! ```text
-//!  sockets ─▶ links ─▶ switchboard ─▶ reception ─┬─▶ joins ─▶ registrar ─▶ roster
+//!  sockets ─▶ links ─▶ switchboard ─▶ reception ─┬─▶ joins ─▶ registrar ─▶ roster ─▶ publisher
 //!               ▲                                └─▶ fleet, marks, latency, history, versions
 //!  calls ─▶ targets        peers: finds the other controllers
 //! ```
@@ -12,7 +12,9 @@ mod joins;
 mod latency;
 mod links;
 mod marks;
+mod muster;
 mod peers;
+mod publisher;
 mod reception;
 mod registrar;
 mod roster;
@@ -20,6 +22,7 @@ mod screening;
 mod switchboard;
 mod tally;
 mod targets;
+mod v18;
 mod versions;
 mod write_offs;
 
@@ -27,6 +30,7 @@ pub use fleet::{Fleet, Sighting};
 pub use latency::{STALL, Waits};
 pub use links::Links;
 pub use marks::Marks;
+pub use muster::{Mustered, muster};
 pub use peers::Peers;
 pub use reception::{Reception, digest_reports, save_marks};
 pub use registrar::Registrar;

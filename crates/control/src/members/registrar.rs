@@ -3,42 +3,42 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_proto::admin::{AdminMessage, Command, Done};
+use baton_api::NodeMode;
+use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
-use baton_proto::{HostId, Identity, NodeId, Party, Role, Salvaged};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use tokio::sync::{Mutex, Notify};
+use baton_proto::{HostId, Identity, Party, Role, Version};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::{Fleet, Links, Machine, Roster};
-use crate::catalog::rows::{Host, Node, ReplacedKey, RosterVersion, Succession, member_key};
+use super::publisher::{PAUSE, Publisher, SAVING_TIME};
+use super::{Fleet, Links, Machine, Roster, Versions, v18};
+use crate::catalog::rows::{Node, RosterVersion};
 use crate::catalog::{Catalog, Transaction};
-use crate::failure::{Failure, Result};
+use crate::failure::{CONTENDED, Failure, Result};
+use crate::keys::enrolments;
+use crate::recovery::Continuity;
 
 /// How soon a controller hears of a change that another has made, if that one's word is lost.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// How long nodes are given to save a revocation, and how often each is asked.
-const SAVING_TIME: Duration = Duration::from_secs(2);
-const SAVING_PAUSE: Duration = Duration::from_millis(50);
-/// For this long after a rebuilt catalog has come into use, a host that it lacks may be on its way back.
-const HOSTS_RETURN_TIME: Duration = Duration::from_secs(10 * 60);
 
 pub struct Registrar {
     catalog: Catalog,
     links: Arc<Links>,
     fleet: Arc<Fleet>,
+    publisher: Publisher,
     /// When the last reading of the whole roster began. It is locked during a reading.
     read_at: Mutex<Option<Instant>>,
     changed: Notify,
-    /// When this controller last found the catalog to be current.
-    opened_at: parking_lot::Mutex<Instant>,
+    to_publish: Notify,
+    /// Every change that was committed before this time is confirmed.
+    confirmed_up_to: watch::Sender<Option<Instant>>,
 }
 
 impl Registrar {
     pub fn new(catalog: Catalog, links: Arc<Links>, fleet: Arc<Fleet>) -> Self {
-        let opened_at = Instant::now().into();
-        Self { catalog, links, fleet, read_at: Mutex::default(), changed: Notify::new(), opened_at }
+        let publisher = Publisher::new(catalog.clone(), links.clone());
+        let (read_at, changed, to_publish, confirmed_up_to) = Default::default();
+        Self { catalog, links, fleet, publisher, read_at, changed, to_publish, confirmed_up_to }
     }
 
     /// Returns once `me` has been revoked.
@@ -49,38 +49,108 @@ impl Registrar {
         }
     }
 
-    /// Shuts out the keys that others have succeeded. Returns once `own` is among them.
-    pub async fn follow_successions(&self, own: &ReplacedKey) {
-        while !self.fleet.roster().replaced.contains(own) {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            for member in self.fleet.roster().successions.keys() {
+    /// Promotes the machines that have joined again. Returns once one has this controller's name.
+    pub async fn follow_joins(&self) {
+        let own = self.links.credentials().certificate();
+        loop {
+            let roster = self.fleet.roster();
+            if roster.enrolments.get(&own.identity).is_some_and(|it| it.refuses(own.certified())) {
+                return;
+            }
+            for (member, _) in roster.enrolments.iter().filter(|(_, it)| it.next.is_some()) {
                 // What fails is tried again in the next round.
-                drop(self.shut_out_earlier_keys(member).await);
+                drop(self.promote(member).await);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Shuts out a name's earlier machines, if the one that has last joined has connected.
+    pub async fn promote(&self, member: &Identity) -> Result<()> {
+        let next = self.fleet.roster().enrolments.get(member).and_then(|it| it.next);
+        if !next.is_some_and(|next| self.links.keys_of(member).contains(&next.key)) {
+            return Ok(());
+        }
+        let mut transaction = self.catalog.transaction();
+        let node =
+            transaction.get::<Node>(&member.name).await?.filter(|_| member.role == Role::Node);
+        let is_expelled = node.is_some_and(|it| it.mode == NodeMode::Removed)
+            && enrolments::has_roster(&mut transaction).await?;
+        if !is_expelled && self.promote_in(&mut transaction, member).await? {
+            self.commit(transaction).await?;
+            tracing::info!(target: "audit", %member, "shut out a key, if it had another");
+        }
+        Ok(())
+    }
+
+    /// Returns whether there is such a machine.
+    pub async fn promote_in(
+        &self,
+        transaction: &mut Transaction,
+        member: &Identity,
+    ) -> Result<bool> {
+        let mut enrolment = enrolments::load(&self.catalog, transaction, member).await?;
+        let is_due = enrolment.next.is_some_and(|it| self.links.keys_of(member).contains(&it.key));
+        if is_due {
+            enrolment.promote();
+            enrolments::store(transaction, member, enrolment).await?;
+        }
+        Ok(is_due)
+    }
+
+    /// Has the nodes confirm each change, for ever.
+    pub async fn keep_publishing(&self, versions: &Versions, continuity: &Continuity) {
+        loop {
+            self.catalog.opened().await;
+            let is_due = versions.in_force() >= Version::ROSTER;
+            // What fails is tried again in the next round.
+            if is_due && self.publish(continuity).await == Err(CONTENDED) {
+                sleep(PAUSE).await;
+            } else {
+                drop(timeout(POLL_INTERVAL, self.to_publish.notified()).await);
             }
         }
     }
 
-    /// Does nothing until the key with which the name has last joined has connected.
-    pub async fn shut_out_earlier_keys(&self, member: &Identity) -> Result<()> {
-        let roster = self.fleet.roster();
-        let Some(succession) = roster.successions.get(member) else { return Ok(()) };
-        let key = succession.key;
-        // A row from a backup may be for a key that has been replaced in its turn.
-        if !self.links.keys_of(member).contains(&key)
-            || roster.replaced.contains(&ReplacedKey::new(member, key))
-        {
-            return Ok(());
+    async fn publish(&self, continuity: &Continuity) -> Result<()> {
+        let began = Instant::now();
+        let roster = self.refresh().await?;
+        match self.publisher.publish(&roster).await {
+            Ok(()) => {
+                self.confirmed_up_to.send_replace(Some(began));
+                Ok(())
+            }
+            // A later roster of this catalog's would be made of later rows.
+            Err(Failure::Superseded(_)) if self.refresh().await?.version != roster.version => {
+                Err(CONTENDED)
+            }
+            Err(Failure::Superseded(node)) => {
+                continuity.condemn(format!("node {node} knows more than it does")).await
+            }
+            failed => failed,
         }
-        let mut transaction = self.catalog.transaction();
-        if transaction.get(&member_key(member)).await?.as_ref() != Some(succession) {
-            return Ok(());
+    }
+
+    /// Waits until no loss of the catalog could undo the changes that have been committed.
+    pub async fn confirm(&self) -> Result<()> {
+        let (asked_at, mut confirmed) = (Instant::now(), self.confirmed_up_to.subscribe());
+        if enrolments::has_roster(&mut self.catalog.transaction()).await? {
+            self.to_publish.notify_one();
+            let confirmed = confirmed.wait_for(|up_to| *up_to >= Some(asked_at));
+            timeout(2 * SAVING_TIME, confirmed)
+                .await
+                .map(drop)
+                .map_err(|_| Failure::Unconfirmed)?;
         }
-        let keys = succession.earlier.iter();
-        keys.clone().for_each(|&key| transaction.put(&ReplacedKey::new(member, key)));
-        transaction.delete(succession);
-        self.commit(transaction).await?;
-        keys.for_each(|key| tracing::info!(target: "audit", %member, %key, "shut out a key"));
         Ok(())
+    }
+
+    pub async fn confirm_revocation(&self, member: &Identity) -> Result<()> {
+        let roster = self.fleet.roster();
+        match roster.confirmed {
+            Some(_) => self.confirm().await,
+            None => v18::confirm_revocation(&self.links, &roster, member).await,
+        }
     }
 
     /// Another controller says that it has changed the roster.
@@ -101,7 +171,7 @@ impl Registrar {
         // When thousands of members join at once, one reading does for all that were waiting.
         if read_at.is_none_or(|at| at <= asked_at) {
             let began = Instant::now();
-            self.adopt(Self::read(catalog).await?);
+            self.adopt(Roster::read(catalog).await?);
             *read_at = Some(began);
         }
         Ok(self.fleet.roster())
@@ -115,55 +185,20 @@ impl Registrar {
         self.refresh().await
     }
 
-    /// Waits until a revocation that has been committed would outlast the catalog.
-    pub async fn confirm_revocation(&self, member: &Identity) -> Result<()> {
-        let roster = self.fleet.roster();
-        let is_revoked = |it: &Node| roster.revoked.contains(&Identity::new(Role::Node, &it.name));
-        let saves = async |node: &Node| loop {
-            let (party, ask) =
-                (Machine::Node(node.id()).party(), Command::HasRevoked(member.clone()));
-            match self.links.command_if_alive(party, ask).await {
-                Some(Ok(Done::Saved(true))) => return Some(node.id()),
-                Some(Ok(_)) => sleep(SAVING_PAUSE).await,
-                _ => return None,
-            }
-        };
-        let nodes = roster.nodes.values().filter(|it| it.is_staying() && !is_revoked(it));
-        let (mut asked, mut saved) =
-            (nodes.map(saves).collect::<FuturesUnordered<_>>(), Vec::new());
-        let is_node = member.role == Role::Node;
-        if asked.is_empty() && (!is_node || roster.nodes.is_empty()) {
-            return Ok(());
-        }
-        let would_outlast = |saved: &[NodeId]| match is_node {
-            true => roster.would_rebuild_hear_beside_revoked(saved.iter().copied()),
-            false => roster.would_rebuild_hear(saved.iter().copied()),
-        };
-        let enough = async {
-            while let Some(node) = asked.next().await {
-                saved.extend(node);
-                if node.is_some() && would_outlast(&saved) {
-                    return true;
-                }
-            }
-            false
-        };
-        match timeout(SAVING_TIME, enough).await == Ok(true) {
-            true => Ok(()),
-            false if is_node => Err(Failure::UnrecordedRevocation),
-            false => Err(Failure::Unrecorded("revoked")),
-        }
-    }
-
     /// Tells a machine that has just connected all that it needs of the roster.
     pub fn welcome(&self, machine: Machine) {
-        self.tell(machine, &self.fleet.roster().news_since(&Roster::default()));
-        self.tell(machine, &[AdminMessage::Welcomed]);
+        let roster = self.fleet.roster();
+        self.tell(machine, &roster.news_since(&Roster::default()));
+        match roster.confirmed {
+            Some(_) if self.catalog.is_open() => self.publisher.welcome(machine),
+            _ => self.tell(machine, &[AdminMessage::Welcomed]),
+        }
     }
 
     /// The catalog has been found to be current, perhaps after a rebuild.
     pub fn welcome_all(&self) {
-        *self.opened_at.lock() = Instant::now();
+        self.publisher.start_afresh();
+        self.to_publish.notify_one();
         self.fleet.start_afresh();
         self.links.machines().into_iter().for_each(|machine| self.welcome(machine));
     }
@@ -174,14 +209,9 @@ impl Registrar {
         let knows = |roster: &Roster| roster.hosts.get(&id).is_some_and(|known| known == name);
         if !knows(&self.fleet.roster()) && !knows(&*self.refresh().await?) {
             // It may have connected a moment ago, and be on its way into the catalog.
-            let is_joining = self.links.is_up(Party::Host(id));
-            // A rebuild finds only the hosts that export something.
-            let may_be_forgotten = self.catalog.era().await? > 0
-                && self.opened_at.lock().elapsed() < HOSTS_RETURN_TIME;
-            return Err(match (is_joining, may_be_forgotten) {
-                (true, _) => Failure::Silent(identity.to_string()),
-                (false, true) => Failure::Unreturned(name.to_owned()),
-                (false, false) => Failure::Unknown("host", name.to_owned()),
+            return Err(match self.links.is_up(Party::Host(id)) {
+                true => Failure::Silent(identity.to_string()),
+                false => Failure::Unknown("host", name.to_owned()),
             });
         }
         if self.fleet.roster().revoked.contains(&identity) {
@@ -190,35 +220,14 @@ impl Registrar {
         Ok(id)
     }
 
-    async fn read(catalog: &Catalog) -> Result<Roster> {
-        // The version comes first, so that the rest is at least as new.
-        let version = catalog.get::<RosterVersion>("").await?;
-        let (nodes, hosts, salvages, revoked, replaced, successions) = tokio::try_join!(
-            catalog.all::<Node>(""),
-            catalog.all::<Host>(""),
-            catalog.all::<Salvaged>(""),
-            catalog.all::<Identity>(""),
-            catalog.all::<ReplacedKey>(""),
-            catalog.all::<Succession>(""),
-        )?;
-        Ok(Roster {
-            version,
-            nodes: nodes.into_iter().map(|node| (node.id(), node)).collect(),
-            hosts: hosts.into_iter().map(|host| (host.id(), host.name)).collect(),
-            salvages: salvages.into_iter().map(|it| (it.volume, it.count)).collect(),
-            revoked: revoked.into_iter().collect(),
-            replaced: replaced.into_iter().collect(),
-            successions: successions.into_iter().map(|it| (it.member.clone(), it)).collect(),
-        })
-    }
-
     fn adopt(&self, roster: Roster) {
         let old = self.fleet.roster();
-        roster.revocations_since(&old).into_iter().for_each(|it| self.links.revoke(it));
+        self.links.enforce(roster.shut_outs());
         let news = roster.news_since(&old);
         self.fleet.set_roster(Arc::new(roster), || {
             self.links.machines().into_iter().for_each(|machine| self.tell(machine, &news));
         });
+        self.to_publish.notify_one();
     }
 
     fn tell(&self, machine: Machine, news: &[AdminMessage]) {

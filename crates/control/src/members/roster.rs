@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::NodeMode;
 use baton_plan::rebuild;
-use baton_proto::admin::{AdminMessage, Recollection, Revocation};
+use baton_proto::admin::{AdminMessage, Recollection};
+use baton_proto::roster::{self, Enrolment, Entry, MemberState};
 use baton_proto::{HostId, Identity, NodeId, RackId, Role, Salvaged, ShardId, VolumeId};
 
-use crate::catalog::rows::{Node, ReplacedKey, RosterVersion, Shard, Succession};
+use super::v18;
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Enrolled, Host, Node, RosterHead, RosterVersion, Shard};
+use crate::failure::Result;
 
 /// Keeps a message well within a frame, whatever the names.
-const LISTINGS_MAX: usize = 4096;
+pub const LISTINGS_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Roster {
@@ -18,13 +22,86 @@ pub struct Roster {
     pub nodes: BTreeMap<NodeId, Node>,
     pub hosts: HashMap<HostId, String>,
     pub revoked: BTreeSet<Identity>,
-    pub replaced: BTreeSet<ReplacedKey>,
-    pub successions: BTreeMap<Identity, Succession>,
+    pub enrolments: BTreeMap<Identity, Enrolment>,
+    /// The nodes of the latest signed roster that is confirmed. Version 18 has none.
+    pub confirmed: Option<BTreeSet<NodeId>>,
     /// The latest salvage of each volume that has had one. It revokes the volume's former members.
     pub salvages: BTreeMap<VolumeId, u16>,
 }
 
 impl Roster {
+    pub async fn read(catalog: &Catalog) -> Result<Self> {
+        // The version comes first, so that the rest is at least as new.
+        let version = catalog.get::<RosterVersion>("").await?;
+        let confirmed = catalog.get::<RosterHead>("").await?.map(|head| head.nodes);
+        let mut enrolments = match confirmed {
+            Some(_) => BTreeMap::new(),
+            None => crate::keys::v18::load_all(catalog).await?,
+        };
+        let (nodes, hosts, salvages, revoked, enrolled) = tokio::try_join!(
+            catalog.all::<Node>(""),
+            catalog.all::<Host>(""),
+            catalog.all::<Salvaged>(""),
+            catalog.all::<Identity>(""),
+            catalog.all::<Enrolled>(""),
+        )?;
+        enrolments.extend(enrolled.into_iter().map(|it| (it.member, it.enrolment)));
+        Ok(Self {
+            version,
+            nodes: nodes.into_iter().map(|node| (node.id(), node)).collect(),
+            hosts: hosts.into_iter().map(|host| (host.id(), host.name)).collect(),
+            salvages: salvages.into_iter().map(|it| (it.volume, it.count)).collect(),
+            revoked: revoked.into_iter().collect(),
+            enrolments,
+            confirmed,
+        })
+    }
+
+    /// The members, as a signed roster has them.
+    pub fn entries(&self) -> BTreeMap<Identity, Entry> {
+        let mut entries = BTreeMap::<_, Entry>::new();
+        for (member, enrolment) in self.enrolments.clone() {
+            entries.entry(member).or_default().enrolment = enrolment;
+        }
+        for name in self.hosts.values() {
+            entries.entry(Identity::new(Role::Host, name)).or_default().state = MemberState::Active;
+        }
+        for node in self.nodes.values() {
+            let entry = entries.entry(Identity::new(Role::Node, &node.name)).or_default();
+            (entry.state, entry.node) = (MemberState::Active, Some(node.entry()));
+            if node.mode == NodeMode::Removed {
+                entry.expel();
+            }
+        }
+        for member in self.revoked.clone() {
+            entries.entry(member).or_default().state = MemberState::Revoked;
+        }
+        entries
+    }
+
+    /// Whom a controller refuses. A node that has been removed may still confirm its own expulsion.
+    pub fn shut_outs(&self) -> roster::Roster {
+        let mut members = self.entries();
+        for entry in members.values_mut().filter(|it| it.state == MemberState::Expelled) {
+            if entry.node.as_ref().is_some_and(|it| self.is_confirmed(it.listing.node)) {
+                entry.state = MemberState::Active;
+            }
+        }
+        roster::Roster { members, ..Default::default() }.shut_outs()
+    }
+
+    /// Whether a rebuild of the catalog would wait for the node.
+    pub fn is_confirmed(&self, node: NodeId) -> bool {
+        self.confirmed.as_ref().is_none_or(|nodes| nodes.contains(&node))
+    }
+
+    /// Whether the node is removed or revoked, and no loss of the catalog could undo that.
+    pub fn is_expelled(&self, id: NodeId) -> bool {
+        let is_out = |node: &Node| node.mode == NodeMode::Removed || self.is_revoked(node);
+        self.nodes.get(&id).is_some_and(is_out)
+            && self.confirmed.as_ref().is_none_or(|nodes| !nodes.contains(&id))
+    }
+
     pub fn node_name(&self, shard: ShardId) -> String {
         self.nodes.get(&shard.node).map_or_else(|| shard.node.to_string(), |node| node.name.clone())
     }
@@ -60,15 +137,7 @@ impl Roster {
 
     /// Whether a rebuild of the catalog that is called complete must hear one of these nodes.
     pub fn would_rebuild_hear(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
-        self.would_hear(nodes, self.revoked.iter().cloned().collect())
-    }
-
-    /// Likewise for a rebuild that has missed the revocations, and so believes the revoked nodes.
-    pub fn would_rebuild_hear_beside_revoked(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
-        self.would_hear(nodes, Vec::new())
-    }
-
-    fn would_hear(&self, nodes: impl Iterator<Item = NodeId>, revoked: Vec<Identity>) -> bool {
+        let revoked = self.revoked.iter().cloned().collect();
         // The disks of a node that is being removed are about to go.
         let keepers = nodes.filter(|id| self.nodes.get(id).is_some_and(Node::is_staying)).collect();
         let nodes = self.nodes.values().map(Node::listing).collect();
@@ -76,23 +145,17 @@ impl Roster {
         !rebuild::Roster::could_do_without(cluster, &keepers)
     }
 
-    pub fn revocations_since(&self, old: &Roster) -> Vec<Revocation> {
-        let names = self.revoked.difference(&old.revoked).cloned().map(Revocation::from);
-        names.chain(self.replaced.difference(&old.replaced).map(ReplacedKey::revocation)).collect()
-    }
-
     /// What a member that knows `old` has yet to be told.
     pub fn news_since(&self, old: &Roster) -> Vec<AdminMessage> {
         let mut listings: Vec<_> = self.nodes.values().map(Node::listing).collect();
         listings.retain(|it| old.nodes.get(&it.node).is_none_or(|known| known.listing() != *it));
-        let revoked = self.revocations_since(old);
         let directory =
             listings.chunks(LISTINGS_MAX).map(|some| AdminMessage::Directory(some.into()));
-        let revoked = revoked.chunks(LISTINGS_MAX).map(|some| AdminMessage::Revoked(some.into()));
+        let revoked = self.confirmed.is_none().then(|| v18::revocations_since(self, old));
         let salvaged = self.salvages.iter().filter(|(id, n)| old.salvages.get(id) != Some(n));
         let salvaged: Vec<_> =
             salvaged.map(|(&volume, &count)| Salvaged { volume, count }).collect();
         let salvaged = salvaged.chunks(LISTINGS_MAX).map(|it| AdminMessage::Salvaged(it.into()));
-        salvaged.chain(directory).chain(revoked).collect()
+        salvaged.chain(directory).chain(revoked.unwrap_or_default()).collect()
     }
 }

@@ -123,6 +123,11 @@ impl Parts {
         }
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
+        if let Ok(mustered) = crate::members::muster(&self.catalog, &self.links, &[], false).await {
+            let crate::members::Mustered { is_new_incarnation, .. } = mustered;
+            tracing::info!(is_new_incarnation, "the nodes have been mustered");
+            mustered.write(&self.links, &mut rewrite, |_| ()).await?;
+        }
         rows::write(&mut rewrite, &self.targets, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");

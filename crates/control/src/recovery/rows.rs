@@ -419,8 +419,6 @@ async fn write_members(
 ) -> Result<()> {
     let catalog = rewrite.catalog().clone();
     rewrite.put(&Vec::from_iter(roster.revoked.iter().cloned())).await?;
-    let replaced = roster.replaced.iter().map(|(it, key)| ReplacedKey::new(it, (*key).into()));
-    rewrite.put(&replaced.collect::<Vec<_>>()).await?;
     // One that has been used since would be good again.
     rewrite.replace::<Invitation>(&[]).await?;
     let old = catalog.all::<Node>("").await?;
@@ -467,6 +465,7 @@ fn node(Listing { node_name, address, site, .. }: &Listing, old: Option<&Node>) 
         },
         shard_count: site.shards,
         retiring: 0,
+        has_lost_disk: Default::default(),
         shards: old.map(|old| old.shards.clone()).unwrap_or_default(),
         // Only the lost catalog knew whether it was.
         was_drained: site.mode == admin::NodeMode::Removing,

@@ -135,7 +135,7 @@ impl Endpoint {
             goal,
             urgent: goal.is_some() || self.directory.as_ref().is_some_and(is_node),
             stage: Stage::Securing,
-            key: None,
+            certified: None,
             since: self.now,
             heard: Version::OLDEST,
             watch: Watch::default(),
@@ -156,9 +156,9 @@ impl Endpoint {
         let goal = line.goal;
         let Some(identity) = line.connection.peer()? else { return Ok(()) };
         if let Stage::Securing = line.stage {
-            let key = line.connection.peer_key().ok_or(Fault::Nameless)?;
+            let certified = line.connection.peer_certified().ok_or(Fault::Nameless)?;
             let line = self.line(token);
-            (line.stage, line.key) = (Stage::Greeting(identity.clone()), Some(key));
+            (line.stage, line.certified) = (Stage::Greeting(identity.clone()), Some(certified));
             if identity.role == Role::Host {
                 let is_shard = matches!(self.me, Party::Shard(_));
                 let bytes = if is_shard { REQUEST_FRAME_BYTES_MAX } else { ANSWER_FRAME_BYTES_MAX };
@@ -199,7 +199,7 @@ impl Endpoint {
     }
 
     fn judge(&self, token: Token, party: Party, hello: &Hello) -> Result<(), Refusal> {
-        if let Some(refusal) = self.revocations.bar(&self.lines[&token]) {
+        if let Some(refusal) = self.revocations.bar(self.me, &self.lines[&token]) {
             return Err(refusal);
         }
         if !(hello.oldest..=hello.newest).contains(&self.version.spoken())
@@ -251,6 +251,7 @@ impl Endpoint {
         self.controllers += usize::from(matches!(party, Party::Control(_)));
         self.stats.opened += 1;
         self.events.push_back(Event::Link(party, Link::Up));
+        self.show_shut_outs(party);
         self.show_revocations(party);
         self.show_certificates(party);
         self.show_build(party);

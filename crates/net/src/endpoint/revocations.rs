@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Nothing that a shard or a host says can open it sooner, so a revoked one gains nothing by being
-//! first. Shards show whoever connects the revocations that they know, as a controller has signed
+//! first. Shards show whoever connects the roster's shut-outs, as a controller has signed
 //! them. So one honest peer is enough, and no number of revoked nodes can accuse it. What a peer has
 //! shown is not saved, and ends with the authority that vouched for it, whose key may have leaked.
 
@@ -17,11 +17,12 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use baton_proto::admin::{AdminMessage, Revocation, SignedRevocations};
+use baton_proto::admin::AdminMessage;
 use baton_proto::limits::GATEWAY_SILENCE;
-use baton_proto::{Message, Party, ShardId, Time};
+use baton_proto::roster::{Entry, MemberState, Roster, SignedRoster};
+use baton_proto::{Message, Op, Party, Record, Request, ShardId, Time, Version};
 use mio::Token;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::{Endpoint, Line};
 use crate::fault::Fault;
@@ -33,17 +34,15 @@ const STEP: Duration = Duration::from_millis(100);
 const WAITING_STEPS: u32 = 5;
 /// Longer than the waiting, for the sake of peers that have started a moment later.
 const ASKING_STEPS: u32 = 15;
-/// Keeps a message well within a frame, whatever the names.
-const TOLD_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Revocations {
-    /// On a controller's word.
-    known: FxHashSet<Revocation>,
-    /// Those, and the ones of which a peer has shown proof. A node stands here as its first shard.
-    shut_out: FxHashSet<(Party, Option<u128>)>,
-    /// On a controller.
-    announced: Announced,
+    /// On a controller, its catalog's shut-outs.
+    own: Roster,
+    /// On a shard, those that it shows to others.
+    shown: Option<SignedRoster>,
+    /// All that are in force. A node stands here as its first shard.
+    shut_out: FxHashMap<Party, Entry>,
     /// Zero once it is open.
     steps_left: u32,
     step_at: Time,
@@ -51,14 +50,6 @@ pub(super) struct Revocations {
     postponed: BTreeSet<ShardId>,
     /// Set while a gateway keeps this endpoint up to date.
     informed_until: Option<Time>,
-}
-
-/// All that a controller has told any member of, signed anew only when those or its certificate change.
-#[derive(Default)]
-struct Announced {
-    members: BTreeSet<Revocation>,
-    renewals: u64,
-    signed: Vec<SignedRevocations>,
 }
 
 /// What a line to a gateway has brought.
@@ -82,16 +73,20 @@ impl Revocations {
             Party::Shard(shard) => Party::Shard(ShardId { index: 0, ..shard }),
             party => party,
         };
-        self.shut_out.contains(&(member, None))
+        self.shut_out.get(&member).is_some_and(|entry| entry.state == MemberState::Revoked)
     }
 
     /// Why the other end of this line is shut out, if it is.
-    pub fn bar(&self, line: &Line) -> Option<Refusal> {
-        let (member, key) = (line.identity()?.party(0), line.key?);
-        if self.shuts_out(member) {
-            return Some(Refusal::Revoked);
+    pub fn bar(&self, me: Party, line: &Line) -> Option<Refusal> {
+        let Entry { state, enrolment, .. } = self.shut_out.get(&line.identity()?.party(0))?;
+        let certified = line.certified?;
+        // An expelled node that has joined again must first show a controller that it is empty.
+        let is_applying = enrolment.next == Some(certified) && matches!(me, Party::Control(_));
+        match state {
+            MemberState::Revoked => Some(Refusal::Revoked),
+            MemberState::Expelled if !is_applying => Some(Refusal::Expelled),
+            _ => enrolment.refuses(certified).then_some(Refusal::ReplacedKey),
         }
-        self.shut_out.contains(&(member, Some(key.into()))).then_some(Refusal::ReplacedKey)
     }
 
     /// Returns whether the dial must wait.
@@ -122,47 +117,41 @@ impl Endpoint {
         self.revocations.informed_until.is_some()
     }
 
-    /// Closes the connections of a member or a key, and refuses it from now on.
-    pub fn revoke(&mut self, revocation: impl Into<Revocation>) {
-        self.take_revocations(vec![revocation.into()]);
+    /// On a controller: closes the connections that these shut out, and refuses them from now on.
+    pub fn enforce(&mut self, shut_outs: Roster) {
+        self.revocations.own = shut_outs;
+        self.review_shut_out();
     }
 
-    pub(super) fn take_revocations(&mut self, mut members: Vec<Revocation>) {
-        members.retain(|member| self.revocations.known.insert(member.clone()));
-        self.review_shut_out();
-        if !members.is_empty() {
-            let members = FxHashSet::from_iter(members);
-            let lists = self.signed_to_show(|member| members.contains(member));
-            self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.tell(it, &lists));
+    /// Puts the serial of a host's certificate in its `Open`, for the volume's log to check.
+    pub(super) fn add_serial(&self, host: Party, message: &mut Message) {
+        if let Message::Request(Request { op: Op::Commit(Record::Open { serial, .. }), .. }) =
+            message
+        {
+            let certified = self.lines[&self.parties[&host]].certified;
+            let certified = certified.filter(|_| self.version.in_force() >= Version::ROSTER);
+            serial.0 = certified.map(|it| it.serial).unwrap_or_default();
         }
     }
 
     /// Goes first on each of a shard's lines.
-    pub(super) fn show_revocations(&mut self, to: Party) {
-        self.tell(to, &self.signed_to_show(|_| true));
+    pub(super) fn show_shut_outs(&mut self, to: Party) {
+        if let (Party::Shard(_) | Party::Host(_), Some(shown)) = (to, &self.revocations.shown) {
+            self.send(to, Message::Admin(AdminMessage::ShutOuts(shown.clone().into())));
+        }
     }
 
-    /// On a controller: the proof of these revocations, and of all before them.
-    pub(super) fn sign_revocations(&mut self, members: &[Revocation]) -> Vec<SignedRevocations> {
-        let Announced { members: all, renewals, signed } = &mut self.revocations.announced;
-        let (before, now) = ((all.len(), *renewals), self.credentials.renewals());
-        all.extend(members.iter().cloned());
-        if before != (all.len(), now) {
-            let all = Vec::from_iter(all.iter().cloned());
-            let sign = |some: &[Revocation]| self.credentials.sign_revocations(some.into());
-            (*renewals, *signed) = (now, all.chunks(TOLD_AT_ONCE).map(sign).collect());
+    pub(super) fn hear_shut_outs(&mut self, from: Party, signed: SignedRoster) {
+        let Some(directory) = &self.directory else { return };
+        let is_genuine = || self.credentials.trust().vouches_for(&signed);
+        if self.is_gateway(from) {
+            directory.keep_shut_outs(signed);
+        } else if !matches!(from, Party::Shard(_))
+            || !directory.note_shown(&signed.roster, is_genuine)
+        {
+            return;
         }
-        let members = FxHashSet::from_iter(members);
-        let is_wanted =
-            |list: &&SignedRevocations| list.members.iter().any(|it| members.contains(it));
-        signed.iter().filter(is_wanted).cloned().collect()
-    }
-
-    pub(super) fn hear_proof(&mut self, list: &SignedRevocations) {
-        let is_genuine = || self.credentials.trust().is_from_a_controller(list);
-        if self.directory.as_ref().is_some_and(|it| it.note_proven(&list.members, is_genuine)) {
-            self.review_shut_out();
-        }
+        self.review_shut_out();
     }
 
     /// An authority has been retired, on the word of a controller that also tells of all revocations.
@@ -216,40 +205,30 @@ impl Endpoint {
         }
     }
 
-    fn review_shut_out(&mut self) {
-        let revocations = &mut self.revocations;
-        let proven = self.directory.as_ref().map(Directory::proven).unwrap_or_default();
-        let shut_out: FxHashSet<_> = revocations
-            .known
-            .iter()
-            .chain(&proven)
-            .map(|it| (it.member.party(0), it.key))
-            .collect();
-        if shut_out != revocations.shut_out {
-            revocations.shut_out = shut_out;
-            let lines = self.lines.iter();
-            let refused = lines.filter_map(|(&token, line)| Some((token, revocations.bar(line)?)));
+    pub(super) fn review_shut_out(&mut self) {
+        let own = || self.revocations.own.clone();
+        let mut roster = self.directory.as_ref().map_or_else(own, Directory::enforced);
+        self.add_revocations(&mut roster);
+        let shut_out = roster.members.into_iter().map(|(it, entry)| (it.party(0), entry)).collect();
+        if shut_out != self.revocations.shut_out {
+            self.revocations.shut_out = shut_out;
+            let (lines, bar) = (self.lines.iter(), |line| self.revocations.bar(self.me, line));
+            let refused = lines.filter_map(|(&token, line)| Some((token, bar(line)?)));
             for (token, refusal) in refused.collect::<Vec<_>>() {
                 self.close(token, Fault::Refusing(refusal));
             }
+        }
+        let directory = self.directory.as_ref().filter(|_| matches!(self.me, Party::Shard(_)));
+        let shown = directory.and_then(Directory::shut_outs);
+        let shown = shown.filter(|it| !it.roster.members.is_empty());
+        let before = mem::replace(&mut self.revocations.shown, shown).map(|it| it.roster);
+        if self.revocations.shown.as_ref().map(|it| &it.roster) != before.as_ref() {
+            self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.show_shut_outs(it));
         }
     }
 
     fn close_each(&mut self, pick: impl Fn(&Line) -> bool, fault: impl Fn() -> Fault) {
         let picked = self.lines.iter().filter(|(_, line)| pick(line)).map(|(token, _)| *token);
         picked.collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, fault()));
-    }
-
-    fn signed_to_show(&self, pick: impl Fn(&Revocation) -> bool) -> Vec<SignedRevocations> {
-        let directory = self.directory.as_ref().filter(|_| matches!(self.me, Party::Shard(_)));
-        directory.map(|it| it.signed(pick)).unwrap_or_default()
-    }
-
-    fn tell(&mut self, to: Party, lists: &[SignedRevocations]) {
-        if let Party::Shard(_) | Party::Host(_) = to {
-            for list in lists {
-                self.send(to, Message::Admin(AdminMessage::Revocations(list.clone().into())));
-            }
-        }
     }
 }

@@ -26,6 +26,10 @@ impl Following {
         Self { cluster: ClusterVersion::new(Version::OLDEST, Vec::new()), shown: None }
     }
 
+    pub fn in_force(&self) -> Version {
+        self.cluster.get()
+    }
+
     pub fn spoken(&self) -> Version {
         self.cluster.spoken()
     }

@@ -4,13 +4,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use baton_proto::admin::Certificates;
-use baton_proto::{Identity, Role, is_valid_name};
+use baton_proto::{Identity, Role, Serial, is_valid_name};
 use pem::Pem;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer};
 use rcgen::{KeyPair, KeyUsagePurpose, SanType, SerialNumber};
 use ring::{aead, hkdf};
 
-use super::certificate::{AuthorityName, certificates_in, server_name, uri};
+use super::certificate::{AuthorityName, certificates_in, serial_after, server_name, uris};
 use super::key::ALGORITHM;
 use super::{ClusterId, Credentials, Fingerprint, Key, PkiError, PublicKey, Trust};
 use super::{random, read, unix_s, write_secret};
@@ -137,6 +137,7 @@ impl Authority {
         &self,
         identity: &Identity,
         key: &PublicKey,
+        serial: Serial,
         also_named: &[String],
         expires_s: u64,
     ) -> Result<String, PkiError> {
@@ -145,7 +146,9 @@ impl Authority {
         }
         let mut params = dated(CertificateParams::new(also_named)?, expires_s);
         params.subject_alt_names.push(SanType::DnsName(server_name(identity.role).try_into()?));
-        params.subject_alt_names.push(SanType::URI(uri(identity).try_into()?));
+        for uri in uris(identity, serial) {
+            params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+        }
         params.distinguished_name.push(DnType::CommonName, identity.to_string());
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -157,7 +160,23 @@ impl Authority {
     /// Makes a member's credentials in `folder`, for one that is on the same machine as the
     /// authority. A controller's include the authority itself.
     pub fn issue(&self, identity: &Identity, folder: impl AsRef<Path>) -> Result<(), PkiError> {
-        self.issue_until(identity, &[], unix_s() + CERTIFICATE_LIFE.as_secs(), folder.as_ref())?;
+        self.issue_with(identity, Serial(0), folder.as_ref())
+    }
+
+    /// Likewise for a name that may be in use, so that no roster refuses the certificate.
+    pub fn issue_again(&self, identity: &Identity, folder: &Path) -> Result<(), PkiError> {
+        let held = Credentials::load(folder).map(|it| it.certificate().serial);
+        self.issue_with(identity, serial_after(held.unwrap_or_default()), folder)
+    }
+
+    fn issue_with(
+        &self,
+        identity: &Identity,
+        serial: Serial,
+        folder: &Path,
+    ) -> Result<(), PkiError> {
+        let (key, expires_s) = (Key::open(folder)?.public(), unix_s() + CERTIFICATE_LIFE.as_secs());
+        self.hand_over(self.sign(identity, &key, serial, &[], expires_s)?, folder)?;
         if identity.role == Role::Control { self.save(folder) } else { Ok(()) }
     }
 
@@ -169,7 +188,11 @@ impl Authority {
         expires_s: u64,
         folder: &Path,
     ) -> Result<(), PkiError> {
-        let chain = self.sign(identity, &Key::open(folder)?.public(), also_named, expires_s)?;
+        let key = Key::open(folder)?.public();
+        self.hand_over(self.sign(identity, &key, Serial(0), also_named, expires_s)?, folder)
+    }
+
+    fn hand_over(&self, chain: String, folder: &Path) -> Result<(), PkiError> {
         Credentials::save(folder, &Certificates { chain, trusted: self.certificate.clone() })
     }
 }

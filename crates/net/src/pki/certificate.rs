@@ -3,12 +3,14 @@
 //! A member's certificate names it in a URI, such as `baton://host/h7`. It also has a DNS name for
 //! its role, which gives TLS's ordinary check of a server's name something to check. An authority's
 //! name holds the cluster's id and the authority's number: 1, and one more at each replacement.
+//! A [`Serial`] above 0 is in a second URI, since X.509's own must differ at each renewal.
 
 use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_proto::{Identity, Role, is_valid_name};
+use baton_proto::roster::Certified;
+use baton_proto::{Identity, Role, Serial, is_valid_name};
 use rcgen::{DistinguishedName, DnType};
 use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, ring};
@@ -20,6 +22,8 @@ use rustls::time_provider::TimeProvider;
 use x509_parser::x509::X509Name;
 
 use super::{Fingerprint, PkiError, PublicKey, random};
+
+const SERIAL_URI: &str = "baton-serial:";
 
 /// The wall clock, in seconds since 1970.
 pub fn unix_s() -> u64 {
@@ -101,17 +105,23 @@ impl AuthorityName {
 pub struct Certificate {
     pub identity: Identity,
     pub key: PublicKey,
+    pub serial: Serial,
     /// The number of the authority that signed it.
     pub authority: u32,
     pub expires_s: u64,
 }
 
 impl Certificate {
+    pub fn certified(&self) -> Certified {
+        Certified { key: self.key.fingerprint().into(), serial: self.serial }
+    }
+
     fn read(der: &CertificateDer) -> Option<Self> {
         let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
         Some(Self {
             identity: identity_in(der)?,
             key: PublicKey::from_bytes(&parsed.public_key().subject_public_key.data)?,
+            serial: certified_in(der)?.serial,
             authority: AuthorityName::parse(parsed.issuer())?.number,
             expires_s: parsed.validity().not_after.timestamp() as u64,
         })
@@ -223,13 +233,24 @@ pub(crate) fn server_name(role: Role) -> String {
     format!("{role}.baton.invalid")
 }
 
-pub(super) fn uri(identity: &Identity) -> String {
-    format!("baton://{}/{}", identity.role, identity.name)
+pub(super) fn uris(identity: &Identity, Serial(serial): Serial) -> impl Iterator<Item = String> {
+    let name = format!("baton://{}/{}", identity.role, identity.name);
+    [name].into_iter().chain((serial > 0).then(|| format!("{SERIAL_URI}{serial}")))
 }
 
-pub(crate) fn key_in(certificate: &CertificateDer) -> Option<Fingerprint> {
+/// The serial for a name that is given out again. The clock orders it after those that the caller
+/// can't know of, such as one from `baton cert issue`.
+pub fn serial_after(latest: Serial) -> Serial {
+    let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+    Serial(now_ms.max(latest.0.saturating_add(1)))
+}
+
+pub(crate) fn certified_in(certificate: &CertificateDer) -> Option<Certified> {
     let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
-    Some(Fingerprint::of(&parsed.public_key().subject_public_key.data))
+    let key = Fingerprint::of(&parsed.public_key().subject_public_key.data).into();
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let serial = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(SERIAL_URI));
+    Some(Certified { key, serial: Serial(serial.map_or(Ok(0), str::parse).ok()?) })
 }
 
 pub(crate) fn identity_in(certificate: &CertificateDer) -> Option<Identity> {

@@ -23,8 +23,8 @@ use std::{fs, io};
 use baton_proto::{Identity, NAME_RULE};
 
 pub use authority::{Authority, CERTIFICATE_LIFE};
-pub use certificate::{Certificate, ClusterId, Trust, unix_s};
-pub(crate) use certificate::{identity_in, key_in, server_name};
+pub use certificate::{Certificate, ClusterId, Trust, serial_after, unix_s};
+pub(crate) use certificate::{certified_in, identity_in, server_name};
 pub use credentials::Credentials;
 pub use key::{Fingerprint, Key, PublicKey};
 pub use pinned::trusting_only;

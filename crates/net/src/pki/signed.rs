@@ -1,30 +1,47 @@
-//! A controller's signature on a list of revocations, so that any node can carry it and none can forge it.
+//! A controller's signature on a roster, so that any node can carry it and none can forge it.
 
 use baton_proto::Role;
 use baton_proto::admin::{Revocation, SignedRevocations};
+use baton_proto::roster::{Roster, SignedRoster};
 use rcgen::PublicKeyData;
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
+use serde::Serialize;
 
 use super::{Credentials, Trust};
 
+/// Nothing that the same key signs in TLS begins like these.
+const ROSTER: &[u8] = b"Baton roster\0";
+const REVOCATIONS: &[u8] = b"Baton revokes\0";
+
 impl Credentials {
+    pub fn sign_roster(&self, roster: Roster) -> SignedRoster {
+        let (chain, signature) = self.sign(&signed_text(ROSTER, &roster));
+        SignedRoster { roster, chain, signature }
+    }
+
     pub(crate) fn sign_revocations(&self, members: Vec<Revocation>) -> SignedRevocations {
-        let (chain, signature) = self.sign(&signed_text(&members));
+        let (chain, signature) = self.sign(&signed_text(REVOCATIONS, &members));
         SignedRevocations { members, chain, signature }
     }
 }
 
 impl Trust {
+    pub fn vouches_for(&self, signed: &SignedRoster) -> bool {
+        self.is_signed(&signed_text(ROSTER, &signed.roster), &signed.chain, &signed.signature)
+    }
+
     pub(crate) fn is_from_a_controller(&self, list: &SignedRevocations) -> bool {
-        self.verify(&list.chain).is_ok_and(|signer| {
+        self.is_signed(&signed_text(REVOCATIONS, &list.members), &list.chain, &list.signature)
+    }
+
+    fn is_signed(&self, text: &[u8], chain: &str, signature: &[u8]) -> bool {
+        self.verify(chain).is_ok_and(|signer| {
             let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, signer.key.der_bytes());
-            signer.identity.role == Role::Control
-                && key.verify(&signed_text(&list.members), &list.signature).is_ok()
+            signer.identity.role == Role::Control && key.verify(text, signature).is_ok()
         })
     }
 }
 
-/// Nothing that the same key signs in TLS begins like this.
-fn signed_text(members: &[Revocation]) -> Vec<u8> {
-    postcard::to_extend(members, b"Baton revokes\0".to_vec()).expect("it is plain data")
+fn signed_text(kind: &[u8], what: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(what, kind.to_vec()).expect("it is plain data")
 }

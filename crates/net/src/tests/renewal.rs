@@ -14,7 +14,13 @@ fn start_overdue(cluster: &Cluster, role: Role, name: &str) -> (Credentials, Mem
 }
 
 fn certificates(member: &Credentials, signer: &Authority, trusted: &[&Authority]) -> Certificates {
-    let chain = signer.sign(member.identity(), &member.certificate().key, &[], unix_s() + 3600);
+    let chain = signer.sign(
+        member.identity(),
+        &member.certificate().key,
+        Default::default(),
+        &[],
+        unix_s() + 3600,
+    );
     let trusted = trusted.iter().map(|authority| authority.trust().pem().to_owned()).collect();
     Certificates { chain: chain.unwrap(), trusted }
 }
@@ -89,7 +95,13 @@ fn a_renewal_that_would_do_harm_changes_nothing() {
     let good = certificates(&node, new, &[new, old]);
     node.renew(&good).unwrap();
 
-    let renamed = new.sign(&Identity::new(Role::Control, "n1"), &node.certificate().key, &[], 60);
+    let renamed = new.sign(
+        &Identity::new(Role::Control, "n1"),
+        &node.certificate().key,
+        Default::default(),
+        &[],
+        60,
+    );
     let renamed = Certificates { chain: renamed.unwrap(), ..good.clone() };
     let other_key = certificates(&Cluster::new().credentials(Role::Node, "n1"), new, &[new]);
     assert!(matches!(node.renew(&certificates(&node, old, &[old])), Err(PkiError::Stale)));

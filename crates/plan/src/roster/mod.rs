@@ -126,8 +126,13 @@ fn newest<'a>(
     held: &BTreeMap<NodeId, &'a Roster>,
     expel: &BTreeSet<NodeId>,
 ) -> Result<Option<&'a Roster>, Rivals> {
-    let incarnations = held.iter().map(|(node, it)| (!expel.contains(node), it.header.incarnation));
-    let Some((_, incarnation)) = incarnations.max() else { return Ok(None) };
+    // An empty catalog may have founded one with a new node, and that knows none of the others.
+    let known =
+        |roster: &Roster| roster.listings().filter(|it| held.contains_key(&it.node)).count();
+    let latest = held.iter().max_by_key(|(node, it)| {
+        (!expel.contains(node), it.header.incarnation.count, known(it), it.header.incarnation)
+    });
+    let Some(incarnation) = latest.map(|(_, it)| it.header.incarnation) else { return Ok(None) };
     let (ours, mut others): (BTreeMap<_, &Roster>, BTreeMap<_, &Roster>) =
         held.iter().partition(|(_, it)| it.header.incarnation == incarnation);
     let newest = ours.values().max_by_key(|it| (it.header.era, it.header.number));
@@ -136,5 +141,9 @@ fn newest<'a>(
     others.retain(|node, other| {
         !expel.contains(node) && stay.iter().any(|&it| other.expels_unknown_to(newest, it))
     });
-    if others.is_empty() { Ok(Some(newest)) } else { Err(Rivals(stay, others.into_keys().collect())) }
+    if others.is_empty() {
+        Ok(Some(newest))
+    } else {
+        Err(Rivals(stay, others.into_keys().collect()))
+    }
 }

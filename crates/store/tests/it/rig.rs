@@ -93,7 +93,8 @@ pub fn zero_entry(index: Index, blocks: Blocks) -> Entry {
 pub fn owned_state(writes: u64) -> State {
     let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
     let mut state = State::new(1 << 32, [1, 2, 3].map(founder));
-    let open = Record::Open { grant: GRANT, previous: None, session: SESSION };
+    let open =
+        Record::Open { grant: GRANT, previous: None, session: SESSION, serial: Default::default() };
     for (index, record) in (1..).zip([Record::Offer(GRANT), Record::Claim(GRANT), open]) {
         state.apply(&entry(index, record));
     }

@@ -88,7 +88,12 @@ impl Session {
 
 impl Disk {
     pub(super) fn send_open(&mut self, previous: Option<SessionId>) {
-        let record = Record::Open { grant: self.grant, previous, session: self.session.id };
+        let record = Record::Open {
+            grant: self.grant,
+            previous,
+            session: self.session.id,
+            serial: Default::default(),
+        };
         self.queue.post(Op::Commit(record), Errand::Open);
     }
 

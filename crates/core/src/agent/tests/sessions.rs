@@ -227,7 +227,7 @@ fn a_refusal_for_room_that_arrives_after_the_fence_leaves_no_doubt_either() {
 fn replace_session(story: &mut Story) -> Writer {
     let (grant, session) = (GRANT, SessionId(9));
     let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
-    match story.commit(1, &Record::Open { grant, previous, session }) {
+    match story.commit(1, &Record::Open { grant, previous, session, serial: Default::default() }) {
         Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. } => {
             Writer { grant, session, sequence: next_sequence }
         }
@@ -251,7 +251,15 @@ fn a_late_open_never_brings_back_a_session_whose_numbers_another_agent_has_used_
     story.serve_all();
     assert!(story.is_acknowledged(write));
 
-    story.commit(1, &Record::Open { grant: GRANT, previous, session: other.session });
+    story.commit(
+        1,
+        &Record::Open {
+            grant: GRANT,
+            previous,
+            session: other.session,
+            serial: Default::default(),
+        },
+    );
     let zero = Record::Zero { writer: other, blocks: Blocks { first: 0, count: 1 } };
     let Answer::Committed { outcome, .. } = story.commit(1, &zero) else { unreachable!() };
     assert!(matches!(outcome, Outcome::SessionIs(_)), "it came to {outcome:?}");

@@ -1,0 +1,92 @@
+//! Version 18 keeps an enrolment in three tables, and has no serials.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::roster::{Certified, Enrolment};
+use baton_proto::{Identity, Serial};
+use futures_util::future::try_join_all;
+
+use super::enrolments;
+use crate::catalog::rows::{Enrolled, Holding, ReplacedKey, Succession, member_key};
+use crate::catalog::{Catalog, Transaction};
+use crate::failure::Result;
+
+pub async fn load(
+    catalog: &Catalog,
+    transaction: &mut Transaction,
+    member: &Identity,
+) -> Result<Enrolment> {
+    let key = member_key(member);
+    // First, since this row goes as its earlier keys are replaced.
+    let succession = transaction.get::<Succession>(&key).await?;
+    let held = transaction.get::<Holding>(&key).await?.filter(|_| succession.is_none());
+    let replaced = catalog.all(&format!("{key}/")).await?;
+    let mut enrolment = gather(succession, replaced).remove(member).unwrap_or_default();
+    let held = held.map(|it| u128::from(it.key));
+    enrolment.keys.extend(held.filter(|key| !enrolment.replaced.contains(key)));
+    Ok(enrolment)
+}
+
+/// Only those that shut a key out, or are about to.
+pub async fn load_all(catalog: &Catalog) -> Result<BTreeMap<Identity, Enrolment>> {
+    Ok(gather(catalog.all::<Succession>("").await?, catalog.all("").await?))
+}
+
+fn gather(
+    successions: impl IntoIterator<Item = Succession>,
+    replaced: Vec<ReplacedKey>,
+) -> BTreeMap<Identity, Enrolment> {
+    let mut all = BTreeMap::<_, Enrolment>::new();
+    for Succession { member, key, earlier, .. } in successions {
+        let next = Some(Certified { key: key.into(), serial: Serial(0) });
+        let keys = earlier.into_iter().map(u128::from).collect();
+        all.insert(member, Enrolment { keys, next, ..Enrolment::default() });
+    }
+    for ReplacedKey { member, key } in replaced {
+        let (enrolment, key) = (all.entry(member).or_default(), u128::from(key));
+        // A row from a backup may name a key that has been replaced since.
+        enrolment.next.take_if(|next| next.key == key);
+        enrolment.keys.remove(&key);
+        enrolment.replaced.insert(key);
+    }
+    all
+}
+
+/// The caller writes the [`Holding`].
+pub fn store(transaction: &mut Transaction, member: &Identity, enrolment: Enrolment) {
+    for key in enrolment.replaced {
+        transaction.put(&ReplacedKey { member: member.clone(), key: key.into() });
+    }
+    let next = enrolment.next.map(|next| next.key);
+    let earlier = enrolment.keys.into_iter().filter(|&key| next.is_some_and(|next| next != key));
+    let succession = Succession {
+        member: member.clone(),
+        key: next.unwrap_or_default().into(),
+        earlier: earlier.map(Into::into).collect(),
+        has_connected: false,
+        lacks_one: false,
+    };
+    match succession.earlier.is_empty() {
+        true => transaction.delete(&succession),
+        false => transaction.put(&succession),
+    }
+}
+
+/// Gives each member a row of the present kind, once the cluster has been finalised.
+pub async fn convert(catalog: &Catalog) -> Result<()> {
+    let holders = catalog.all::<Holding>("").await?.into_iter().map(|it| it.member);
+    let members = BTreeSet::from_iter(holders.chain(load_all(catalog).await?.into_keys()));
+    let convert = async |member: &Identity| -> Result<()> {
+        let mut transaction = catalog.transaction();
+        if transaction.get::<Enrolled>(&member_key(member)).await?.is_none() {
+            let enrolment = load(catalog, &mut transaction, member).await?;
+            enrolments::store(&mut transaction, member, enrolment).await?;
+            transaction.commit().await?;
+        }
+        Ok(())
+    };
+    for some in Vec::from_iter(members).chunks(super::RECORDED_AT_ONCE) {
+        try_join_all(some.iter().map(convert).collect::<Vec<_>>()).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,174 @@
+//! Turns the catalog's rows of members into signed rosters, and has the nodes confirm each.
+//!
+//! Calls change only the rows. Any controller then numbers a roster of them, in the [`RosterHead`].
+//! So the changes that come while one is under way make one roster together.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_plan::roster as plan;
+use baton_proto::NodeId;
+use baton_proto::admin::{AdminMessage, Command, Done};
+use baton_proto::roster::{Header, Roster, RosterCommand, SignedRoster};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::{Links, Machine, v18};
+use crate::catalog::Catalog;
+use crate::catalog::rows::{RosterHead, RosterVersion};
+use crate::failure::{CONTENDED, Failure, Result};
+
+/// How long nodes are given to save a roster. After that another controller may take it over.
+pub const SAVING_TIME: Duration = Duration::from_secs(2);
+/// How soon to look again at what another is about to finish.
+pub const PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Publisher {
+    catalog: Catalog,
+    links: Arc<Links>,
+    /// What this controller's machines have been told.
+    told: Mutex<Option<Arc<Edition>>>,
+    /// The latest roster that was found under way, and until when it is left to its proposer.
+    under_way: Mutex<Option<(Header, Instant)>>,
+}
+
+/// A roster as it is sent.
+pub struct Edition {
+    whole: Box<SignedRoster>,
+    shut_outs: Box<SignedRoster>,
+}
+
+impl Publisher {
+    pub fn new(catalog: Catalog, links: Arc<Links>) -> Self {
+        Self { catalog, links, told: Mutex::default(), under_way: Mutex::default() }
+    }
+
+    /// Succeeds if a roster of these rows is confirmed.
+    pub async fn publish(&self, rows: &super::Roster) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(mut head) = transaction.get::<RosterHead>("").await? else {
+            v18::found_roster(&self.catalog, transaction).await?;
+            return Err(CONTENDED);
+        };
+        // Then the rows are of one moment, and no older than those of the head.
+        if self.catalog.get::<RosterVersion>("").await? != rows.version {
+            return Err(CONTENDED);
+        }
+        let is_anothers = !head.is_confirmed && self.is_left_to_another(&head.header);
+        if head.of != rows.version {
+            if is_anothers {
+                return Err(CONTENDED);
+            }
+            let Roster { header, .. } =
+                plan::propose(&head.header, &head.nodes, rows.entries(), rand::random());
+            head = RosterHead { header, of: rows.version, is_confirmed: false, ..head };
+            transaction.put(&head);
+            transaction.commit().await?;
+            *self.under_way.lock() = Some((head.header.clone(), Instant::now()));
+        }
+        let edition = self.announce(&head.header, rows);
+        if head.is_confirmed {
+            return Ok(());
+        } else if is_anothers {
+            return Err(CONTENDED);
+        }
+        edition.confirm(&self.links).await?;
+        let nodes = edition.whole.roster.nodes();
+        if nodes != head.nodes {
+            // That also calls for one more roster, which no longer needs the nodes of before.
+            transaction.put(&RosterVersion(rand::random()));
+        }
+        transaction.put(&RosterHead { is_confirmed: true, nodes, ..head });
+        Ok(transaction.commit().await?)
+    }
+
+    /// If there is no roster yet, the machine is welcomed with the first.
+    pub fn welcome(&self, machine: Machine) {
+        if let Some(edition) = &*self.told.lock() {
+            edition.tell(&self.links, &[machine], None);
+        }
+    }
+
+    /// The catalog may have been rebuilt.
+    pub fn start_afresh(&self) {
+        *self.told.lock() = None;
+    }
+
+    fn is_left_to_another(&self, header: &Header) -> bool {
+        let mut under_way = self.under_way.lock();
+        under_way.take_if(|(seen, _)| seen != header);
+        let first_seen = || (header.clone(), Instant::now() + SAVING_TIME);
+        under_way.get_or_insert_with(first_seen).1 > Instant::now()
+    }
+
+    /// A roster is in force at once. It is signed anew whenever this controller's certificate is.
+    fn announce(&self, header: &Header, rows: &super::Roster) -> Arc<Edition> {
+        let (mut told, chain) = (self.told.lock(), self.links.credentials().certificates().chain);
+        let is_it =
+            |it: &&Arc<Edition>| it.whole.roster.header == *header && it.whole.chain == chain;
+        if let Some(edition) = told.as_ref().filter(is_it) {
+            return edition.clone();
+        }
+        let roster = Roster { header: header.clone(), members: rows.entries() };
+        let edition = Edition::new(&self.links, roster);
+        edition.tell(&self.links, &self.links.machines(), told.as_deref());
+        told.insert(edition.into()).clone()
+    }
+}
+
+impl Edition {
+    pub fn new(links: &Links, roster: Roster) -> Self {
+        let sign = |roster| Box::new(links.credentials().sign_roster(roster));
+        Self { shut_outs: sign(roster.shut_outs()), whole: sign(roster) }
+    }
+
+    /// Has enough nodes flush it, through whichever gateways they have.
+    pub async fn confirm(&self, links: &Links) -> Result<()> {
+        let (roster, mut reached) = (&self.whole.roster, links.nodes());
+        let mut voters = roster.nodes();
+        voters.extend(roster.header.before.iter().flatten());
+        reached.retain(|node, _| voters.contains(node));
+        let save = async |(node, party): (NodeId, _)| {
+            let (whole, shut_outs) = (self.whole.clone(), self.shut_outs.clone());
+            let command = Command::Roster(RosterCommand::Save { whole, shut_outs });
+            (node, links.command(party, command).await)
+        };
+        let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(save));
+        let enough = async {
+            let mut saved = BTreeSet::new();
+            while !plan::is_confirmed(roster, &saved) {
+                match asked.next().await.ok_or(Failure::Unconfirmed)? {
+                    (node, Some(Ok(Done::Saved(true)))) => _ = saved.insert(node),
+                    (node, Some(Ok(_))) => return Err(Failure::Superseded(name(roster, node))),
+                    _ => {}
+                }
+            }
+            Ok(())
+        };
+        timeout(SAVING_TIME, enough).await.unwrap_or(Err(Failure::Unconfirmed))
+    }
+
+    fn tell(&self, links: &Links, machines: &[Machine], since: Option<&Self>) {
+        let nodes = self.whole.roster.nodes();
+        let is_news = since.is_none_or(|it| {
+            (&it.shut_outs.roster, &it.shut_outs.chain)
+                != (&self.shut_outs.roster, &self.shut_outs.chain)
+        });
+        for &machine in machines {
+            if is_news {
+                links.tell_machine(machine, AdminMessage::ShutOuts(self.shut_outs.clone()));
+                links.tell_machine(machine, AdminMessage::Welcomed);
+            }
+            if matches!(machine, Machine::Node(node) if nodes.contains(&node)) {
+                links.tell_machine(machine, AdminMessage::Roster(self.whole.clone()));
+            }
+        }
+    }
+}
+
+pub fn name(roster: &Roster, node: NodeId) -> String {
+    roster.node(node).map_or_else(|| node.to_string(), |it| it.listing.node_name.clone())
+}
