@@ -19,6 +19,7 @@ mod fleet;
 mod guest;
 mod host;
 mod layout;
+pub mod membership;
 mod network;
 mod node;
 mod recorder;

@@ -128,8 +128,7 @@ impl Edition {
     /// Has enough nodes flush it, through whichever gateways they have.
     pub async fn confirm(&self, links: &Links) -> Result<()> {
         let (roster, mut reached) = (&self.whole.roster, links.nodes());
-        let mut voters = roster.nodes();
-        voters.extend(roster.header.before.iter().flatten());
+        let voters = plan::voters(roster);
         reached.retain(|node, _| voters.contains(node));
         let save = async |(node, party): (NodeId, _)| {
             let (whole, shut_outs) = (self.whole.clone(), self.shut_outs.clone());

@@ -29,6 +29,11 @@ pub fn propose(
     roster
 }
 
+/// The nodes that can help to confirm it.
+pub fn voters(roster: &Roster) -> BTreeSet<NodeId> {
+    roster.header.before.iter().flatten().copied().chain(roster.nodes()).collect()
+}
+
 /// Whether a change may be answered, once these nodes have flushed its roster: a majority, both
 /// before and after it. Where it expels too many for that, it needs all who are left.
 pub fn is_confirmed(roster: &Roster, saved: &BTreeSet<NodeId>) -> bool {

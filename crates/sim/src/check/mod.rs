@@ -49,6 +49,8 @@ pub enum Promise {
     Agreement,
     /// No salvage takes a part-built copy unasked, erases the last good one, or hides its losses.
     SafeSalvage,
+    /// No loss of the catalog undoes a change of members that was confirmed.
+    LastingMembers,
     BoundedMemory,
     NoPanic,
 }

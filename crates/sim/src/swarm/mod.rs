@@ -96,7 +96,10 @@ pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
 }
 
 pub fn run_in(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Tally> {
-    let run = AssertUnwindSafe(|| Swarm::new(clusters, seed, trace)?.run());
+    let run = AssertUnwindSafe(|| {
+        crate::membership::run(seed)?;
+        Swarm::new(clusters, seed, trace)?.run()
+    });
     catch_unwind(run).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
         let detail = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
