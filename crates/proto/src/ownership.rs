@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::FORMER_MAX;
 use crate::planted::Bug;
-use crate::{HeldOffer, Hold, HoldReport, OwnerOnOffer};
 use crate::{Generation, HostId, Outcome, Serial, SessionId, Since, Writer};
+use crate::{HeldOffer, Hold, HoldReport, OwnerOnOffer};
 
 /// A generation, and the one host that it is bound to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -216,13 +216,17 @@ fn ask_to_join(token: &JoinToken, role: Role, key: &Key) -> Result<baton_api::Jo
     let client = Client::with_tls(&apis, "", baton_net::trusting_only(authority));
     let (name, secret) = (token.name.clone(), token.secret.clone());
     let join = baton_api::Join { role: role.into(), name, secret, request: key.request()? };
-    let (runtime, start) = (remote::runtime()?, Instant::now());
+    let (runtime, start, mut said) = (remote::runtime()?, Instant::now(), String::new());
     loop {
         match runtime.block_on(client.join(&join)) {
             // Only a controller that has answered is waited for, and not a wrong address.
             Err(baton_api::Error::Api(error))
                 if error.retryable && start.elapsed() < START_PATIENCE =>
             {
+                if error.message != said {
+                    eprintln!("waiting: {}", error.message);
+                    said = error.message;
+                }
                 std::thread::sleep(Duration::from_secs(1));
             }
             result => return result.map_err(|error| remote::explain(&apis, error.into())),

@@ -9,16 +9,16 @@ use serde_json::{Value, json};
 
 use crate::harness::{Answer, Api, TestCluster, temporary_folder, wait_until};
 
-fn invite(cluster: &TestCluster, body: Value) -> JoinToken {
+pub fn invite(cluster: &TestCluster, body: Value) -> JoinToken {
     cluster.api.post("invitations", body).ok::<Invitation>().token.parse().unwrap()
 }
 
-fn new_key() -> Key {
+pub fn new_key() -> Key {
     Key::open(temporary_folder().path()).unwrap()
 }
 
 /// As a stranger, with no API token.
-fn join(cluster: &TestCluster, role: &str, name: &str, secret: &str, request: &str) -> Answer {
+pub fn join(cluster: &TestCluster, role: &str, name: &str, secret: &str, request: &str) -> Answer {
     let body = json!({ "role": role, "name": name, "secret": secret, "request": request });
     Api::new(&cluster.manifest().api, "").post("joins", body)
 }

@@ -9,6 +9,8 @@ use baton_api::{CatalogState, Node, Status};
 use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use baton_net::{Credentials, Directory};
+use baton_proto::admin::Done;
+use baton_proto::roster::RosterCommand;
 use serde_json::{Value, json};
 
 use crate::control_edges::{kill, nodes_of, revive};
@@ -19,14 +21,14 @@ use crate::harness::{
 };
 
 /// The new machine.
-struct Successor {
-    root: PathBuf,
+pub struct Successor {
+    pub root: PathBuf,
     role: Role,
     address: String,
 }
 
 impl Successor {
-    fn join(cluster: &TestCluster, name: &str) -> Self {
+    pub fn join(cluster: &TestCluster, name: &str) -> Self {
         let (old, root) = (cluster.process(name), cluster.dir().join("new"));
         let [a, b, c, _] = old.entry().address.octets();
         let new = Self { root, role: old.role(), address: format!("{a}.{b}.{c}.150") };
@@ -44,13 +46,13 @@ impl Successor {
         self.root.join(format!("etc/baton/{}.toml", self.role))
     }
 
-    fn start(&self) -> Background {
+    pub fn start(&self) -> Background {
         let mut command = Background::command(&format!("{BATON} {} run --config", self.role));
         Background::spawn(command.arg(self.config()).stderr(Stdio::inherit()))
     }
 }
 
-fn join_again(cluster: &TestCluster, name: &str, root: &Path, address: &str) {
+pub fn join_again(cluster: &TestCluster, name: &str, root: &Path, address: &str) {
     let role = cluster.process(name).role();
     let command = cluster.baton(&format!("invite {name} --as {role} --again")).ok();
     let options = if role == Role::Node { "--rack r1 --cores 1" } else { "" };
@@ -58,12 +60,12 @@ fn join_again(cluster: &TestCluster, name: &str, root: &Path, address: &str) {
     Ran::from(baton(&words).arg("--root").arg(root)).ok();
 }
 
-fn log(cluster: &TestCluster, name: &str) -> String {
+pub fn log(cluster: &TestCluster, name: &str) -> String {
     fs::read_to_string(cluster.process(name).log()).unwrap()
 }
 
 /// Switches the old machine on, until each of these has turned it away.
-fn assert_refused(cluster: &TestCluster, old: &str, by: &[&str]) {
+pub fn assert_refused(cluster: &TestCluster, old: &str, by: &[&str]) {
     let refusals = |name: &&str| log(cluster, name).matches("refused it: the key has").count();
     let before: Vec<_> = by.iter().map(refusals).collect();
     cluster.process(old).start().unwrap();
@@ -80,7 +82,7 @@ fn rebuild(cluster: &TestCluster) {
     wait_until("it was rebuilt", || cluster.api.post("catalog/rebuild", Value::Null).status == 200);
 }
 
-fn wait_for_export(cluster: &TestCluster, root: &Path) -> String {
+pub fn wait_for_export(cluster: &TestCluster, root: &Path) -> String {
     let name = |it: fs::DirEntry| {
         Some(it.path()).filter(|it| it.extension().is_some_and(|it| it == "sock"))
     };
@@ -143,12 +145,10 @@ fn a_replaced_node_stays_out_after_a_restore_and_can_have_its_name_back_with_a_n
     cluster.baton("cert replace-authority --timeout 40").ok();
 
     drop(running);
-    let (root, folder) = (cluster.dir().join("old"), cluster.dir().join("credentials/n1"));
-    fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();
-    std::os::unix::fs::symlink(&folder, root.join("var/lib/baton/credentials/node")).unwrap();
+    let folder = cluster.dir().join("credentials/n1");
     let key = || Credentials::load(&folder).unwrap().certificate().key;
     let (shut_out, address) = (key(), cluster.process("n1").entry().address.to_string());
-    join_again(&cluster, "n1", &root, &address);
+    join_again_in_place(&cluster, "n1");
     assert_ne!(key(), shut_out);
     cluster.revive("n1");
     wait_for_node_at(&cluster, &address);
@@ -183,16 +183,31 @@ fn replace_a_host_whose_key_was_lost(cluster: &TestCluster) -> Successor {
     new
 }
 
-/// Returns the old machine's export. Everything is off afterwards.
-fn replace_a_host_while_only_n3_is_up(cluster: &TestCluster) -> String {
-    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+/// Whether the roster on the node's disk shuts anyone out.
+fn has_saved_a_shut_out(cluster: &TestCluster, node: &str) -> bool {
+    let saved = Directory::open(cluster.process(node).entry().data.join("directory"));
+    let Ok(Done::Register(register)) = saved.obey(RosterCommand::Show) else { unreachable!() };
+    register.held.is_some_and(|it| !it.roster.shut_outs().members.is_empty())
+}
+
+/// The new machine first connects while only n3 is up. Everything is off afterwards.
+fn replace_a_host_while_only_n3_is_up(cluster: &TestCluster) {
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
     cluster.api.wait_healthy("disk");
+    let new = Successor::join(cluster, "h1");
     kill(cluster, &["h1", "n1", "n2"]);
-    let _running = Successor::join(cluster, "h1").start();
-    let saved = cluster.process("n3").entry().data.join("directory");
-    wait_until("n3 had saved it", || !Directory::open(&saved).recollect().replaced.is_empty());
+    let _running = new.start();
+    wait_until("n3 had saved it", || has_saved_a_shut_out(cluster, "n3"));
     kill(cluster, &["n3", "c1"]);
-    uri
+}
+
+/// With the credentials that the cluster's own process of that name uses.
+pub fn join_again_in_place(cluster: &TestCluster, name: &str) {
+    let (process, root) = (cluster.process(name), cluster.dir().join(format!("old-{name}")));
+    let link = root.join(format!("var/lib/baton/credentials/{}", process.role()));
+    fs::create_dir_all(link.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(cluster.dir().join("credentials").join(name), link).unwrap();
+    join_again(cluster, name, &root, &process.entry().address.to_string());
 }
 
 fn rebuild_without_n3(cluster: &TestCluster) {
@@ -203,7 +218,6 @@ fn rebuild_without_n3(cluster: &TestCluster) {
 
 #[test]
 fn a_key_that_was_lost_with_the_catalog_is_shut_out_when_it_shows_itself() {
-    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
     let cluster = TestCluster::start();
     replace_a_host_whose_key_was_lost(&cluster);
     assert_old_host_stays_out(&cluster);
@@ -218,7 +232,7 @@ fn a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog() {
     let mut issue = baton("cert issue host h1 --authority");
     Ran::from(issue.arg(cluster.dir().join("credentials/c1")).arg("--out").arg(folder)).ok();
     let _running = new.start();
-    let is_shut_out = || log(&cluster, "c1").contains("shut out a key");
+    let is_shut_out = || log(&cluster, "c1").contains("refused it: the key has");
     wait_until("it had connected", || is_shut_out() || has_shown_another_key(&cluster));
     assert!(!is_shut_out());
     let uri = &cluster.api.vm("next", "h1", &["next"], GIB).exports["next"];
@@ -227,27 +241,32 @@ fn a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog() {
 }
 
 #[test]
-fn a_shut_out_that_a_rebuild_has_missed_is_back_with_the_node_that_knows_of_it() {
+fn a_shut_out_that_only_one_node_has_heard_of_outlasts_a_rebuild() {
     let cluster = TestCluster::start();
     replace_a_host_while_only_n3_is_up(&cluster);
-    rebuild_without_n3(&cluster);
-    cluster.revive("n3");
+    cluster.process("c1").empty_data().unwrap();
+    revive(&cluster, &["c1", "n1", "n2", "n3"]);
     rebuild(&cluster);
     assert_old_host_stays_out(&cluster);
 }
 
 #[test]
-fn a_shut_out_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild() {
-    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
+fn a_shut_out_outlasts_a_rebuild_without_one_of_the_nodes_that_confirmed_it() {
     let cluster = TestCluster::start();
-    replace_a_host_while_only_n3_is_up(&cluster);
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.api.wait_healthy("disk");
+    kill(&cluster, &["h1", "n1"]);
+    let new = Successor::join(&cluster, "h1");
+    let running = new.start();
+    wait_until("n2 had saved it", || has_saved_a_shut_out(&cluster, "n2"));
+    drop(running);
+    kill(&cluster, &["n2", "n3", "c1"]);
     rebuild_without_n3(&cluster);
     assert_old_host_stays_out(&cluster);
 }
 
 #[test]
 fn a_join_that_the_catalog_has_lost_still_shuts_the_old_key_out() {
-    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
     let cluster = TestCluster::start();
     cluster.api.vm("vm", "h1", &["disk"], GIB);
     kill(&cluster, &["h1"]);
@@ -262,9 +281,18 @@ fn a_join_that_the_catalog_has_lost_still_shuts_the_old_key_out() {
 
 #[test]
 fn nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host() {
-    baton_known_bug::known_bug!("W66" fails with "the old machine is let in");
     let cluster = TestCluster::start();
-    let uri = replace_a_host_while_only_n3_is_up(&cluster);
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    kill(&cluster, &["h1"]);
+    let rosters = ["n1", "n2"].map(|name| cluster.process(name).entry().data.join("directory"));
+    let stale = rosters.each_ref().map(|path| fs::read(path).unwrap());
+    let new = Successor::join(&cluster, "h1");
+    let running = new.start();
+    Client::connect(&wait_for_export(&cluster, &new.root)).unwrap().write(0, &[2; 4096]).unwrap();
+    drop(running);
+    kill(&cluster, &["c1", "n1", "n2", "n3"]);
+    // As in a larger cluster, whose other nodes have confirmed the change.
+    rosters.iter().zip(stale).for_each(|(path, stale)| fs::write(path, stale).unwrap());
     ["n1", "n2", "h1"].iter().for_each(|name| cluster.process(name).start().unwrap());
     wait_until("it had its export", || Client::connect(&uri).is_ok());
     let write = thread::spawn(move || Client::connect(&uri).unwrap().write(0, &[1; 4096]));
@@ -295,11 +323,7 @@ fn a_join_that_is_abandoned_shuts_nobody_out_and_is_shut_out_by_the_next() {
     }
     wait_until("the old machine was named", || has_shown_another_key(&cluster));
 
-    let root = cluster.dir().join("old");
-    fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();
-    let folder = cluster.dir().join("credentials/h1");
-    std::os::unix::fs::symlink(folder, root.join("var/lib/baton/credentials/host")).unwrap();
-    join_again(&cluster, "h1", &root, &cluster.process("h1").entry().address.to_string());
+    join_again_in_place(&cluster, "h1");
     wait_until("a key was shut out", || log(&cluster, "c1").contains("shut out a key"));
     let _late = abandoned.start();
     wait_until("it was refused", || log(&cluster, "c1").contains("refused it: the key has"));
@@ -325,9 +349,7 @@ fn a_replaced_controller_stops_and_its_successor_serves() {
     fs::write(new.config(), config.to_string()).unwrap();
     join_again(&cluster, "c3", &new.root, &new.address);
     let running = new.start();
-    wait_until("a key was shut out", || {
-        etcd.control("get --from-key --keys-only !").contains("replaced-keys")
-    });
+    wait_until("a key was shut out", || has_saved_a_shut_out(&cluster, "n1"));
     drop(running);
 
     old.start().unwrap();
@@ -375,8 +397,8 @@ fn salvage_after_replacing(name: &str) {
     let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
     Client::connect(uri).unwrap().write(0, &[1; 4096]).unwrap();
     cluster.api.wait_healthy("disk");
-    ["n1", "n2", "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
     let new = Successor::join(&cluster, name);
+    ["n1", "n2", "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
     let _running = new.start();
     wait_until("a key was shut out", || log(&cluster, "c1").contains("shut out a key"));
     if new.role == Role::Node {
@@ -399,23 +421,21 @@ fn a_salvage_does_not_take_a_hosts_successor_for_the_machine_that_may_be_running
 
 #[test]
 fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_light() {
-    baton_known_bug::known_bug!("H58" fails with "the rightful machine is shut out");
     let cluster = TestCluster::start();
     replace_a_host_while_only_n3_is_up(&cluster);
     rebuild_without_n3(&cluster);
-    let root = cluster.dir().join("old");
-    fs::create_dir_all(root.join("var/lib/baton/credentials")).unwrap();
-    let folder = cluster.dir().join("credentials/h1");
-    std::os::unix::fs::symlink(folder, root.join("var/lib/baton/credentials/host")).unwrap();
-    join_again(&cluster, "h1", &root, &cluster.process("h1").entry().address.to_string());
+    join_again_in_place(&cluster, "h1");
 
-    cluster.revive("n3");
-    rebuild(&cluster);
+    cluster.process("n3").start().unwrap();
     cluster.process("h1").start().unwrap();
     let is_up = || cluster.api.get("hosts/h1").body["up"] == true;
     let is_refused = || log(&cluster, "c1").contains("refused it: the key has");
     wait_until("it had dialled", || is_up() || is_refused());
     assert!(!is_refused(), "the rightful machine is shut out");
+    let uri = &cluster.api.get("attachments/vm").ok::<baton_api::Attachment>().exports["disk"];
+    let load = Load::start(uri);
+    load.wait_for_writes(50);
+    load.stop().assert_on(uri);
 }
 
 #[test]
@@ -433,8 +453,8 @@ fn a_salvage_takes_no_successor_for_a_node_that_the_volume_is_moving_from() {
     post(&spare.url("/faults/disk-delay?ms=900"));
     api.post(&format!("nodes/{leaves}/remove"), Value::Null).ok::<Node>();
     wait_until("the move had begun", || api.volume("disk").replicas.len() > 3);
-    [&cut_off, &leaves, "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
     let new = Successor::join(&cluster, &leaves);
+    [&cut_off, &leaves, "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
     let _running = new.start();
     wait_until("its successor was up", || {
         let node = api.get(&format!("nodes/{leaves}")).ok::<Node>();

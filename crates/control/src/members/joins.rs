@@ -115,7 +115,7 @@ impl Applicant {
                 report.replicas == 0 && expelled.shards.values().all(|it| it.disk != report.disk)
             };
             if !reports.iter().all(is_empty)
-                || !registrar.promote_in(&mut transaction, identity).await?
+                || registrar.promote_in(&mut transaction, identity).await?.is_none()
             {
                 return Err(Failure::Expelled(node.name));
             }

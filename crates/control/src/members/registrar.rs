@@ -1,11 +1,14 @@
 //! Keeps this controller's [`Roster`] up to date, and passes the news on to its machines.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::NodeMode;
+use baton_net::Fingerprint;
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
+use baton_proto::roster::Enrolment;
 use baton_proto::{HostId, Identity, Party, Role, Version};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -67,8 +70,13 @@ impl Registrar {
 
     /// Shuts out a name's earlier machines, if the one that has last joined has connected.
     pub async fn promote(&self, member: &Identity) -> Result<()> {
-        let next = self.fleet.roster().enrolments.get(member).and_then(|it| it.next);
-        if !next.is_some_and(|next| self.links.keys_of(member).contains(&next.key)) {
+        if !self
+            .fleet
+            .roster()
+            .enrolments
+            .get(member)
+            .is_some_and(|it| self.has_connected(member, it))
+        {
             return Ok(());
         }
         let mut transaction = self.catalog.transaction();
@@ -76,26 +84,32 @@ impl Registrar {
             transaction.get::<Node>(&member.name).await?.filter(|_| member.role == Role::Node);
         let is_expelled = node.is_some_and(|it| it.mode == NodeMode::Removed)
             && enrolments::has_roster(&mut transaction).await?;
-        if !is_expelled && self.promote_in(&mut transaction, member).await? {
+        if !is_expelled && let Some(former) = self.promote_in(&mut transaction, member).await? {
             self.commit(transaction).await?;
-            tracing::info!(target: "audit", %member, "shut out a key, if it had another");
+            for key in former.into_iter().map(Fingerprint::from) {
+                tracing::info!(target: "audit", %member, %key, "shut out a key");
+            }
         }
         Ok(())
     }
 
-    /// Returns whether there is such a machine.
+    /// Returns the keys that this shuts out, if there is such a machine.
     pub async fn promote_in(
         &self,
         transaction: &mut Transaction,
         member: &Identity,
-    ) -> Result<bool> {
+    ) -> Result<Option<BTreeSet<u128>>> {
         let mut enrolment = enrolments::load(&self.catalog, transaction, member).await?;
-        let is_due = enrolment.next.is_some_and(|it| self.links.keys_of(member).contains(&it.key));
-        if is_due {
-            enrolment.promote();
-            enrolments::store(transaction, member, enrolment).await?;
+        if !self.has_connected(member, &enrolment) {
+            return Ok(None);
         }
-        Ok(is_due)
+        let former = enrolment.promote();
+        enrolments::store(transaction, member, enrolment).await?;
+        Ok(Some(former))
+    }
+
+    fn has_connected(&self, member: &Identity, enrolment: &Enrolment) -> bool {
+        enrolment.next.is_some_and(|next| self.links.keys_of(member).contains(&next.key))
     }
 
     /// Has the nodes confirm each change, for ever.

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::NodeMode;
-use baton_plan::rebuild;
-use baton_proto::admin::{AdminMessage, Recollection};
+use baton_proto::admin::AdminMessage;
 use baton_proto::roster::{self, Enrolment, Entry, MemberState};
 use baton_proto::{HostId, Identity, NodeId, RackId, Role, Salvaged, ShardId, VolumeId};
 
@@ -95,10 +94,10 @@ impl Roster {
         self.confirmed.as_ref().is_none_or(|nodes| nodes.contains(&node))
     }
 
-    /// Whether the node is removed or revoked, and no loss of the catalog could undo that.
+    /// Whether the node is removed, revoked or unknown, and no loss of the catalog could undo that.
     pub fn is_expelled(&self, id: NodeId) -> bool {
         let is_out = |node: &Node| node.mode == NodeMode::Removed || self.is_revoked(node);
-        self.nodes.get(&id).is_some_and(is_out)
+        self.nodes.get(&id).is_none_or(is_out)
             && self.confirmed.as_ref().is_none_or(|nodes| !nodes.contains(&id))
     }
 
@@ -126,23 +125,9 @@ impl Roster {
         self.revoked.contains(&Identity::new(Role::Node, &node.name))
     }
 
-    pub fn is_expelled(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_none_or(|it| it.mode == NodeMode::Removed || self.is_revoked(it))
-    }
-
     /// The nodes that have not been removed.
     pub fn nodes_in_use(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|node| node.mode != NodeMode::Removed)
-    }
-
-    /// Whether a rebuild of the catalog that is called complete must hear one of these nodes.
-    pub fn would_rebuild_hear(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
-        let revoked = self.revoked.iter().cloned().collect();
-        // The disks of a node that is being removed are about to go.
-        let keepers = nodes.filter(|id| self.nodes.get(id).is_some_and(Node::is_staying)).collect();
-        let nodes = self.nodes.values().map(Node::listing).collect();
-        let cluster = Recollection { nodes, revoked, ..Recollection::default() };
-        !rebuild::Roster::could_do_without(cluster, &keepers)
     }
 
     /// What a member that knows `old` has yet to be told.

@@ -1,0 +1,91 @@
+//! Changes of members wait for a majority of the nodes, and a node that is removed stays out.
+
+use baton_api::{Joined, Node, NodeMode, Status};
+use baton_local::Shape;
+use serde_json::{Value, json};
+
+use crate::control_edges::kill;
+use crate::half_done::{lose_catalog, rebuild};
+use crate::harness::{GIB, Load, TestCluster, wait_until};
+use crate::joining::{invite, join, new_key};
+use crate::replaced_machines::{join_again_in_place, log};
+
+fn node(cluster: &TestCluster, name: &str) -> Node {
+    cluster.api.get(&format!("nodes/{name}")).ok()
+}
+
+fn assert_expelled(cluster: &TestCluster, name: &str) {
+    let refusals = || log(cluster, name).matches("the node has been expelled").count();
+    kill(cluster, &[name]);
+    let before = refusals();
+    cluster.process(name).start().unwrap();
+    wait_until("it was refused", || refusals() > before);
+    assert_eq!(node(cluster, name).mode, NodeMode::Removed);
+}
+
+#[test]
+fn a_join_is_answered_only_once_most_nodes_have_it_and_then_outlasts_the_catalog() {
+    let cluster = TestCluster::start();
+    let secret = &invite(&cluster, json!({ "name": "m7", "roles": ["host"] })).secret;
+    let request = &new_key().request().unwrap();
+    kill(&cluster, &["n1", "n2"]);
+    let body = json!({ "role": "host", "name": "m7", "secret": secret, "request": request });
+    cluster.api.send("POST", "joins", &body.to_string()).refused(503, "no majority");
+    cluster.revive("n1");
+    join(&cluster, "host", "m7", secret, request).ok::<Joined>();
+
+    lose_catalog(&cluster);
+    cluster.revive("n2");
+    rebuild(&cluster);
+    cluster.baton("invite m7 --as host").failed(4, "--again");
+}
+
+#[test]
+fn members_can_join_again_once_a_lost_majority_has_been_revoked() {
+    let cluster = TestCluster::start();
+    kill(&cluster, &["n1", "n2"]);
+    cluster.baton("cert revoke node n1 --retry-for 0").failed(7, "no majority");
+    cluster.baton("cert revoke node n2").ok();
+    let secret = &invite(&cluster, json!({ "name": "m7", "roles": ["node"] })).secret;
+    join(&cluster, "node", "m7", secret, &new_key().request().unwrap()).ok::<Joined>();
+
+    // They are most of the nodes that answer, and have heard of none of that.
+    lose_catalog(&cluster);
+    ["n1", "n2"].iter().for_each(|name| cluster.revive(name));
+    rebuild(&cluster);
+    let revoked = cluster.baton("cert revoked").ok();
+    assert!(revoked.contains("n1") && revoked.contains("n2"), "{revoked}");
+}
+
+#[test]
+fn a_removed_node_is_expelled_and_comes_back_only_by_joining_with_empty_disks() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB / 16).exports["disk"];
+    let load = Load::start(uri);
+    cluster.api.wait_healthy("disk");
+    let name = &cluster.api.volume("disk").replicas[0].node;
+    cluster.baton(&format!("node remove {name}")).ok();
+    assert_expelled(&cluster, name);
+    cluster.api.post(&format!("nodes/{name}/undrain"), Value::Null).refused(409, "join anew");
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    assert_expelled(&cluster, name);
+
+    kill(&cluster, &[name]);
+    join_again_in_place(&cluster, name);
+    cluster.revive(name);
+    wait_until("it was turned away", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.message.contains("empty its data folder"))
+    });
+    assert_eq!(node(&cluster, name).mode, NodeMode::Removed);
+
+    kill(&cluster, &[name]);
+    cluster.process(name).empty_data().unwrap();
+    cluster.revive(name);
+    wait_until("it was back", || node(&cluster, name).mode == NodeMode::Active);
+    let other = &cluster.api.volume("disk").replicas[0].node;
+    cluster.baton(&format!("node remove {other}")).ok();
+    cluster.api.wait_healthy("disk");
+    load.stop().assert_on(uri);
+}
