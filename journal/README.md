@@ -21,6 +21,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
+- [Held offers](held-offers.md): a destination writes only once its source has let go.
 - [A confirmed switch is saved](confirmed-switch.md), so that a restarted agent's disks wait for no sibling.
 - [A host's timers](host-timers.md): one estimator for each path, early pings, and paths that race.
 - [Whole-VM snapshots](whole-vm-snapshots.md): a marker in each disk's writes, and the logs as the judge.

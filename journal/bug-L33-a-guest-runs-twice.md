@@ -1,6 +1,6 @@
 # L33: the recipes let a guest run twice, and its older copy overwrote synced writes
 
-**Fixed for QEMU's recipe and the script for libvirt. Open under Nova.**
+**Fixed. [Held offers](held-offers.md) have replaced the hold that is told of here, and ended what was left under Nova.**
 
 ## How it showed
 

@@ -921,3 +921,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | `the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are` | Nothing. It expected `<main class="">`, for a page that is neither hidden nor dimmed. Stale content is now hidden, and the class is gone. | It expects `<main>`, with no `hidden`. | |
 | `an_image_leads_to_no_file_or_address_but_a_backups_own_chain` | Its good chain ended in a file that was labelled as building on another, and had no backing file. That is an incremental backup cut off from its base (W81). | Only a forged file with a backing file gets that label. No assertion has changed. | |
+
+## Writes are held by default
+
+| Test | What changed | Review |
+| --- | --- | --- |
+| Those that use `Api::begin`; the moves in `power_loss_elsewhere.rs`, `upgrade.rs` and `guest/hypervisor.sh`; `the_first_write_takes_the_disks_that_have_yet_to_arrive`; the second try in `a_rollback_shuts_the_destination_out_…`; `whatever_the_race_and_wherever_the_controller_dies_…` | They say `hold_writes: false`, which was the default. The last also has a twin with the hold. | |
+| `a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy` | It was expected to fail, and demanded that the stale write be refused at once. That write must now wait, be named in the status, be refused at the rollback, and leave its block unwritten. | |

@@ -75,6 +75,9 @@ pub struct NewConnection {
     /// Ask for a block device too. The host's agent must have `devices` set.
     #[serde(default)]
     pub device: bool,
+    /// As for a migration, if this connection begins one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_writes: Option<bool>,
 }
 
 /// Where a connection's volume is on its host.
@@ -109,6 +112,13 @@ pub struct Migration {
     /// The one that the destination is offered. No other migration has the same.
     pub generation: u64,
     pub state: MigrationState,
+    /// Whether it was begun with a hold.
+    #[serde(default)]
+    pub hold_writes: bool,
+    /// The destination's writes wait just now, since the source has yet to let go. `switch` or `finish`
+    /// lets them go on, and `abort` fails them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held: bool,
     /// Each volume's NBD URI on the destination.
     #[schema(value_type = BTreeMap<String, String>)]
     pub exports: Exports,

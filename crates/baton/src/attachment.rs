@@ -66,6 +66,10 @@ enum Verb {
         /// Print the path of its block device, in place of its NBD URI
         #[arg(long)]
         device: bool,
+        /// If this begins a migration, let the first write on this host switch it at once. Safe only if
+        /// the guest stays paused here until its source has let go
+        #[arg(long)]
+        no_hold_writes: bool,
     },
     /// End a connection, which may detach its volume or end its VM's migration
     Disconnect { volume: String, connection: String },
@@ -104,8 +108,10 @@ impl Verb {
                 let api = api.meaning(api.attachment(&name).await?.meant());
                 out.show(&api.remove_disk(&name, &volume).await?, describe)
             }
-            Self::Connect { name, volume, connection, host, device } => {
-                let new = NewConnection { name: connection, attachment: name, host, device };
+            Self::Connect { name, volume, connection, host, device, no_hold_writes } => {
+                let hold_writes = no_hold_writes.then_some(false);
+                let new =
+                    NewConnection { name: connection, attachment: name, host, device, hold_writes };
                 let connected = api.connect(&volume, &new).await?;
                 out.show(&connected, |it| it.device.as_ref().unwrap_or(&it.export).clone())
             }

@@ -103,6 +103,9 @@ impl Verb {
 
 fn describe(migration: &Migration) -> String {
     let facts = ["id", "attachment", "from", "to", "state"].into_iter().zip(migration.cells());
+    let Migration { id, from, held, .. } = migration;
+    let hold = format!("held until {from} lets go, or `baton migration switch {id}`");
+    let facts = facts.chain(held.then_some(("writes", hold)));
     fields(facts.chain(migration.exports.values().map(|uri| ("export", uri.clone()))))
 }
 

@@ -65,6 +65,12 @@ pub enum Failure {
     #[error("migration {0} of this attachment is under way: finish or abort it first")]
     Migrating(String),
     #[error(
+        "the guest has written on {1} during migration {0}, and has not migrated, so a copy of it at \
+         the destination would be stale. Destroy that copy, and then run `baton migration abort {0}`, \
+         or `baton migration finish {0}` to boot it there afresh"
+    )]
+    GuestStayed(String, String),
+    #[error(
         "attachment {0} may have disks that the catalog's rebuild missed: bring their nodes and its \
          host back and run `baton catalog rebuild --force`, or detach it"
     )]
@@ -332,7 +338,7 @@ impl Failure {
             Rivals(..) | Expelled(_) => Code::Conflict,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,
-            Migrating(_) => Code::Migrating,
+            Migrating(_) | GuestStayed(..) => Code::Migrating,
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) | BeingRemoved(_) => Code::Unsafe,

@@ -12,6 +12,7 @@ use baton_proto::{Time, VolumeId};
 use crate::check::{Author, Fate, History, Operation, SECTOR_BYTES, Verdict, Wiretap};
 use crate::check::{require, stamped};
 use crate::dice::{Dice, ms, us};
+use crate::hypervisor::LiveMigration;
 use crate::trace::Trace;
 
 /// The most that a volume grows to.
@@ -84,6 +85,14 @@ pub struct Logbook {
     /// In these spans, drives have failed to read every copy of some block for longer than any wait.
     pub unreadable: Vec<Range<Time>>,
     pub refused_for_damage: u64,
+    pub migration: Option<LiveMigration>,
+}
+
+impl Logbook {
+    /// Whether the guest's hypervisor lets it run.
+    pub fn may_run(&self, guest: &Guest) -> bool {
+        self.migration.as_ref().is_none_or(|it| !it.is_stopped(guest.author.generation))
+    }
 }
 
 struct Pending {
@@ -181,6 +190,19 @@ impl Guest {
         self.pending.contains_key(&id)
     }
 
+    /// Its unanswered requests.
+    pub fn requests(&self) -> impl Iterator<Item = (DiskKey, u64)> {
+        let generation = self.author.generation;
+        let key = move |it: &Pending| DiskKey { volume: it.operation.volume, generation };
+        self.pending.iter().map(move |(&id, pending)| (key(pending), id))
+    }
+
+    /// The agent has dropped this write, so no read may ever see it.
+    pub fn note_cancelled(&mut self, id: u64, logbook: &mut Logbook) -> Verdict {
+        let pending = self.pending.remove(&id).expect("it awaits it");
+        logbook.history.end_change(id, pending.operation.volume, Fate::Refused)
+    }
+
     pub fn complete(
         &mut self,
         now: Time,
@@ -222,6 +244,10 @@ impl Guest {
                 Fate::Failed
             }
         };
+        if let Some(migration) = logbook.migration.as_mut().filter(|_| is_change && result.is_ok())
+        {
+            migration.note_acknowledged(self.author.generation, id)?;
+        }
         match result {
             Ok(Completion::Data(data)) => logbook.history.end_read(id, &data)?,
             Ok(Completion::Allocated(runs)) => logbook.history.end_status(id, &runs)?,
@@ -263,7 +289,13 @@ impl Guest {
         logbook.trace.note(now, format_args!("guest #{id} {verb:?} {operation:?}"));
         match verb {
             Verb::Read | Verb::Status => logbook.history.begin_read(id, operation.clone()),
-            _ => logbook.history.begin_change(id, operation.clone(), verb == Verb::Trim),
+            _ => {
+                logbook.history.begin_change(id, operation.clone(), verb == Verb::Trim);
+                logbook
+                    .migration
+                    .iter_mut()
+                    .for_each(|it| it.note_issued(self.author.generation, id));
+            }
         }
         self.pending.insert(id, Pending { verb, operation, issued_at: now });
         (id, DiskKey { volume, generation: self.author.generation }, io)

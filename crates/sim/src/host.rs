@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_core::agent::{Agent, DiskKey, Event, Standing};
+use baton_core::agent::{Agent, DiskKey, Event, Question, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
-use baton_proto::{Generation, HostId, Message, Output, Party, Time};
+use baton_proto::{Generation, HostId, Message, Output, Party, Time, Version};
 
 use crate::check::{Author, Verdict, Wiretap, require};
 use crate::clock::{Clock, NEVER};
@@ -33,6 +33,12 @@ pub struct Host {
     marking: BTreeSet<u64>,
     /// Answers for the controller.
     done: Vec<Output>,
+    /// The hypervisor's events, and its answers with when each arrives.
+    prompts: Vec<Generation>,
+    answers: Vec<(Time, Question, bool)>,
+    /// The requests of guests that have been destroyed, and whether the agent is to notice at once.
+    orphans: Vec<(DiskKey, u64)>,
+    notices_orphans: bool,
 }
 
 impl Host {
@@ -48,12 +54,17 @@ impl Host {
             exporting: Vec::new(),
             marking: BTreeSet::new(),
             done: Vec::new(),
+            prompts: Vec::new(),
+            answers: Vec::new(),
+            orphans: Vec::new(),
+            notices_orphans: false,
         }
     }
 
     pub fn start(&mut self, now: Time, local: Time) {
         self.run += 1;
         self.agent = Some(Agent::new(self.dice.entropy(), local));
+        self.agent().set_version(Version::NEWEST);
         for export in self.exports.clone().into_values() {
             self.export(now, local, export).expect("it was exported before");
         }
@@ -68,6 +79,17 @@ impl Host {
         self.guests.clear();
         self.exporting.clear();
         self.marking.clear();
+        self.answers.clear();
+        self.orphans.clear();
+    }
+
+    pub fn prompt(&mut self, generation: Generation) {
+        self.prompts.push(generation);
+    }
+
+    pub fn hang_up(&mut self, generation: Generation, is_noticed: bool) {
+        self.orphans.extend(self.guests.get(&generation).into_iter().flat_map(Guest::requests));
+        self.notices_orphans = is_noticed;
     }
 
     pub fn accepts(&self, key: DiskKey) -> bool {
@@ -128,19 +150,38 @@ impl Host {
         let local = clock.read(now);
         let agent = self.agent.as_mut().expect("only a running host has turns");
         for guest in self.guests.values_mut() {
+            if !logbook.may_run(guest) {
+                continue;
+            }
             for (id, key, io) in guest.burst(now, load, &mut self.dice, logbook) {
                 agent.submit(local, id, key, io);
             }
         }
+        self.prompts.drain(..).for_each(|generation| agent.prompt(local, generation));
+        for (_, question, has_left) in self.answers.extract_if(.., |(at, ..)| *at <= now) {
+            agent.handle_answer(local, question, has_left);
+        }
         agent.turn(local);
+        let mut lifted = Vec::new();
         while let Some(event) = agent.poll_event() {
             match event {
                 Event::ExportChanged(generation) => {
                     self.unsaved
                         .extend(agent.exported(generation).map(|it| (now + SAVE_DELAY, it)));
                 }
-                Event::HoldLifted(generation) => agent.release(local, generation),
-                Event::AskHypervisor { .. } | Event::HeldLong(_) => {}
+                Event::HoldLifted(generation) => lifted.push(generation),
+                Event::AskHypervisor { generation, question } => {
+                    let has_left =
+                        logbook.migration.as_ref().is_some_and(|it| it.has_left(generation));
+                    for _ in 0..self.dice.pick(&[0, 1, 1, 1, 1, 2]) {
+                        self.answers.push((
+                            now + self.dice.span(us(50), ms(500)),
+                            question,
+                            has_left,
+                        ));
+                    }
+                }
+                Event::HeldLong(_) => {}
                 Event::Marked { id: tag } => {
                     self.marking.remove(&tag);
                     let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };
@@ -156,6 +197,13 @@ impl Host {
                 }
             }
         }
+        if std::mem::take(&mut self.notices_orphans) || !lifted.is_empty() {
+            for (key, id) in self.orphans.drain(..).filter(|&(key, id)| agent.cancel(key, id)) {
+                let guest = self.guests.get_mut(&key.generation).expect("it is exported");
+                guest.note_cancelled(id, logbook)?;
+            }
+        }
+        lifted.into_iter().for_each(|generation| agent.release(local, generation));
         let is_idle = self.guests.values().all(|guest| guest.waiting_since().is_none());
         let held = agent.stats().window_bytes;
         require!(
@@ -175,8 +223,9 @@ impl Host {
         let mut outputs = std::mem::take(&mut self.done);
         outputs.extend(std::iter::from_fn(|| self.agent().poll_output()));
         let timeout = self.agent().poll_timeout().map_or(NEVER, |at| clock.reaches(at));
-        let bursts = self.guests.values().filter_map(|guest| guest.next_burst(load));
-        Ok((outputs, bursts.fold(timeout, Time::min)))
+        let running = self.guests.values().filter(|guest| logbook.may_run(guest));
+        let bursts = running.filter_map(|guest| guest.next_burst(load));
+        Ok((outputs, bursts.chain(self.answers.iter().map(|it| it.0)).fold(timeout, Time::min)))
     }
 
     fn agent(&mut self) -> &mut Agent {

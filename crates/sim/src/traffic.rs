@@ -9,6 +9,7 @@ pub enum Kind {
     Admin,
     Request,
     Claim,
+    Yield,
     Committed,
     /// The answer to a request that a replica won't serve.
     TurnedAway,
@@ -33,6 +34,7 @@ impl Kind {
             Message::Admin(_) => Self::Admin,
             Message::Request(request) => match request.op {
                 Op::Commit(Record::Claim(_)) => Self::Claim,
+                Op::Commit(Record::Yield(_)) => Self::Yield,
                 _ => Self::Request,
             },
             Message::Reply(reply) => match reply.answer {

@@ -93,6 +93,11 @@ fn space_that_is_reused_before_the_log_has_settled_is_caught() {
 }
 
 #[test]
+fn a_yield_that_outlives_the_sources_next_write_is_caught() {
+    assert_caught(Bug::YieldOutlivesWrite, Promise::NoStaleGuest);
+}
+
+#[test]
 fn a_missing_fence_is_caught() {
     assert_caught(Bug::NoFence, Promise::OneOwner);
 }

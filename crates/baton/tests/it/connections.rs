@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::api::repeated;
 use crate::harness::{Answer, Api, GIB, Load, TestCluster, wait_until};
+use crate::holds::held_write;
 
 const DISKS: [&str; 3] = ["a", "b", "c"];
 
@@ -20,11 +21,17 @@ struct Stay<'a> {
     api: &'a Api,
     name: String,
     host: &'static str,
+    hold_writes: Option<bool>,
 }
 
 impl<'a> Stay<'a> {
     fn new(api: &'a Api, name: &str, host: &'static str) -> Self {
-        Self { api, name: name.to_owned(), host }
+        Self { api, name: name.to_owned(), host, hold_writes: None }
+    }
+
+    /// Its first write is the switch, though the source has written meanwhile.
+    fn unheld(self) -> Self {
+        Self { hold_writes: Some(false), ..self }
     }
 
     /// Creates the VM on `h1`.
@@ -38,7 +45,7 @@ impl<'a> Stay<'a> {
     }
 
     fn body(&self) -> Value {
-        json!({ "name": self.name, "attachment": "vm", "host": self.host })
+        json!({ "name": self.name, "attachment": "vm", "host": self.host, "hold_writes": self.hold_writes })
     }
 
     fn try_connect(&self, disk: &str) -> Answer {
@@ -79,7 +86,7 @@ fn the_first_write_takes_the_disks_that_have_yet_to_arrive() {
     let cluster = TestCluster::start();
     let api = &cluster.api;
     let (source, exports) = Stay::first(api);
-    let destination = Stay::new(api, "second", "h2");
+    let destination = Stay::new(api, "second", "h2").unheld();
     let early = destination.connect("b");
     let written = Load::start(&exports[2]).stop();
     assert!(writes(&early));
@@ -124,7 +131,7 @@ fn a_rollback_shuts_the_destination_out_of_every_disk_and_its_repeat_spares_the_
     assert!(!arrived.iter().any(|uri| writes(uri)));
     given_up.try_connect("a").refused(409, "closed");
 
-    let again = Stay::new(api, "again", "h2");
+    let again = Stay::new(api, "again", "h2").unheld();
     let arrived = DISKS.map(|disk| again.connect(disk));
     DISKS.iter().for_each(|disk| given_up.disconnect(disk));
     let written = load.stop();
@@ -329,10 +336,19 @@ fn disks_that_arrive_at_once_and_repeatedly_make_one_migration() {
     assert!(arrived.iter().all(|it| writes(it["export"].as_str().unwrap())));
 }
 
-/// In each round the disks arrive in some order, the destination's first write races with them and
-/// perhaps with a rollback, and the controller is killed somewhere in between.
 #[test]
 fn whatever_the_race_and_wherever_the_controller_dies_one_host_has_every_disk() {
+    race(false);
+}
+
+#[test]
+fn whatever_races_with_an_idle_sources_yield_one_host_has_every_disk() {
+    race(true);
+}
+
+/// In each round the disks arrive in some order, the destination's first write races with them and
+/// perhaps with a rollback, and the controller is killed somewhere in between.
+fn race(hold_writes: bool) {
     let cluster = TestCluster::start();
     let api = &cluster.api;
     let control = cluster.with_role(baton_local::Role::Control).next().unwrap();
@@ -348,6 +364,7 @@ fn whatever_the_race_and_wherever_the_controller_dies_one_host_has_every_disk() 
     for round in 0..16 {
         let there =
             Stay::new(api, &format!("r{round}"), if here.host == "h1" { "h2" } else { "h1" });
+        let there = Stay { hold_writes: Some(hold_writes), ..there };
         let mut order = DISKS;
         order.shuffle(&mut rng);
         let [write_at, kill_at] =
@@ -395,17 +412,40 @@ fn whatever_the_race_and_wherever_the_controller_dies_one_host_has_every_disk() 
     }
 }
 
-/// As under Nova, when the source misses the end of the copy. Baton sees the same in a good migration.
+/// As under Nova, when the source misses the end of the copy.
 #[test]
 fn a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy() {
-    baton_known_bug::known_bug!("L33" fails with "the stale copy has taken the disks");
     let cluster = TestCluster::start();
     let (_, [source, ..]) = Stay::first(&cluster.api);
-    let [stale, ..] = DISKS.map(|disk| Stay::new(&cluster.api, "second", "h2").connect(disk));
+    let destination = Stay::new(&cluster.api, "second", "h2");
+    let [stale, ..] = DISKS.map(|disk| destination.connect(disk));
     // The copy starts here, with the memory that the guest has now.
     Client::connect(&stale).unwrap().read(GIB / 2, 4096).unwrap();
     assert!(writes(&source));
-    assert!(!writes(&stale), "the stale copy has taken the disks");
+    let held = held_write(&cluster, &stale, 2);
+    DISKS.iter().for_each(|disk| destination.disconnect(disk));
+    assert!(held.join().unwrap().is_err_and(|it| it.is_fenced()));
+    assert_eq!(Client::connect(&source).unwrap().read(0, 4096).unwrap(), [0; 4096]);
+    assert!(writes(&source));
+}
+
+/// The agents here present no devices, so the calls that ask for one fail at their last step.
+#[test]
+fn each_attempt_through_a_block_device_has_a_generation_of_its_own() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    Stay::first(api);
+    let attempt = |name: &str| {
+        let stay = Stay::new(api, name, "h2");
+        DISKS.map(|disk| {
+            let body = json!({ "name": name, "attachment": "vm", "host": "h2", "device": true });
+            api.post(&format!("volumes/{disk}/connections"), body).refused(409, "devices = true");
+            baton_api::socket_of(&stay.connect(disk)).unwrap().to_owned()
+        })
+    };
+    let [first, second] = ["failed", "again"].map(attempt);
+    assert!(first[0] != second[0] && second.iter().all(|socket| *socket == second[0]));
+    assert_eq!([&first[0], &second[0]].map(|it| writes(&baton_api::uri("a", it))), [false, true]);
 }
 
 /// The catalog is lost after each of the calls of two stories in which nothing says where the VM is.

@@ -1,6 +1,7 @@
 //! Rolling between the last release, which `scripts/last-release` builds, and this build.
 
 mod estate;
+mod holds;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -140,7 +141,8 @@ impl Nomad<'_> {
         for round in (0..).take_while(|_| !stop.load(Relaxed)) {
             let (id, [before, after]) =
                 (format!("{}-{round}", vm.name), [0, 1].map(|n| noise(2 * round + n, 4096)));
-            let begin = json!({ "id": id, "attachment": vm.name, "to": hosts[1] });
+            let begin =
+                json!({ "id": id, "attachment": vm.name, "to": hosts[1], "hold_writes": false });
             let destination = self.call("migrations", begin).exports[&vm.name].clone();
             self.io(&source, |disk| disk.write(0, &before));
             if round % 3 == 2 {

@@ -8,7 +8,8 @@
 //! | A volume's first connection | It joins the attachment. |
 //! | The VM's first on another host | A migration begins, of **all** of its disks. |
 //! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
-//! | The last on the source ends | The migration is finished. |
+//! | The last on the source ends | The migration is finished, unless the source knows that the destination would be stale. |
+//! | A volume's second device on a held destination | It is another attempt, so the migration is aborted and another begins. |
 //! | Any begins or ends after the switch | The migration is finished. |
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
 //!
@@ -24,14 +25,15 @@
 use std::time::Duration;
 
 use baton_api::{self as api, MigrationState};
+use baton_proto::admin::Whereabouts;
 use baton_proto::{ConnectionsLabel, Generation, Label, State};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::attachments::{is_settled, record_unsettled};
 use super::exports::{grant, volumes_of};
-use super::known;
 use super::migrations::Wish;
+use super::{holds, known};
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, Disk, DiskStage, Migration, Volume};
 use crate::controller::Controller;
@@ -57,7 +59,7 @@ impl Controller {
         let attachment = transaction.get::<Attachment>(&new.attachment).await?;
         let attachment = attachment.unwrap_or_else(|| Attachment::new(&new.attachment, &new.host));
         if position(&attachment, volume, &new.name).is_none() {
-            self.record_connection(transaction, attachment, wanted.clone()).await?;
+            self.record_connection(transaction, attachment, wanted.clone(), new).await?;
         }
         self.label_connections(volume).await?;
         let (generation, socket) = self.ready_export(&new.attachment, &wanted).await?;
@@ -95,7 +97,7 @@ impl Controller {
                 migration.may_have_moved = true;
                 transaction.put(&migration);
             }
-            self.stay_open(id, wish_without(&ended, rest, &migration)).await?;
+            self.stay_open(&migration, wish_without(&ended, rest, &migration)).await?;
         }
         let is_needed = attachment.connections.iter().any(|it| it.volume == volume);
         if is_needed || attachment.migration.is_some() {
@@ -152,6 +154,7 @@ impl Controller {
         mut transaction: Transaction,
         mut attachment: Attachment,
         new: Connection,
+        asked: &api::NewConnection,
     ) -> Result<()> {
         let row: Volume = known(transaction.get(&new.volume).await?, "volume", &new.volume)?;
         if let Some(other) = row.attachment.filter(|other| *other != attachment.name) {
@@ -170,11 +173,23 @@ impl Controller {
         let (is_disk, is_in_use) =
             (siblings > 0, is_open_on(&attachment.connections, &attachment.host));
         if let Some(id) = attachment.migration.clone() {
-            let open =
-                self.stay_open(&id, if is_in_use { Wish::Look } else { Wish::Finish }).await?;
+            let migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
+            let open = self
+                .stay_open(&migration, if is_in_use { Wish::Look } else { Wish::Finish })
+                .await?;
             // The source's exports are about to be fenced, if the VM has moved and is to come back.
             if !is_disk || open.to != new.host {
                 return Err(Failure::Migrating(id));
+            }
+            // The kernel's client outlives QEMU, and may still have a write of the last attempt's guest.
+            let earlier = attachment.connections.iter().filter(|it| it.volume == new.volume);
+            if asked.device
+                && migration.is_hold_logged.0
+                && open.held
+                && is_open_on(earlier, &new.host)
+                && holds::whereabouts(self, &migration).await != Whereabouts::Left
+            {
+                return self.stay_open(&migration, Wish::Abort).await.and(Err(CONTENDED));
             }
         } else if new.host != attachment.host {
             if is_in_use && !is_disk {
@@ -182,7 +197,8 @@ impl Controller {
             }
             let (vm, to) = (attachment.name.clone(), new.host.clone());
             let id = format!("connection-{:016x}", rand::random::<u64>());
-            let migration = api::NewMigration { id, attachment: vm, to, hold_writes: None };
+            let migration =
+                api::NewMigration { id, attachment: vm, to, hold_writes: asked.hold_writes };
             // A volume that is not one of the disks can join only when they have moved.
             attachment.connections.extend(is_disk.then_some(new));
             Caller::check_current()?;
@@ -203,7 +219,11 @@ impl Controller {
 
     /// Puts the wish to a migration, and returns it if it is still open. Otherwise it is brought to
     /// its end, and the call starts again.
-    async fn stay_open(&self, id: &str, wish: Wish) -> Result<api::Migration> {
+    async fn stay_open(&self, migration: &Migration, wish: Wish) -> Result<api::Migration> {
+        if wish == Wish::Finish && migration.state == MigrationState::Open {
+            holds::check_finish(self, migration).await?;
+        }
+        let id = &migration.id;
         let migration = self.wish(id, wish).await?;
         match migration.state {
             MigrationState::Open => Ok(migration),

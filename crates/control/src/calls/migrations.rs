@@ -12,12 +12,18 @@
 //! only then records it in the catalog. A call that runs late does no harm: its records name
 //! generations that are over, and its commit to the catalog fails because the migration's row has
 //! changed.
+//!
+//! By default the offers are [held](baton_proto::Hold). The source's agent may then abort too, by a
+//! withdrawal on the lead.
 
 use std::time::Duration;
 
 use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
 use baton_proto::planted::Bug;
-use baton_proto::{Generation, Grant, GrantLabel, MigrationLabel, Outcome, Record};
+use baton_proto::{
+    Generation, Grant, GrantLabel, HeldOffer, MigrationLabel, Outcome, Ownership, Record,
+};
+use baton_proto::{Since, Version};
 use futures_util::future::{join_all, try_join_all};
 
 use super::attachments::{check_meant, is_settled, record_owner};
@@ -63,7 +69,7 @@ impl Controller {
             Some(old) if old.attachment == new.attachment && old.to == new.to => {
                 let named = self.catalog.get::<Attachment>(&new.attachment).await?;
                 if named.is_some_and(|named| named.id != old.attachment_id)
-                    || new.hold_writes == Some(true) && !old.holds_writes
+                    || new.hold_writes.is_some_and(|holds| holds != has_hold(&old))
                 {
                     return Err(Failure::Exists("migration", old.id));
                 }
@@ -108,15 +114,18 @@ impl Controller {
         if migration.state != State::Open {
             return shown(migration);
         }
-        let has_switched = async {
+        let ownership = async {
             let lead = migration.disks.first()?;
             let volume = self.catalog.get::<Volume>(&lead.name).await.ok()??;
             let described = self.targets.describe(&volume).await.ok()?;
-            Some(described.description.state.ownership.has_owned(migration.generation))
+            Some(described.description.state.ownership)
         };
-        match has_switched.await {
-            Some(true) => api::Migration { state: State::Switched, ..shown(migration) },
-            known => api::Migration { unconfirmed: known.is_none(), ..shown(migration) },
+        match ownership.await {
+            Some(it) if it.has_owned(migration.generation) => {
+                api::Migration { state: State::Switched, ..shown(migration) }
+            }
+            Some(it) => api::Migration { held: is_held(&migration, &it), ..shown(migration) },
+            None => api::Migration { unconfirmed: true, ..shown(migration) },
         }
     }
 
@@ -170,6 +179,8 @@ impl Controller {
         }
         self.ready_host(&new.to).await?;
         let generation = self.new_generation(attachment.highest).await?;
+        let can_log_hold = self.versions.in_force() >= Version::LOGGED_HOLDS;
+        let holds = new.hold_writes.unwrap_or(can_log_hold);
         let migration = Migration {
             id: new.id.clone(),
             attachment: name.clone(),
@@ -182,7 +193,8 @@ impl Controller {
             state: State::Open,
             begun_ms: now_ms(),
             may_have_moved: false,
-            holds_writes: new.hold_writes == Some(true),
+            holds_writes: holds && !can_log_hold,
+            is_hold_logged: Since(holds && can_log_hold),
         };
         (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
         transaction.put(&attachment);
@@ -223,9 +235,12 @@ impl Controller {
             attachment.check_whole()?;
         }
         let volumes = volumes_of(&mut transaction, &migration.disks).await?;
-        let mut handoff = Handoff { controller: self, transaction, migration, attachment, volumes };
+        let is_held = has_hold(&migration);
+        let mut handoff =
+            Handoff { controller: self, transaction, migration, attachment, volumes, is_held };
         handoff.carry_out(wish).await?;
-        Ok(shown(handoff.migration))
+        let held = handoff.is_held && handoff.migration.state == State::Open;
+        Ok(api::Migration { held, ..shown(handoff.migration) })
     }
 }
 
@@ -266,6 +281,8 @@ struct Handoff<'a> {
     attachment: Attachment,
     /// The first is the lead.
     volumes: Vec<Volume>,
+    /// It has a hold, which the lead has not been seen to have lifted.
+    is_held: bool,
 }
 
 impl Handoff<'_> {
@@ -335,10 +352,11 @@ impl Handoff<'_> {
         Ok(self.transaction.commit().await?)
     }
 
-    async fn look_at_lead(&self) -> Result<Option<Verdict>> {
+    async fn look_at_lead(&mut self) -> Result<Option<Verdict>> {
         let described = self.controller.targets.describe(&self.volumes[0]).await?;
         let (ownership, generation) =
             (described.description.state.ownership, self.migration.generation);
+        self.is_held = is_held(&self.migration, &ownership);
         let is_offered = ownership.offered.as_ref().is_some_and(|h| h.grant == self.destination());
         Ok(if ownership.has_owned(generation) {
             Some(Verdict::Switched)
@@ -350,8 +368,9 @@ impl Handoff<'_> {
     }
 
     async fn claim_lead(&self) -> Result<Verdict> {
-        let claim = Record::Claim(self.destination());
-        match self.controller.targets.commit(&self.volumes[0], claim).await? {
+        let claim = if self.migration.is_hold_logged.0 { Record::Switch } else { Record::Claim };
+        match self.controller.targets.commit(&self.volumes[0], claim(self.destination())).await? {
+            Outcome::Held => Err(CONTENDED),
             // It was withdrawn, or a salvage has lost its offer, a copy of which may yet arrive.
             Outcome::Fenced | Outcome::Forgotten => self.withdraw_lead().await,
             _ => Ok(Verdict::Switched),
@@ -481,19 +500,23 @@ impl Handoff<'_> {
 
     fn offer(&self, index: usize) -> Record {
         let Migration { id, attachment, from, to, generation, disks, .. } = &self.migration;
-        let source = disks[index].generation;
-        Record::LabelledOffer(Box::new(GrantLabel {
+        let (source, is_held) = (disks[index].generation, self.migration.is_hold_logged);
+        let label = GrantLabel {
             generation: *generation,
             host: to.clone(),
             attachment: attachment.clone(),
             position: index as u8,
             slot: disks[index].slot,
-            migration: Some(MigrationLabel {
-                id: id.clone(),
-                from: from.clone(),
-                source,
-                is_held: Default::default(),
-            }),
+            migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source, is_held }),
+        };
+        if !is_held.0 {
+            return Record::LabelledOffer(Box::new(label));
+        }
+        Record::HeldOffer(Box::new(HeldOffer {
+            grant: self.destination(),
+            is_lead: index == 0,
+            disks: disks.iter().map(|disk| (disk.id, disk.generation)).collect(),
+            label: Some(label),
         }))
     }
 
@@ -510,7 +533,17 @@ fn unless_aborted(migration: api::Migration) -> Result<api::Migration> {
     }
 }
 
+fn has_hold(migration: &Migration) -> bool {
+    migration.is_hold_logged.0 || migration.holds_writes
+}
+
+/// Of a migration that has not switched.
+fn is_held(migration: &Migration, lead: &Ownership) -> bool {
+    migration.holds_writes || lead.is_held(grant(&migration.to, migration.generation))
+}
+
 pub fn shown(migration: Migration) -> api::Migration {
+    let hold_writes = has_hold(&migration);
     let exports = uris(&migration.disks, |_| migration.socket.as_ref());
     let Migration { id, attachment, from, to, generation, state, .. } = migration;
     api::Migration {
@@ -520,6 +553,8 @@ pub fn shown(migration: Migration) -> api::Migration {
         to,
         generation: generation.0,
         state,
+        hold_writes,
+        held: false,
         exports,
         unconfirmed: false,
     }

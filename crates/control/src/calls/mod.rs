@@ -10,6 +10,7 @@ mod connections;
 mod doubts;
 mod drives;
 mod exports;
+mod holds;
 mod keys;
 mod last_copies;
 mod migrations;

@@ -101,6 +101,9 @@ impl Controller {
             problems.extend(last_copies);
             problems.extend(self.node_problems(&status.nodes));
             problems.extend(self.control_problems(&absent_hosts));
+            let stalled = Vec::from_iter(self.waits.stalled());
+            let holds = or_else(super::holds::problems(self, &stalled), || Ok(Vec::new())).await;
+            problems.extend(holds.unwrap_or_default());
             problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problem());
         }

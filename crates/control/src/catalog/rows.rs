@@ -401,8 +401,11 @@ pub struct Migration {
     pub begun_ms: u64,
     /// The source was silent when a connection ended, so the VM may have left it unannounced.
     pub may_have_moved: bool,
-    /// Only a call switches it. A rebuild forgets this, but the destination does not.
+    /// It has a hold of version 18, which only the destination's agent enforces, and only a call lifts.
     pub holds_writes: bool,
+    /// Its offers are held ones.
+    #[serde(default)]
+    pub is_hold_logged: baton_proto::Since<19, bool>,
 }
 
 /// The index by which migrations are forgotten, long after their end.

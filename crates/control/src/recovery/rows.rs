@@ -180,6 +180,7 @@ impl Tables {
             begun_ms: now_ms(),
             may_have_moved: false,
             holds_writes: false,
+            is_hold_logged: baton_proto::Since(it.is_held),
         }));
         let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);
         let ended = labels.flat_map(|labels| labels.ended_migrations());
@@ -204,6 +205,7 @@ impl Tables {
                 begun_ms: now_ms(),
                 may_have_moved: false,
                 holds_writes: false,
+                is_hold_logged: label.is_held,
             });
         }
         self.attachments.push(Attachment {

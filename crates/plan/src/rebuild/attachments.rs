@@ -39,6 +39,7 @@ pub struct Migration {
     /// The destination's.
     pub socket: Socket,
     pub is_finished: bool,
+    pub is_held: bool,
 }
 
 /// What one volume's log says of its attachment.
@@ -201,14 +202,22 @@ fn assemble(
     }
     let latest = under_way.or(Some(parts[0].holder)).filter(|_| has_lead);
     let migration = latest.and_then(|label| {
-        let MigrationLabel { id, from, .. } = label.migration.clone()?;
+        let MigrationLabel { id, from, is_held, .. } = label.migration.clone()?;
         let socket = match sockets.of(&label.host, label.generation) {
             // No export comes before all of its offers.
             Socket::Unknown if under_way.is_some() && !is_offered_whole => Socket::NotExported,
             socket => socket,
         };
         let (to, generation) = (label.host.clone(), label.generation);
-        Some(Migration { id, from, to, generation, socket, is_finished: under_way.is_none() })
+        Some(Migration {
+            id,
+            from,
+            to,
+            generation,
+            socket,
+            is_finished: under_way.is_none(),
+            is_held: is_held.0,
+        })
     });
     Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration, is_partial: false }
 }

@@ -36,6 +36,8 @@ pub enum Promise {
     NoAmnesia,
     /// P8.
     TrueSnapshots,
+    /// In a held migration, no write lands from a guest that lacks one acknowledged to the source.
+    NoStaleGuest,
     /// A vote is flushed before it is sent.
     DurableVotes,
     /// A replica that says that it is whole has flushed all of its data.

@@ -87,6 +87,14 @@ pub enum Plan {
         finish_after: Duration,
         abort_after: Option<Duration>,
     },
+    /// A migration with a hold, which stays open until it is given an end.
+    Held(Option<End>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum End {
+    Finish,
+    Abort,
 }
 
 impl Vm {

@@ -23,7 +23,7 @@ use baton_proto::{
 use futures_util::future::LocalBoxFuture;
 
 use self::calls::{Call, Calls, Response};
-pub use self::catalog::{Catalog, Plan, Volume};
+pub use self::catalog::{Catalog, End, Plan, Volume};
 use self::catalog::{Move, Vm};
 use self::scripts::Script;
 pub use self::snapshots::{Finding, pieces};
@@ -130,6 +130,14 @@ impl Controller {
             drop(desk);
             self.resume_move(vm);
         }
+    }
+
+    pub fn end_held(&mut self, vm: usize, end: End) {
+        let mut desk = self.desk.borrow_mut();
+        desk.catalog.vms[vm].moving.as_mut().expect("it has had no end").plan =
+            Plan::Held(Some(end));
+        drop(desk);
+        self.resume_move(vm);
     }
 
     pub fn place(&mut self, id: VolumeId, shards: [ShardId; REPLICAS]) {

@@ -12,13 +12,14 @@ use baton_plan::salvage::{Found, is_redundant};
 use baton_proto::admin::{Command, DELETED};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Answer, Generation, Grant, Op, Outcome, Party, Placement, Record, ShardId, State, VolumeId,
+    Answer, Generation, Grant, HeldOffer, Op, Outcome, Party, Placement, Record, ShardId, State,
+    VolumeId,
 };
 use futures_util::future::{Either, select};
 
 use super::Desk;
 use super::calls::{Call, Response};
-use super::catalog::{Catalog, Move, Plan, Volume};
+use super::catalog::{Catalog, End, Move, Plan, Volume};
 use super::snapshots::Source;
 use crate::check::{Verdict, require};
 use crate::dice::ms;
@@ -67,15 +68,32 @@ impl Script {
         if let Plan::Revert { volume, snapshot } = plan {
             self.revert(volume, snapshot, Generation(to.generation.0 - 1)).await;
         }
-        if self.commit(&volumes, Record::Offer(to)).await.contains(&Outcome::Fenced) {
+        let offer = |volume| match (plan, home) {
+            (Plan::Held(_), Some(home)) => {
+                let disks = volumes.iter().map(|&it| (it, home.generation)).collect();
+                let is_lead = volume == volumes[0];
+                Record::HeldOffer(Box::new(HeldOffer { grant: to, is_lead, disks, label: None }))
+            }
+            _ => Record::Offer(to),
+        };
+        let is_fenced = self.commit_each(&volumes, offer).await.contains(&Outcome::Fenced);
+        if is_fenced && matches!(plan, Plan::Held(None)) {
+            return Ok(());
+        }
+        if is_fenced || matches!(plan, Plan::Held(Some(End::Abort))) {
             return self.settle(vm, to, Record::Withdraw(to.generation)).await;
         }
-        if let Plan::Migrate { finish_after, .. } = plan {
+        if let Plan::Migrate { .. } | Plan::Held(None) = plan {
             if let Some(moving) = self.catalog().current(vm, to) {
                 moving.is_exported = true;
             }
             self.export(vm, to, false).await;
-            self.sleep(finish_after).await;
+        }
+        match plan {
+            Plan::Migrate { finish_after, .. } => self.sleep(finish_after).await,
+            Plan::Held(None) => return Ok(()),
+            Plan::Held(Some(_)) => return self.settle(vm, to, Record::Switch(to)).await,
+            _ => {}
         }
         self.settle(vm, to, Record::Claim(to)).await
     }
@@ -93,7 +111,8 @@ impl Script {
         }
         let is_switched = matches!(
             (&record, self.commit(&volumes[..1], record.clone()).await[0]),
-            (Record::Claim(_), Outcome::Applied | Outcome::Repeated) | (_, Outcome::TooLate)
+            (Record::Claim(_) | Record::Switch(_), Outcome::Applied | Outcome::Repeated)
+                | (_, Outcome::TooLate)
         );
         let earlier = self.catalog().current(vm, to).map(|m| m.is_switched.replace(is_switched));
         let Some(earlier) = earlier else { return Ok(()) };
@@ -255,12 +274,20 @@ impl Script {
 
     /// Commits the record on each of the volumes, all at once.
     pub async fn commit(&self, volumes: &[VolumeId], record: Record) -> Vec<Outcome> {
-        let ask = |&id| self.0.borrow_mut().calls.make(Call::Ask(id, Op::Commit(record.clone())));
+        self.commit_each(volumes, |_| record.clone()).await
+    }
+
+    async fn commit_each(
+        &self,
+        volumes: &[VolumeId],
+        record: impl Fn(VolumeId) -> Record,
+    ) -> Vec<Outcome> {
+        let ask = |&id| self.0.borrow_mut().calls.make(Call::Ask(id, Op::Commit(record(id))));
         let mut outcomes = Vec::new();
         for tag in volumes.iter().map(ask).collect::<Vec<_>>() {
             match self.response(tag).await {
                 Response::Answer(Answer::Committed { outcome, .. }) => outcomes.push(outcome),
-                other => panic!("{record:?} was answered with {other:?}"),
+                other => panic!("a record for {volumes:?} was answered with {other:?}"),
             }
         }
         outcomes

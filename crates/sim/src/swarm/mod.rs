@@ -4,6 +4,7 @@
 
 mod acts;
 mod drives;
+mod holds;
 mod last_copies;
 mod lasting;
 mod old_disks;
@@ -236,10 +237,15 @@ impl Swarm {
             && world.drill_salvage(&mut self.dice, self.load)?
         {
             world = world.finish()?;
-        } else if let Some(faults) = self.lasting_faults {
+        } else if let Some(faults) = self.lasting_faults.take() {
             world.restart_after_unheard_flaws()?;
             faults.drill(&mut world, self.load)?;
             world = world.finish()?;
+        } else if !self.is_flat && !world.volumes().is_empty() && self.dice.percent(50) {
+            world.restart_after_unheard_flaws()?;
+            self.world = world;
+            self.drill_holds()?;
+            world = self.world.finish()?;
         }
         let traffic = world.take_traffic();
         let changes = world.volumes().into_iter().map(|v| world.targets(v).len() as u64 - 1);

@@ -35,7 +35,7 @@ for host in h1 h2; do
 done
 
 # connect VOLUME HOST: prints the device's path.
-connect() { baton attachment connect vm "$1" "on-$2" --host "$2" --device --dir /cluster; }
+connect() { baton attachment connect vm "$1" "on-$2" --host "$2" --device --no-hold-writes --dir /cluster; }
 # put DEVICE N, has DEVICE N: record N is 64 KiB, in a place of its own, and bypasses the page cache.
 record() { dd if=/records bs=64k skip="$1" count=1 status=none; }
 put() { dd if=/records of="$1" bs=64k skip="$2" seek="$2" count=1 oflag=direct conv=notrunc status=none; }

@@ -76,8 +76,16 @@ impl Api {
         self.post("attachments", json!({ "name": name, "host": host, "volumes": volumes })).ok()
     }
 
+    /// With no hold, so the destination's first write is the switch whatever the source does.
     #[track_caller]
     pub fn begin(&self, id: &str, attachment: &str, to: &str) -> Migration {
+        let body = json!({ "id": id, "attachment": attachment, "to": to, "hold_writes": false });
+        self.post("migrations", body).ok()
+    }
+
+    /// As by default.
+    #[track_caller]
+    pub fn begin_held(&self, id: &str, attachment: &str, to: &str) -> Migration {
         self.post("migrations", json!({ "id": id, "attachment": attachment, "to": to })).ok()
     }
 

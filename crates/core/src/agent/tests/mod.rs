@@ -1,6 +1,8 @@
 //! Each race as a short story. The test decides what becomes of every message, and the real
 //! [`State`] decides what each record does.
 
+mod arrivals;
+mod departures;
 mod limits;
 mod routing;
 mod sessions;
@@ -57,11 +59,20 @@ struct Story {
     last_id: u64,
     done: Vec<(u64, Result<Completion, IoError>)>,
     marked: Vec<u64>,
+    /// Those about holds.
+    events: Vec<Event>,
 }
 
 impl Story {
     /// A migration's destination, just told to export volumes that it has been offered.
     fn offered(volumes: u64) -> Self {
+        let mut story = Self::unoffered(volumes);
+        story.commit_on_all(&Record::Offer(GRANT));
+        story.restart();
+        story
+    }
+
+    fn unoffered(volumes: u64) -> Self {
         let volume = |id| ExportedVolume {
             id: VolumeId(id),
             name: format!("disk-{id}"),
@@ -78,7 +89,7 @@ impl Story {
         );
         let empty = || Volume { state: state.clone(), blocks: BTreeMap::new() };
         let now = Time(0) + Duration::from_secs(1);
-        let mut story = Self {
+        Self {
             agent: Agent::new(0, now),
             volumes: volumes.iter().map(|volume| (volume.id, empty())).collect(),
             export: Export {
@@ -97,10 +108,8 @@ impl Story {
             last_id: 0,
             done: Vec::new(),
             marked: Vec::new(),
-        };
-        story.commit_on_all(&Record::Offer(GRANT));
-        story.restart();
-        story
+            events: Vec::new(),
+        }
     }
 
     /// A destination whose sessions are open.
@@ -122,6 +131,7 @@ impl Story {
     fn restart(&mut self) {
         self.last_id += 1;
         self.agent = Agent::new(self.last_id, self.now);
+        self.agent.set_version(Version::NEWEST);
         for shard in shards() {
             self.agent.handle_link(self.now, Party::Shard(shard), Link::Up);
         }
@@ -187,7 +197,8 @@ impl Story {
             match event {
                 Event::Done { id, result } => self.done.push((id, result)),
                 Event::Marked { id } => self.marked.push(id),
-                _ => {}
+                Event::ExportChanged(_) => {}
+                event => self.events.push(event),
             }
         }
     }
@@ -278,6 +289,7 @@ impl Story {
         match &request.op {
             _ if to != self.target && !request.relay => Answer::Route { shards: shards() },
             Op::Commit(record) => self.commit(request.volume.0, record),
+            Op::Hold(grant) => Answer::Hold(volume.state.ownership.report_hold(*grant)),
             Op::Read { grant, .. } if !volume.state.ownership.may_read(*grant) => {
                 Answer::Refused(Refusal::Fenced)
             }
@@ -319,6 +331,31 @@ impl Story {
         }
     }
 
+    /// Makes a held offer of one of the disks, all of which `source` owns.
+    fn offer_held(&mut self, volume: u64, source: Generation, grant: Grant) {
+        let disks = self.volumes.keys().map(|&volume| (volume, source)).collect();
+        let offer = HeldOffer { grant, is_lead: volume == 1, disks, label: None };
+        self.commit(volume, &Record::HeldOffer(Box::new(offer)));
+    }
+
+    /// News from the lead's target.
+    fn hear(&mut self, answer: Answer) {
+        let (volume, epoch, target) = (VolumeId(1), self.epoch, Some(self.target));
+        let reply = Reply { tag: UNASKED, volume, epoch, target, late_ms: 0, answer };
+        self.receive(self.target, Message::Reply(reply));
+    }
+
+    /// Serves everything but the requests that have these words, and leaves those on the wire.
+    fn serve_all_but(&mut self, words: &str) {
+        while let Some(index) = self.sent().iter().position(|sent| !sent.contains(words)) {
+            self.serve_one(index);
+        }
+    }
+
+    fn ownership(&self, volume: u64) -> &Ownership {
+        &self.volumes[&VolumeId(volume)].state.ownership
+    }
+
     /// Another host's VM takes the volume.
     fn take_over(&mut self, volume: u64) {
         let successor = Grant { generation: Generation(3), host: HostId(9) };
@@ -343,6 +380,9 @@ fn describe(to: ShardId, request: &Request) -> String {
         Op::Read { blocks, .. } => format!("read {}", span(blocks)),
         Op::Allocation { blocks, .. } => format!("status {}", span(blocks)),
         Op::Changes { blocks, .. } => format!("changes {}", span(blocks)),
+        Op::Commit(Record::Yield(_)) => "yield".into(),
+        Op::Commit(Record::WithdrawAsOwner(_)) => "withdraw".into(),
+        Op::Hold(_) => "ask about the hold".into(),
         Op::Locate => "locate".into(),
         Op::Inquire => "inquire".into(),
         other => panic!("a host never sends {other:?}"),

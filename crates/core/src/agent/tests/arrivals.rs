@@ -1,0 +1,161 @@
+//! The agent is the destination of a held migration of two disks. The story plays the source.
+
+use super::*;
+
+const SOURCE: Grant = Grant { generation: Generation(1), host: HostId(9) };
+const SESSION: SessionId = SessionId(1);
+const LIFTED: Event = Event::HoldLifted(GRANT.generation);
+
+impl Story {
+    fn held() -> Self {
+        let mut story = Self::unoffered(2);
+        story.commit_on_all(&Record::Offer(SOURCE));
+        story.commit_on_all(&Record::Claim(SOURCE));
+        story.commit_on_all(&Record::Open {
+            grant: SOURCE,
+            previous: None,
+            session: SESSION,
+            serial: Since::default(),
+        });
+        (1..=2).for_each(|volume| story.offer_held(volume, SOURCE.generation, GRANT));
+        story.restart();
+        story.serve_all();
+        story
+    }
+
+    fn source_yields(&mut self) {
+        let word = OwnerOnOffer { owner: SOURCE, session: SESSION, offer: GRANT.generation };
+        self.commit(1, &Record::Yield(word));
+    }
+
+    fn hear_of_yield(&mut self) {
+        self.source_yields();
+        self.hear(Answer::Lifted(GRANT.generation));
+        self.serve_all();
+    }
+
+    #[track_caller]
+    fn release(&mut self) {
+        assert_eq!((self.events.pop(), self.sent()), (Some(LIFTED), vec![]));
+        assert!(self.volumes.values().all(|volume| volume.blocks.is_empty()));
+        self.agent.release(self.now, GRANT.generation);
+        self.wait_ms(0);
+    }
+
+    fn serve_for_ms(&mut self, ms: u64) {
+        for _ in 0..ms / 10 {
+            self.serve_all();
+            self.wait_ms(10);
+        }
+        self.serve_all();
+    }
+}
+
+#[test]
+fn no_claim_or_write_leaves_before_the_hold_is_seen_to_be_lifted() {
+    let mut story = Story::held();
+    for restarts in [false, true] {
+        if restarts {
+            story.restart();
+        }
+        story.write(1, 0, 4 * KIB, 7);
+        story.write(2, 0, 4 * KIB, 7);
+        while !story.wire.is_empty() {
+            assert!(story.sent().iter().all(|it| it.ends_with("open") || it.ends_with("hold")));
+            story.serve_one(story.wire.len() - 1);
+        }
+        assert!(story.agent.is_held(GRANT.generation));
+        assert_eq!(story.sectors(2, 1), [0], "reads go on");
+    }
+}
+
+#[test]
+fn a_write_whose_client_has_gone_is_dropped_between_the_lifting_and_the_release() {
+    let mut story = Story::held();
+    let orphan = story.write(1, 512, 2 * MIB, 7);
+    story.hear_of_yield();
+    assert!(story.agent.cancel(key(1), orphan));
+    story.release();
+    assert_eq!((story.result(orphan), story.sent()), (None, vec![]));
+    assert_eq!(story.agent.stats().window_bytes, 0);
+
+    let write = story.write(1, 0, 4 * KIB, 8);
+    assert!(!story.agent.cancel(key(1), write), "it has been sent");
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
+fn after_a_yield_the_lead_is_still_claimed_first() {
+    let mut story = Story::held();
+    let write = story.write(2, 0, 4 * KIB, 7);
+    story.hear_of_yield();
+    story.release();
+    assert_eq!(story.sent(), ["n1: v1 claim"]);
+
+    story.commit(1, &Record::Withdraw(GRANT.generation));
+    story.serve_all();
+    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+    assert!(!story.ownership(2).has_owned(GRANT.generation));
+}
+
+#[test]
+fn a_yield_on_the_lead_frees_every_disk_though_the_news_of_it_is_lost() {
+    let mut story = Story::held();
+    let writes = [1, 2].map(|volume| story.write(volume, 0, 4 * KIB, 7));
+    story.serve_all();
+    story.source_yields();
+    story.serve_for_ms(100);
+    story.release();
+    story.serve_all();
+    assert!(writes.iter().all(|&write| story.is_acknowledged(write)));
+}
+
+#[test]
+fn a_switch_lifts_the_hold_whether_the_log_or_a_controller_tells_of_it() {
+    for is_told in [false, true] {
+        let mut story = Story::held();
+        let write = story.write(2, 0, 4 * KIB, 7);
+        story.serve_all();
+        story.commit_on_all(&Record::Switch(GRANT));
+        story.export.claimed = is_told;
+        story.export_again();
+        story.serve_for_ms(if is_told { 0 } else { 100 });
+        story.release();
+        story.serve_all();
+        assert!(story.is_acknowledged(write));
+    }
+}
+
+#[test]
+fn a_write_that_is_held_for_long_is_reported_once_and_fails_at_an_abort() {
+    let mut story = Story::held();
+    let write = story.write(2, 0, 4 * KIB, 7);
+    story.serve_for_ms(10_000);
+    assert_eq!(story.events, [Event::HeldLong(GRANT.generation)]);
+
+    story.commit(1, &Record::Withdraw(GRANT.generation));
+    story.serve_for_ms(1000);
+    story.release();
+    story.serve_all();
+    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+}
+
+#[test]
+fn a_hold_of_version_18_lasts_until_the_lead_is_claimed_and_asks_nothing_new() {
+    let mut story = Story::unoffered(1);
+    story.commit_on_all(&Record::Offer(GRANT));
+    story.export.holds_writes = true;
+    story.restart();
+    story.serve_all();
+    let write = story.write(1, 0, 4 * KIB, 7);
+    assert_eq!(story.sent(), ["n1: v1 ask if finished"]);
+    story.serve_for_ms(1000);
+    assert_eq!(story.events, []);
+
+    story.commit(1, &Record::Claim(GRANT));
+    story.serve_for_ms(1000);
+    story.release();
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
