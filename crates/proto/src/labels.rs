@@ -77,6 +77,7 @@ pub struct MigrationLabel {
     pub from: String,
     pub source: Generation,
     /// Whether its offer was a [`HeldOffer`](crate::HeldOffer).
+    #[serde(default)]
     pub is_held: crate::Since<19, bool>,
 }
 
