@@ -292,3 +292,19 @@ tests:
             exp_annotations:
               summary: "The cluster's authority expires within a month, or has expired."
               advice: "Run `baton cert replace-authority`."
+
+  - name: copies that wait for room
+    interval: 1m
+    input_series:
+      - series: baton_control_room_needed_bytes{job="baton-control", instance="c1"}
+        values: 0x5 2147483648x10 0x5
+    alert_rule_test:
+      - { alertname: BatonCopiesWaitForRoom, eval_time: 8m }
+      - alertname: BatonCopiesWaitForRoom
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Rebuilds, moves or fills wait for 2GiB of room."
+              advice: "`baton status` says on which nodes. Free that much, or add drives or nodes."
+      - { alertname: BatonCopiesWaitForRoom, eval_time: 20m }

@@ -105,6 +105,14 @@ groups:
           summary: "{{ $labels.instance }} is more than 85% full."
           advice: "Add drives or nodes, or delete or trim volumes."
 
+      - alert: BatonCopiesWaitForRoom
+        expr: max(baton_control_room_needed_bytes) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Rebuilds, moves or fills wait for {{ $value | humanize1024 }}B of room."
+          advice: "`baton status` says on which nodes. Free that much, or add drives or nodes."
+
       - alert: BatonNodeSick
         expr: max by (instance) (baton_node_sick) > 0
         for: 1m

@@ -27,6 +27,12 @@ pub struct Node {
     pub mode: NodeMode,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
+    /// Promised to rebuilds, moves and fills, and not yet taken by them.
+    #[serde(default)]
+    pub reserved_bytes: u64,
+    /// How much more may be promised to those. The rest of the free space is kept for guests.
+    #[serde(default)]
+    pub free_for_copies_bytes: u64,
     /// The replicas that the catalog places here. A removal is done when none is left.
     pub replicas: u64,
     /// Those that are in touch with a majority. A drain is done when none is left.
@@ -254,6 +260,13 @@ pub struct Status {
     /// nothing is being copied.
     #[serde(default)]
     pub rebuild_left_s: Option<u64>,
+    /// Volumes with a rebuild, a move or a fill that does not fit.
+    #[serde(default)]
+    pub waiting_for_room: Sample,
+    /// What would end that wait, if it were freed on each of these nodes. It is an estimate if more
+    /// volumes wait than are listed.
+    #[serde(default)]
+    pub room_needed_bytes: std::collections::BTreeMap<String, u64>,
     /// The first of the migrations under way.
     pub migrations: Vec<Migration>,
     /// How many more there are.

@@ -15,6 +15,7 @@ use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::recovery::{Continuity, Rebuilder};
+use crate::room::{Promises, Room};
 use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::{Stuck, Unheld};
 
@@ -39,6 +40,7 @@ pub struct Controller {
     pub marks: Marks,
     pub waits: Waits,
     pub write_offs: WriteOffs,
+    pub promises: Promises,
     pub stuck: Stuck,
     pub unheld: Unheld,
     pub metrics: Metrics,
@@ -70,6 +72,7 @@ impl Controller {
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),
             write_offs: WriteOffs::default(),
+            promises: Promises::default(),
             stuck: Stuck::default(),
             unheld: Unheld::default(),
             catalog,
@@ -84,6 +87,11 @@ impl Controller {
         Deletions { catalog, links, targets, fleet, continuity }
     }
 
+    pub fn room(&self) -> Room<'_> {
+        let Self { catalog, links, targets, fleet, upkeep, promises, .. } = self;
+        Room { catalog, links, targets, fleet, upkeep, version: self.versions.in_force(), promises }
+    }
+
     pub fn snapshots(&self) -> Snapshots<'_> {
         let Self { catalog, generations, links, targets, fleet, registrar, .. } = self;
         let (deletions, metrics) = (self.deletions(), &self.metrics.snapshots);
@@ -95,6 +103,7 @@ impl Controller {
             fleet,
             registrar,
             deletions,
+            room: self.room(),
             metrics,
         })
     }

@@ -217,6 +217,11 @@ pub enum Failure {
          for that: add drives or nodes, or delete snapshots"
     )]
     NoRoomToRevert(String, u64),
+    #[error(
+        "the clone needs {0} MiB on each of three nodes, and too few can spare that from their \
+         guests; the nearest lacks {1} MiB: add drives or nodes, or delete volumes or snapshots"
+    )]
+    NoRoomToClone(u64, u64),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
@@ -353,6 +358,7 @@ impl Failure {
                 Code::Conflict
             }
             Busy | TooManyPins(_) => Code::Busy,
+            NoRoomToClone(..) => Code::NoRoom,
             NoPlace(self::NoPlace::NoRoom) | FullNodes(..) | NoRoomToRevert(..) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,

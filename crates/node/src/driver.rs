@@ -230,6 +230,7 @@ impl Driver {
             verdict: report.verdict,
             latency: shard.latency(),
             used_bytes: report.used_bytes,
+            reserved_bytes: report.room.0.as_ref().map_or(0, |it| it.reserved_bytes),
             capacity_bytes: report.capacity_bytes,
             replicas: report.replicas,
             targets: report.targets,

@@ -6,9 +6,12 @@ use std::collections::BTreeMap;
 use baton_proto::ShardId;
 
 use crate::placement::Load;
+use crate::room::Account;
 
 /// How much fuller than another a shard must be, as a share of its capacity, to give it a replica.
 const FULLNESS_GAP: f64 = 0.1;
+/// Two nodes with the same volumes may differ by this much.
+const ROUNDING: f64 = 0.001;
 
 /// The shards that are so much fuller than some other that a move may be worth it.
 pub(crate) fn overfull(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
@@ -20,20 +23,19 @@ pub(crate) fn overfull(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
         .collect()
 }
 
-pub(crate) fn is_worth_moving(bytes: u64, from: Load, to: Load) -> bool {
-    let left = Load { used_bytes: from.used_bytes.saturating_sub(bytes), ..from };
-    let filled = Load { used_bytes: to.used_bytes.saturating_add(bytes), ..to };
+pub(crate) fn is_worth_moving(bytes: u64, from: Account, to: Account) -> bool {
+    let (left, filled) = (from.freeing(bytes), to.reserving(bytes).settled());
     bytes > 0
         && from.fullness() > to.fullness() + FULLNESS_GAP
-        && filled.fullness() <= left.fullness()
+        && filled.fullness() <= left.fullness() + ROUNDING
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn holding(percent: u64) -> Load {
-        Load { used_bytes: percent, capacity_bytes: 100, ..Load::default() }
+    fn holding(percent: u64) -> Account {
+        Account::new(100, percent)
     }
 
     #[test]

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use baton_proto::admin::Activity;
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Condition, Description, NodeId, ShardId};
+use baton_proto::{Condition, Description, NodeId, RackId, ShardId};
 
 use crate::balance::is_worth_moving;
 use crate::placement::{FULL, Load, Placer, Site};
+use crate::room::{Account, Forecast, footprint_bytes};
 
 /// A full node gives a replica only to one that is then this much emptier than it was itself. So
 /// nodes that are all about to be full don't pass replicas around.
@@ -62,7 +63,7 @@ pub struct ShardState {
 pub enum Cause {
     /// Its shard has been away for longer than the grace time.
     Lost,
-    /// It has fallen behind on a shard that refuses writes, and can't catch up there.
+    /// It is behind, or is being built, and its node has no room for the rest.
     Starved,
     /// Its shard is full, or nearly.
     Full,
@@ -80,7 +81,7 @@ pub enum Cause {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stranded {
     pub shard: ShardId,
-    /// Its shard is up, but refuses writes. Otherwise it is away.
+    /// Its shard is up, but has no room. Otherwise it is away.
     pub is_full: bool,
     /// The racks in which a new node would be of no use.
     pub taken_racks: Vec<String>,
@@ -89,7 +90,9 @@ pub struct Stranded {
 /// A node's space, and what the moves under way will add to it and take from it.
 #[derive(Clone, Copy, Default)]
 struct Space {
-    total: Load,
+    reported: Account,
+    /// The same, but quite full if the node refuses writes.
+    total: Account,
     incoming: u64,
     outgoing: u64,
 }
@@ -116,19 +119,36 @@ impl Cluster {
         let mut placer = Placer::new(&staying.map(site).collect::<Vec<_>>(), seed);
         let mut by_id = BTreeMap::new();
         for mut node in nodes {
-            let mut total = Load::default();
+            let reported = node.shards.iter().map(|it| it.load.room).sum();
             for (index, ShardState { load, away, .. }) in (0..).zip(&mut node.shards) {
                 load.up = away.is_none() && node.mode == Mode::Active;
                 placer.set_load(ShardId { node: node.id, index }, *load);
                 if load.cramped {
-                    load.used_bytes = load.used_bytes.max(load.capacity_bytes);
+                    load.room.used_bytes = load.room.used_bytes.max(load.room.capacity_bytes);
                 }
-                total.used_bytes = total.used_bytes.saturating_add(load.used_bytes);
-                total.capacity_bytes = total.capacity_bytes.saturating_add(load.capacity_bytes);
             }
-            by_id.insert(node.id, (node, Space { total, ..Space::default() }));
+            let total = node.shards.iter().map(|it| it.load.room).sum();
+            by_id.insert(node.id, (node, Space { reported, total, ..Space::default() }));
         }
         Self { policy, settled_for, nodes: by_id, racks: placer.racks(), placer: placer.into() }
+    }
+
+    /// Each node's, as it last reported.
+    pub fn accounts(&self) -> impl Iterator<Item = (NodeId, Account)> {
+        self.nodes.iter().map(|(&id, (_, space))| (id, space.reported))
+    }
+
+    pub fn forecast(&self) -> Forecast {
+        let nodes =
+            || self.nodes.values().map(|(node, space)| (node, RackId::named(&node.rack), space));
+        let takers = nodes().filter(|(node, ..)| node.shards.iter().any(|it| it.load.up));
+        let racks = nodes().filter(|_| self.racks >= REPLICAS);
+        Forecast::new(
+            takers
+                .map(|(it, rack, space)| (it.id, rack, space.reported.reserving(space.incoming)))
+                .collect(),
+            racks.map(|(node, rack, _)| (node.id, rack)).collect(),
+        )
     }
 
     /// Why a volume has fewer than three current copies and will get no more, if that is so.
@@ -142,7 +162,9 @@ impl Cluster {
             let cause = self.trouble(shard, description)?;
             let is_up = self.is_up(shard);
             if (is_up && !self.is_starved(shard, description))
-                || self.place(cause, shard, &shards, description.used_bytes, |_| true).is_some()
+                || self
+                    .place(cause, shard, &shards, footprint_bytes(description), |_| true)
+                    .is_some()
             {
                 return None;
             }
@@ -157,7 +179,7 @@ impl Cluster {
 
     /// Whether the volume has no replica placed on this node, or another node could take that.
     pub fn can_leave(&self, node: NodeId, description: &Description) -> bool {
-        let (shards, bytes) = (description.state.placement.shards, description.used_bytes);
+        let (shards, bytes) = (description.state.placement.shards, footprint_bytes(description));
         let has_place =
             |shard| self.place(Cause::Removed, shard, &shards, bytes, |_| true).is_some();
         shards.into_iter().filter(|shard| shard.node == node).all(has_place)
@@ -167,7 +189,7 @@ impl Cluster {
     pub fn may_strand(&self) -> bool {
         self.shards().any(|(shard, state)| match state.away {
             Some(_) => self.is_lost(shard) || self.is_removing(shard),
-            None => state.load.cramped,
+            None => self.is_out_of_room(shard),
         })
     }
 
@@ -186,7 +208,23 @@ impl Cluster {
 
     fn is_starved(&self, shard: ShardId, description: &Description) -> bool {
         let is_current = condition(description, shard) == Some(Condition::Current);
-        self.is_up(shard) && self.load(shard).cramped && !is_current
+        self.is_out_of_room(shard) && !is_current
+    }
+
+    /// Whether the shard is up, and its replicas have no room to fetch what they lack.
+    pub(crate) fn is_out_of_room(&self, shard: ShardId) -> bool {
+        let (load, account) = (self.load(shard), self.space(shard).total);
+        self.is_up(shard)
+            && (load.cramped || (load.room.has_stopped_copies && account.lacked_bytes() > 0))
+    }
+
+    /// Whether that will still be so when the moves under way are over.
+    pub(crate) fn stays_out_of_room(&self, shard: ShardId) -> bool {
+        let Space { total, outgoing, .. } = self.space(shard);
+        match self.load(shard).cramped {
+            true => self.is_full(shard),
+            false => self.is_out_of_room(shard) && total.lacked_bytes() > outgoing,
+        }
     }
 
     /// The shard that should take a replica of `bytes` off `from`, one of the volume's `shards`.
@@ -200,14 +238,11 @@ impl Cluster {
     ) -> Option<ShardId> {
         let kept: Vec<_> = shards.iter().copied().filter(|&shard| shard != from).collect();
         let suits = |to: ShardId| {
-            let (giver, mut taker) = self.weigh(from, to);
-            taker.used_bytes = taker.used_bytes.saturating_add(bytes);
-            let limit = match cause {
-                Cause::Lost | Cause::Removed => 1.0,
-                Cause::Full => FULL.min(giver.fullness() - RELIEF_GAP),
-                Cause::Starved | Cause::Crowded | Cause::Hot | Cause::Uneven => FULL,
-            };
-            to != from && taker.fullness() < limit && is_allowed(to) && self.is_apart(to, &kept)
+            let (giver, taker) = self.weigh(from, to);
+            let is_relief =
+                || taker.reserving(bytes).settled().fullness() < giver.fullness() - RELIEF_GAP;
+            let fits = bytes <= taker.free_bytes() && (cause != Cause::Full || is_relief());
+            to != from && fits && is_allowed(to) && self.is_apart(to, &kept)
         };
         let to = self.placer.borrow_mut().replacement(&kept, suits)?;
         let (giver, taker) = self.weigh(from, to);
@@ -216,12 +251,15 @@ impl Cluster {
 
     /// The space on each side of a move, once the moves under way are over. It is that of the two
     /// nodes, since a node's shards share one pool.
-    fn weigh(&self, from: ShardId, to: ShardId) -> (Load, Load) {
-        let (giver, taker) = (self.space(from), self.space(to));
-        let (mut left, mut filled) = (giver.total, taker.total);
-        left.used_bytes = left.used_bytes.saturating_sub(giver.outgoing);
-        filled.used_bytes = filled.used_bytes.saturating_add(taker.incoming);
-        (left, filled)
+    fn weigh(&self, from: ShardId, to: ShardId) -> (Account, Account) {
+        let giver = self.space(from);
+        (giver.total.freeing(giver.outgoing), self.once_filled(to))
+    }
+
+    /// The account of the shard's node, once all that is on its way there has come.
+    pub(crate) fn once_filled(&self, shard: ShardId) -> Account {
+        let space = self.space(shard);
+        space.total.reserving(space.incoming).settled()
     }
 
     /// Counts a move's bytes ahead of the reports. Reports that already show some of them make a
@@ -251,13 +289,17 @@ impl Cluster {
     /// Whether the shard has no room, and will have none when the moves under way are over.
     pub(crate) fn is_full(&self, shard: ShardId) -> bool {
         let (load, Space { total, outgoing, .. }) = (self.load(shard), self.space(shard));
-        let relief = Load { used_bytes: outgoing, ..total }.fullness();
+        let relief = Account { used_bytes: outgoing, ..total }.fullness();
         self.is_up(shard) && load.fullness() - relief >= FULL
     }
 
     /// Whether all of its replicas are to be copied elsewhere.
     pub fn is_leaving(&self, shard: ShardId) -> bool {
         self.is_lost(shard) || self.is_removing(shard)
+    }
+
+    pub fn leaving(&self) -> Vec<ShardId> {
+        self.shards().map(|(shard, _)| shard).filter(|&shard| self.is_leaving(shard)).collect()
     }
 
     pub(crate) fn is_lost(&self, shard: ShardId) -> bool {

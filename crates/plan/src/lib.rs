@@ -9,6 +9,7 @@ pub mod ended;
 pub mod moves;
 pub mod placement;
 pub mod rebuild;
+pub mod room;
 pub mod roster;
 pub mod salvage;
 mod spread;

@@ -20,6 +20,7 @@ use baton_proto::{Condition, Description, NodeId, Placement, RackId, ShardId, Ti
 
 use crate::balance::overfull;
 use crate::cluster::{Cause, Cluster, Policy, condition};
+use crate::room::{Need, Queue, Urgency, footprint_bytes};
 use crate::spread::{Spreader, Step};
 
 /// The most shards whose volumes a round reads, for each cause.
@@ -33,8 +34,8 @@ const COPIES_MAX: usize = 4096;
 const REPORT_LAG: Duration = Duration::from_secs(5);
 /// Copies have stalled once their shard has fetched nothing for this long.
 const STALL: Duration = Duration::from_secs(30);
-/// A volume keeps off a shard for this long after it found no room there. It is short, since
-/// that may be the only place for a third copy.
+/// A volume keeps off a shard for this long after it found no room there, if its size is only version
+/// 18's estimate. It is short, since that may be the only place for a third copy.
 const AVOIDANCE: Duration = Duration::from_secs(5 * 60);
 
 /// A volume whose members are not yet where its placement says. The catalog keeps it.
@@ -119,6 +120,7 @@ pub struct Planner {
     /// Where volumes have found no room, and when.
     starved: BTreeMap<VolumeId, Vec<(ShardId, Time)>>,
     spreader: Spreader,
+    queue: Queue,
 }
 
 impl Planner {
@@ -137,6 +139,7 @@ impl Planner {
             fetching: BTreeMap::new(),
             starved: BTreeMap::new(),
             spreader: Spreader::default(),
+            queue: Queue::default(),
         }
     }
 
@@ -161,6 +164,7 @@ impl Planner {
             !shards.is_empty()
         });
         self.recount(moves);
+        self.queue.observe(now, &self.cluster);
         let is_moving = |volume| self.moves.get(&volume).is_some_and(|it| it.is_active(now));
         self.spreader.observe(now, &self.cluster, |volume| {
             self.listed.contains(&volume) && is_moving(volume)
@@ -183,6 +187,15 @@ impl Planner {
         let (mut picks, mut is_cut_short, mut has_found) = (Vec::new(), false, false);
         // Each page has its own count, or one shard's hopeless volumes could hide another's.
         let mut picked = BTreeMap::<ShardId, usize>::new();
+        if self.cluster.is_leaving(shard) && !self.cluster.is_up(shard) {
+            let load = self.cluster.load(shard);
+            let bytes = load.room.used_bytes / u64::from(load.replicas.max(1));
+            for &(volume, shards) in volumes {
+                self.queue.join_unasked(volume, Need { from: shard, shards, bytes });
+            }
+        }
+        // Only a volume's target knows its size, so this finds where the smallest would go.
+        let least = u64::from(matches!(cause, Cause::Full | Cause::Uneven));
         for &(volume, shards) in volumes {
             if cause == Cause::Crowded && !self.cluster.is_crowded(shard, &shards) {
                 continue;
@@ -191,8 +204,9 @@ impl Planner {
             if self.listed.contains(&volume) {
                 continue;
             }
-            // Only its target knows its size, so this is where it would go if it were tiny.
-            let Some(to) = self.cluster.place(cause, shard, &shards, 1, |_| true) else { continue };
+            let Some(to) = self.cluster.place(cause, shard, &shards, least, |_| true) else {
+                continue;
+            };
             let free = self.free_slots(cause, shard, to);
             let picked = picked.entry(to).or_default();
             if *picked < free {
@@ -266,25 +280,43 @@ impl Planner {
         let avoided: Vec<_> = starved.map(|&(shard, _)| shard).chain(placement.shards).collect();
         let (mut shards, mut first) = (placement.shards, None);
         let is_borrowed_from = description.state.snapshots.clones().next().is_some();
+        let bytes = footprint_bytes(description);
+        self.queue.leave(volume);
         for (cause, from) in due {
             // A clone must still find the volume if it hears nothing of this step.
             if (cause >= Cause::Crowded || is_borrowed_from) && first.is_some() {
                 break;
             }
-            let to = self.way_back(from, &shards, moving, description).or_else(|| {
-                let is_allowed = |to| !avoided.contains(&to);
-                let to =
-                    self.cluster.place(cause, from, &shards, description.used_bytes, is_allowed);
+            let urgency = Urgency::of(cause, description);
+            let onward = || {
+                let is_allowed = |to| !avoided.contains(&to) && self.may_take(urgency, to, bytes);
+                let to = self.cluster.place(cause, from, &shards, bytes, is_allowed);
                 to.filter(|&to| self.free_slots(cause, from, to) > 0)
-            });
-            let Some(to) = to else { continue };
+            };
+            let ways_back = || self.ways_back(from, shards, moving);
+            let is_good = |&old: &ShardId| {
+                condition(description, old) == Some(Condition::Current)
+                    && self.cluster.load(old).up
+                    && !self.cluster.is_removing(old)
+            };
+            // A part-built copy that can't be finished gives its room back, even if that leaves the
+            // volume on a node that is lost.
+            let gives_way = cause == Cause::Starved && !votes(description, from);
+            let to = (ways_back().find(is_good).or_else(onward))
+                .or_else(|| ways_back().find(|&old| gives_way && votes(description, old)));
+            let Some(to) = to else {
+                if self.cluster.is_leaving(from) {
+                    self.queue.join(volume, urgency, Need { from, shards, bytes });
+                }
+                continue;
+            };
             shards = shards.map(|shard| if shard == from { to } else { shard });
             first.get_or_insert((cause, from, to));
-            if cause == Cause::Starved {
+            if cause == Cause::Starved && description.footprint_bytes.0.is_none() {
                 self.starved.entry(volume).or_default().push((from, self.now));
             }
         }
-        Some(self.start(volume, placement, moving, shards, first?, description.used_bytes))
+        Some(self.start(volume, placement, moving, shards, first?, bytes))
     }
 
     /// Takes work off the shard for which the volume was picked as busy, if it was and if that helps.
@@ -298,12 +330,15 @@ impl Planner {
         {
             return Decision::Wait;
         }
-        let (shards, bytes) = (placement.shards, description.used_bytes);
+        let (shards, bytes) = (placement.shards, footprint_bytes(description));
         // Lent out, since the search for a place reads the rest of the planner.
         let mut spreader = std::mem::take(&mut self.spreader);
         let step = spreader.step(volume, &shards, |from, suits| {
             let is_allowed = |to| {
-                suits(to) && !shards.contains(&to) && self.free_slots(Cause::Hot, from, to) > 0
+                suits(to)
+                    && !shards.contains(&to)
+                    && self.free_slots(Cause::Hot, from, to) > 0
+                    && self.may_take(Urgency::Balancing, to, bytes)
             };
             self.cluster.place(Cause::Hot, from, &shards, bytes, is_allowed)
         });
@@ -355,14 +390,13 @@ impl Planner {
         description: &Description,
     ) -> Option<Cause> {
         let (cluster, trouble) = (&self.cluster, self.cluster.trouble(shard, description));
-        if moving.is_some() {
-            // It would wait for ever for a replica that can't become current.
-            return trouble;
-        }
         match trouble {
+            // A move would wait for ever for a replica that can't become current.
+            Some(cause) if moving.is_some() && cluster.load(shard).cramped => Some(cause),
             // Enough is leaving already, and then this one has room to catch up.
-            Some(Cause::Starved) if !cluster.is_full(shard) => None,
+            Some(Cause::Starved) if !cluster.stays_out_of_room(shard) => None,
             Some(cause) => Some(cause),
+            None if moving.is_some() => None,
             // The old replica stays until all the others are whole, so nothing would be gained.
             None if !description.is_whole() => None,
             None if cluster.is_full(shard) && description.used_bytes > 0 => Some(Cause::Full),
@@ -373,22 +407,24 @@ impl Planner {
         }
     }
 
-    /// The shard that a move was leaving, if its destination `shard` has failed and the old replica
-    /// is still good. Going back to it copies nothing, and needs no room.
-    fn way_back(
+    /// The shards that a move to `shard` was leaving. To go back to one copies nothing.
+    fn ways_back(
         &self,
         shard: ShardId,
-        shards: &[ShardId; REPLICAS],
+        shards: [ShardId; REPLICAS],
         moving: Option<&Move>,
-        description: &Description,
-    ) -> Option<ShardId> {
-        let kept: Vec<_> = shards.iter().copied().filter(|&other| other != shard).collect();
-        moving.filter(|it| it.to.contains(&shard))?.from.iter().copied().find(|&old| {
-            condition(description, old) == Some(Condition::Current)
-                && self.cluster.load(old).up
-                && !self.cluster.is_removing(old)
-                && self.cluster.is_apart(old, &kept)
-        })
+    ) -> impl Iterator<Item = ShardId> {
+        let kept: Vec<_> = shards.into_iter().filter(|&other| other != shard).collect();
+        let left = moving.filter(|it| it.to.contains(&shard)).into_iter().flat_map(|it| &it.from);
+        let cluster = &self.cluster;
+        left.copied()
+            .filter(move |&old| cluster.rack(old).is_some() && cluster.is_apart(old, &kept))
+    }
+
+    /// Whether a copy leaves enough room on `to` for the volumes that are at more risk.
+    fn may_take(&self, urgency: Urgency, to: ShardId, bytes: u64) -> bool {
+        let free = self.cluster.once_filled(to).free_bytes();
+        bytes <= free.saturating_sub(self.queue.kept_from(urgency, to.node))
     }
 
     /// How many more copies may begin. What can wait leaves slots free for what can't.
@@ -425,12 +461,12 @@ impl Planner {
                 condition(description, to),
                 Some(Condition::Current | Condition::Unreachable)
             );
-            is_due && self.cluster.is_up(to) && !self.cluster.load(to).cramped
+            is_due && self.cluster.is_up(to) && !self.cluster.is_out_of_room(to)
         });
         let (now, stands_still) = (self.now, moving.to.iter().all(|&to| self.has_stood_still(to)));
         let new = || Progress::new(moving.clone(), 0, now);
         let progress = self.moves.entry(volume).or_insert_with(new);
-        progress.bytes = description.used_bytes;
+        progress.bytes = footprint_bytes(description);
         progress.copying_since = is_copying.then(|| progress.copying_since.unwrap_or(now));
         let is_long = progress.copying_since.is_some_and(|since| now - since >= STALL);
         progress.is_stalled = is_copying && (progress.is_stalled || (is_long && stands_still));
@@ -474,9 +510,8 @@ impl Planner {
         let urgency = |shard| match () {
             () if cluster.is_lost(shard) => Some((Cause::Lost, shard)),
             () if cluster.is_removing(shard) => Some((Cause::Removed, shard)),
-            () if !cluster.is_full(shard) => None,
-            () if cluster.load(shard).cramped => Some((Cause::Starved, shard)),
-            () => Some((Cause::Full, shard)),
+            () if cluster.stays_out_of_room(shard) => Some((Cause::Starved, shard)),
+            () => cluster.is_full(shard).then_some((Cause::Full, shard)),
         };
         let mut due: Vec<_> = cluster.shards().filter_map(|(shard, _)| urgency(shard)).collect();
         if cluster.is_calm() {
@@ -519,6 +554,10 @@ impl Progress {
     }
 }
 
+fn votes(description: &Description, shard: ShardId) -> bool {
+    description.replicas.iter().any(|(member, _)| member.shard == shard && member.is_voter())
+}
+
 /// Whether a node's removal is complete: nothing is placed on it, and no volume may still need a
 /// replica that it holds.
 pub fn is_vacated(node: NodeId, has_placed: bool, moves: impl IntoIterator<Item = Move>) -> bool {
@@ -529,5 +568,7 @@ pub fn is_vacated(node: NodeId, has_placed: bool, moves: impl IntoIterator<Item 
 mod load_tests;
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod room_tests;
 #[cfg(test)]
 mod tests;

@@ -11,10 +11,15 @@
 
 use std::collections::BTreeMap;
 
+use baton_proto::admin::Report;
+use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
+use baton_proto::peer::Space;
 use baton_proto::{NodeId, ShardId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+
+use crate::room::Account;
 
 /// The nodes that an anchor's volumes are shared with, and the most racks that those are in.
 const NEIGHBOURS: usize = 6;
@@ -27,9 +32,6 @@ const ANCHOR_DRAWS: usize = 64;
 pub(crate) const FULL: f64 = 0.9;
 /// Requests a second that make a shard count double.
 const BUSY_REQUESTS: u64 = 20_000;
-
-/// How full a node is when it refuses writes.
-const WRITABLE: f64 = 0.92;
 
 /// A node that replicas can be placed on.
 #[derive(Clone, Debug)]
@@ -52,19 +54,28 @@ pub struct Load {
     pub retiring: bool,
     pub replicas: u32,
     pub targets: u32,
-    pub used_bytes: u64,
-    pub capacity_bytes: u64,
+    /// Its part of its node's.
+    pub room: Account,
     pub requests_per_s: u64,
 }
 
 impl Load {
-    pub fn fullness(&self) -> f64 {
-        self.used_bytes as f64 / self.capacity_bytes.max(1) as f64
+    /// Of a shard that is up, and is to stay.
+    pub fn reported(report: &Report) -> Self {
+        Self {
+            up: true,
+            cramped: report.health.space != Space::Ample,
+            unwell: report.verdict != Verdict::Healthy,
+            retiring: false,
+            replicas: report.replicas,
+            targets: report.targets,
+            room: Account::reported(report),
+            requests_per_s: report.activity.requests,
+        }
     }
 
-    /// Whether it would still take writes with that much more. A small node stops sooner.
-    pub fn could_take(&self, bytes: u64) -> bool {
-        Self { used_bytes: self.used_bytes.saturating_add(bytes), ..*self }.fullness() < WRITABLE
+    pub fn fullness(&self) -> f64 {
+        self.room.fullness()
     }
 
     fn has_room(&self) -> bool {
@@ -75,7 +86,7 @@ impl Load {
     /// for more as the shard fills up. Use and load count in coarse steps, so that noise in the
     /// reports does not send a run of volumes to one shard.
     fn replica_cost(&self) -> u64 {
-        let free_eighths = 8 - (self.fullness().min(FULL) * 8.0) as u64;
+        let free_eighths = 8 - (self.room.settled().fullness().min(FULL) * 8.0) as u64;
         self.weigh(self.replicas) * 4096 / free_eighths.pow(2)
     }
 
@@ -157,6 +168,18 @@ impl Placer {
         let shards = chosen.map(|at| self.slots[at].shard);
         shards.iter().for_each(|&shard| self.count_replica(shard));
         Ok(shards)
+    }
+
+    /// The same, as if these nodes were full.
+    pub fn place_avoiding(&mut self, full: &[NodeId]) -> Result<[ShardId; REPLICAS], NoPlace> {
+        let is_avoided = |at: &usize| {
+            full.contains(&self.slots[*at].shard.node) && !self.slots[*at].load.cramped
+        };
+        let avoided: Vec<_> = (0..self.slots.len()).filter(is_avoided).collect();
+        avoided.iter().for_each(|&at| self.slots[at].load.cramped = true);
+        let shards = self.place();
+        avoided.iter().for_each(|&at| self.slots[at].load.cramped = false);
+        shards
     }
 
     /// A new shard for a volume that stays on the `kept` ones. It is up, and `suits`.

@@ -202,6 +202,7 @@ mod tests {
             is_reshaped: true,
             are_copies_whole: true,
             is_fill_stalled: false,
+            footprint_bytes: Default::default(),
         }
     }
 

@@ -281,6 +281,7 @@ pub struct Report {
     pub drives: Vec<DriveReport>,
     /// Each of its `targets`.
     pub served: Since<19, Vec<Served>>,
+    pub room: Since<19, Option<crate::room::RoomReport>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -513,6 +514,9 @@ pub enum Command {
     Whereabouts { generation: Generation },
     /// To a node, as any of its shards. It is answered once its register is flushed.
     Roster(RosterCommand),
+    /// To a shard: keep room for its replica of the volume to grow to this size, by a fill that is
+    /// about to begin. It is answered with [`Done::Lacks`]. A size of 0 gives the room back.
+    Reserve { volume: VolumeId, bytes: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -544,6 +548,8 @@ pub enum Done {
     Extents(Extents),
     Whereabouts(Whereabouts),
     Register(Box<Register>),
+    /// The bytes that the node lacks for a reservation, or 0 if that has been made.
+    Lacks(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -19,6 +19,7 @@ pub mod planted;
 mod record;
 mod remnant;
 mod request;
+pub mod room;
 pub mod roster;
 mod salvage;
 mod snapshots;

@@ -122,7 +122,7 @@ pub struct Health {
 pub enum Space {
     #[default]
     Ample,
-    /// It counts toward no majority for a new write, but still takes those that the others accept.
+    /// It counts toward no majority for a write that needs room, but takes those that the others accept.
     Low,
     /// What is left is kept for writes under way that can't be committed without it.
     Scarce,
@@ -287,6 +287,8 @@ pub struct Appended {
     pub is_whole: bool,
     /// As in a heartbeat, so that a witness's mark covers every answer that it has relied on.
     pub mark: Option<Mark>,
+    /// Its repair has stopped for want of room.
+    pub waits_for_room: crate::Since<19, bool>,
 }
 
 /// In place of entries that the target no longer has: its state, and the extents that changed
@@ -296,6 +298,8 @@ pub struct CatchUp {
     pub state: Box<State>,
     pub since: Index,
     pub changed: RoaringBitmap,
+    /// The room that a whole copy takes, which the receiver reserves.
+    pub footprint_bytes: crate::Since<19, Option<u64>>,
 }
 
 /// A request for a vote, and what the sender has to recommend it.

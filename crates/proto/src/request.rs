@@ -62,6 +62,8 @@ pub enum Op {
     /// How a held migration stands, under a confirmed epoch. From a destination that is still held, it
     /// also says that a write is waiting there.
     Hold(Grant),
+    /// How much room a clone would take, in one [`Answer::Growth`]. Controllers only.
+    GrowthByClone { snapshot: SnapshotId },
 }
 
 impl Op {
@@ -163,6 +165,8 @@ pub struct Description {
     pub are_copies_whole: bool,
     /// The target has long been unable to get the rest of its origin.
     pub is_fill_stalled: bool,
+    /// The room that a whole copy takes. A sparse volume's is up to sixteen times its data.
+    pub footprint_bytes: crate::Since<19, Option<u64>>,
 }
 
 impl Description {

@@ -100,7 +100,8 @@ fn placer(nodes: usize) -> Placer {
     let site =
         |n| Site { node: Fleet::shard_id(n).node, rack: (n / RACK_NODES).to_string(), shards: 1 };
     let mut placer = Placer::new(&Vec::from_iter((0..nodes).map(site)), 0);
-    let load = Load { up: true, capacity_bytes: 1 << 48, ..Load::default() };
+    let load =
+        Load { up: true, room: baton_plan::room::Account::new(1 << 48, 0), ..Load::default() };
     (0..nodes).for_each(|node| placer.set_load(Fleet::shard_id(node), load));
     placer
 }

@@ -63,6 +63,11 @@ impl Bits {
     pub fn has_any_of_group(&self, group: usize) -> bool {
         (self.0[group / 4] >> (group % 4 * 16)) as u16 != 0
     }
+
+    /// How many of the sixteen such groups it has any of.
+    pub fn groups(&self) -> u64 {
+        (0..16).filter(|&group| self.has_any_of_group(group)).count() as u64
+    }
 }
 
 impl FromIterator<u8> for Bits {

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use baton_core::store::{Capacity, Fills, Flaws, Logs, Reads, ShardRecord, Turns, Volumes};
+use baton_core::store::{Capacity, Fills, Flaws, Logs, Reads, Room, ShardRecord, Turns, Volumes};
 use baton_core::store::{DriveSample, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
@@ -21,7 +21,7 @@ use crate::fold::Fold;
 use crate::index::{Change, Loss, Volume, within};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
-use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
+use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
 use crate::prezero::Prezero;
 use crate::probe::Probes;
 use crate::scrub::Scrub;
@@ -33,6 +33,8 @@ use crate::{Pool, Recovery, Replayed, Stats};
 const REST: Duration = Duration::from_secs(1);
 /// How soon to look again while the log has no room, since another shard may make some.
 const ROOM_POLL: Duration = Duration::from_millis(5);
+/// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
+const FOOTPRINT_BYTES_MAX: u64 = 1 << 50;
 
 pub struct ShardStore<Q: Queue> {
     engine: Engine<Q>,
@@ -231,6 +233,7 @@ impl<Q: Queue> Volumes for ShardStore<Q> {
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
         self.jobs.forget(volume);
         self.fold.abandon_volume(volume);
+        self.engine.reserve(volume, 0, Time(0));
         self.record_and_sync(Change::Remove { volume, up_to })
     }
 
@@ -543,9 +546,49 @@ impl<Q: Queue> Capacity for ShardStore<Q> {
         Usage {
             used_bytes: share(outlook.charged_units),
             capacity_bytes: share(outlook.capacity_units),
+            reserved_bytes: outlook.reserved_bytes.div_ceil(outlook.shards),
+            headroom_bytes: share(outlook.headroom_units),
             backlog_bytes: bytes(self.engine.log().backlog_blocks()) as usize,
             waits_for_drive: self.engine.io().is_any_late(),
         }
+    }
+}
+
+impl<Q: Queue> Room for ShardStore<Q> {
+    fn footprint_bytes(&self, volume: VolumeId) -> u64 {
+        self.volume(volume).held_bytes() + self.volume(volume).reserved_bytes()
+    }
+
+    fn growth_by_clone(&self, volume: VolumeId, of: &Snapshot) -> u64 {
+        self.volume(volume).growth_by_clone(of.index).min(self.footprint_bytes(volume))
+    }
+
+    fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
+        self.engine.expect_size(volume, bytes.min(FOOTPRINT_BYTES_MAX));
+    }
+
+    fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64 {
+        self.engine.reserve(volume, bytes.min(FOOTPRINT_BYTES_MAX), until)
+    }
+
+    fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool {
+        let outlook = self.engine.lease().outlook();
+        // Every other shard may have as many under way.
+        let merging = self.jobs.merges() * outlook.shards * EXTENT_UNITS as u64;
+        let may_copy =
+            outlook.charged_units + merging + outlook.headroom_units < outlook.capacity_units;
+        outlook.space == Space::Ample && (may_copy || !self.volume(volume).lacks_a_copy_of(extent))
+    }
+
+    fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool {
+        let (volume, extent) = (self.volume(volume), blocks.extent());
+        within(blocks, extent).all(|block| volume.has_unit_for(extent, block, Index::MAX))
+    }
+
+    fn merges_in_place(&self, volume: VolumeId, patch: &Patch) -> bool {
+        let (volume, extent) = (self.volume(volume), patch.want.extent);
+        let mut data = patch.blocks.iter().filter(|it| it.content != Content::Zeros);
+        data.all(|it| volume.has_unit_for(extent, it.block, it.version))
     }
 }
 

@@ -124,7 +124,7 @@ pub fn cluster_on(etcd: &Etcd) -> (TestCluster, Vec<Api>) {
     cluster_of(Shape::default(), etcd)
 }
 
-fn cluster_of(shape: Shape, etcd: &Etcd) -> (TestCluster, Vec<Api>) {
+pub fn cluster_of(shape: Shape, etcd: &Etcd) -> (TestCluster, Vec<Api>) {
     let cluster = TestCluster::with(Shape { controllers: 3, etcd: etcd.urls.clone(), ..shape });
     let urls = cluster.with_role(Role::Control).map(|it| it.entry().api.unwrap());
     let apis = urls.map(|url| Api::new(&url, cluster.token())).collect();

@@ -84,6 +84,7 @@ impl Controller {
         let last = || sightings.iter().map(|sighting| &sighting.report);
         let live =
             || sightings.iter().filter(|sighting| sighting.up).map(|sighting| &sighting.report);
+        let account = self.room().account(node.id()).unwrap_or_default();
         api::Node {
             name: node.name.clone(),
             rack: node.rack.clone(),
@@ -99,6 +100,8 @@ impl Controller {
             },
             used_bytes: last().map(|report| report.used_bytes).fold(0, u64::saturating_add),
             capacity_bytes: last().map(|report| report.capacity_bytes).fold(0, u64::saturating_add),
+            reserved_bytes: account.reserved_bytes,
+            free_for_copies_bytes: account.free_bytes(),
             replicas: last().map(|report| u64::from(report.replicas)).sum(),
             targets: live().map(|report| u64::from(report.targets)).sum(),
             requests_per_s: live()

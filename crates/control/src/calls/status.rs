@@ -47,7 +47,14 @@ impl Controller {
         let set_aside = reports.by_replicas(|report| &report.remnants);
         let volumes = async {
             let unavailable = self.named(&service.unavailable);
-            tokio::join!(degraded, unavailable, self.named(&unreadable), self.named(&set_aside))
+            let waits = self.room().waits();
+            tokio::join!(
+                degraded,
+                unavailable,
+                self.named(&unreadable),
+                self.named(&set_aside),
+                waits
+            )
         };
         // All at once, so that the waits for a catalog which is down don't add up.
         let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, doubts, last_copies) = tokio::join!(
@@ -60,7 +67,7 @@ impl Controller {
             self.doubt_problem(),
             self.last_copy_problems(&reports),
         );
-        let (((stranded, remedies), degraded), unavailable, unreadable, set_aside) = volumes;
+        let (((stranded, remedies), degraded), unavailable, unreadable, set_aside, waits) = volumes;
         let is_partial = rebuilding.is_none() || migrations.is_none();
         let (migrations, more_migrations) = migrations.unwrap_or_default();
         let (hosts, absent_hosts) = self.hosts_and_absentees(&roster);
@@ -83,6 +90,8 @@ impl Controller {
             rebuild_left_s,
             migrations,
             more_migrations,
+            waiting_for_room: waits.volumes.clone(),
+            room_needed_bytes: waits.needed_bytes.clone(),
             latency: self.waits.summary(),
             versions: self.versions.show(),
         };
@@ -99,6 +108,7 @@ impl Controller {
             problems.extend(self.volume_problems(&status, &reports));
             problems.extend(remedies);
             problems.extend(last_copies);
+            problems.extend(waits.problem());
             problems.extend(self.node_problems(&status.nodes));
             problems.extend(self.control_problems(&absent_hosts));
             let stalled = Vec::from_iter(self.waits.stalled());
@@ -182,7 +192,10 @@ impl Controller {
 
     /// Each shard takes only a few moves at a time.
     async fn rebuilding(&self) -> Result<api::Sample> {
-        let moves = self.catalog.all::<Move>("").await?;
+        let mut moves = self.catalog.all::<Move>("").await?;
+        // One that has given way to guests is back on its lost node, and copies nothing.
+        let cluster = self.fleet.recent_cluster(self.upkeep.policy());
+        moves.retain(|it| it.to.is_empty() || !it.to.iter().all(|&to| cluster.is_leaving(to)));
         let count = moves.len() as u64;
         Ok(api::Sample {
             count,

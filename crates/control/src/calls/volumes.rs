@@ -80,13 +80,16 @@ impl Controller {
             }
             None => (None, size_blocks.expect("only a clone may have no size")),
         };
-        let shards = self.fleet.placer().place()?;
-        self.check_staying(transaction, &shards).await?;
+        let bytes = match &source {
+            Some(source) => self.snapshots().clones().size(source).await?,
+            None => 0,
+        };
         // A catalog from a backup lacks the latest volumes, and an id of theirs would bring its
         // data.
         let id = VolumeId(self.volume_ids.next_above(self.fleet.last_volume().0).await?);
         // Guards against a copy of this commit that arrives after the volume's deletion.
         transaction.get::<VolumeName>(&id.to_string()).await?;
+        let (shards, reservation) = self.room().place(id, bytes).await?;
         let roster = self.fleet.roster();
         let founders = shards.map(|shard| {
             (shard, roster.rack(shard), roster.shard(shard).expect("it has joined").disk)
@@ -122,9 +125,16 @@ impl Controller {
         transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false, era });
         volume.placed().iter().for_each(|placed| transaction.put(placed));
         transaction.put(&Work::Creation.on(name));
-        Caller::check_current()?;
-        transaction.commit().await?;
-        Ok(volume)
+        let recorded = async {
+            self.check_staying(transaction, &shards).await?;
+            Caller::check_current()?;
+            Ok(transaction.commit().await?)
+        };
+        let recorded: Result<()> = recorded.await;
+        if recorded.is_err() {
+            reservation.release().await;
+        }
+        recorded.map(|()| volume)
     }
 
     async fn found(&self, mut transaction: Transaction, mut volume: Volume) -> Result<api::Volume> {

@@ -8,9 +8,7 @@ use baton_api::NodeMode;
 use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report};
-use baton_proto::health::Verdict;
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::peer::Space;
 use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
@@ -62,18 +60,8 @@ pub struct Sighting {
 
 impl Sighting {
     pub fn load(&self) -> Load {
-        let report = &self.report;
-        Load {
-            up: self.up,
-            cramped: report.health.space != Space::Ample,
-            unwell: report.verdict != Verdict::Healthy,
-            retiring: false,
-            replicas: report.replicas,
-            targets: report.targets,
-            used_bytes: report.used_bytes,
-            capacity_bytes: report.capacity_bytes,
-            requests_per_s: self.smoothed_requests as u64,
-        }
+        let requests_per_s = self.smoothed_requests as u64;
+        Load { up: self.up, requests_per_s, ..Load::reported(&self.report) }
     }
 }
 

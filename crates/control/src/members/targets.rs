@@ -117,6 +117,14 @@ impl Targets {
         Ok(total.try_into().unwrap_or(0))
     }
 
+    /// The bytes that each replica of a clone would take.
+    pub async fn growth_by_clone(&self, volume: &Volume, snapshot: SnapshotId) -> Result<u64> {
+        match self.ask(volume, Op::GrowthByClone { snapshot }).await?.1.answer {
+            Answer::Growth { bytes, .. } => Ok(bytes.try_into().unwrap_or(0)),
+            _ => Err(Failure::NoTarget(volume.name.clone())),
+        }
+    }
+
     /// The target and its epoch, as the replicas know them. `seen` is the latest epoch that the
     /// caller has heard of. Calls for one volume share one search.
     pub async fn locate(&self, volume: &Volume, seen: Epoch) -> Result<(ShardId, Epoch)> {

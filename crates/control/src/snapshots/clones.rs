@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use baton_api as api;
-use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
-use baton_proto::{Extents, Generation, Outcome, Record, ShardId, SnapshotId, VolumeId};
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Extents, Generation, Outcome, Record, SnapshotId, VolumeId};
 use futures_util::future::join_all;
 
 use super::{Holds, Parts, taken};
@@ -15,6 +15,7 @@ use crate::catalog::Transaction;
 use crate::catalog::rows::{Deed, Source, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
+use crate::room::Reservation;
 
 /// Half of what a call may take.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -129,23 +130,18 @@ impl Clones<'_> {
         Holds::end(transaction, source.pin.0, Record::Unpin(source.pin), vec![source.volume]).await
     }
 
-    /// A revert that fills its nodes stops every write there. One that takes too long to count goes
-    /// ahead, or a large volume could never be reverted. Its reads need no room in any case.
-    async fn check_fit(&self, volume: &Volume, snapshot: SnapshotId) -> Result<()> {
+    /// What each replica of a new clone will take.
+    pub async fn size(&self, source: &Source) -> Result<u64> {
+        let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
+        self.0.room.growth_by_clone(&volume, source.snapshot).await
+    }
+
+    /// A revert that takes too long to count goes ahead, or a large volume could never be reverted.
+    /// Its nodes then count it as it begins, and its reads need no room in any case.
+    async fn reserve(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Reservation<'_>> {
         let growth = self.0.targets.growth_by_revert(volume, snapshot);
-        let Ok(growth) = tokio::time::timeout(COUNT_TIMEOUT, growth).await else { return Ok(()) };
-        let (growth, roster) = (growth?, self.0.fleet.roster());
-        let lacks_room = |shard: &&ShardId| {
-            let shards = roster.nodes.get(&shard.node).map_or(1, |node| node.shard_count);
-            // A shard reports its equal part of its node's room.
-            let part = growth / u64::from(shards.max(1));
-            let load = self.0.fleet.sighting(**shard).map(|it| it.load());
-            part > 0 && load.is_some_and(|it| !it.could_take(part))
-        };
-        match volume.placement.shards.iter().filter(lacks_room).count() > REPLICAS / 2 {
-            true => Err(Failure::NoRoomToRevert(volume.name.clone(), growth.div_ceil(1 << 20))),
-            false => Ok(()),
-        }
+        let growth = tokio::time::timeout(COUNT_TIMEOUT, growth).await.unwrap_or(Ok(0))?;
+        self.0.room.reserve_to_revert(volume, growth).await
     }
 
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
@@ -170,9 +166,10 @@ impl Clones<'_> {
             return Ok(());
         }
         self.0.check_room(&volume, "the old blocks could not be copied back")?;
-        if state.snapshots.origin().is_none() {
-            self.check_fit(&volume, snapshot.id).await?;
-        }
+        let reservation = match state.snapshots.origin() {
+            None => Some(self.reserve(&volume, snapshot.id).await?),
+            Some(_) => None,
+        };
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.0.generations.next_above(floor.0).await?);
         volume.highest = generation;
@@ -180,7 +177,13 @@ impl Clones<'_> {
         transaction.put(&volume);
         transaction.commit().await?;
         let revert = Record::Revert { snapshot: snapshot.id, generation };
-        match self.0.targets.commit(&volume, revert).await? {
+        let outcome = self.0.targets.commit(&volume, revert).await?;
+        if let Some(reservation) =
+            reservation.filter(|_| !matches!(outcome, Outcome::Applied | Outcome::Repeated))
+        {
+            reservation.release().await;
+        }
+        match outcome {
             Outcome::Applied | Outcome::Repeated => Ok(()),
             Outcome::Busy => Err(Failure::Filling(volume.name)),
             Outcome::NoSnapshot => {

@@ -54,6 +54,7 @@ pub struct Parts<'a> {
     pub fleet: &'a Fleet,
     pub registrar: &'a Registrar,
     pub deletions: Deletions<'a>,
+    pub room: crate::room::Room<'a>,
     pub metrics: &'a SnapshotMetrics,
 }
 

@@ -24,6 +24,7 @@ pub async fn lead(controller: Arc<Controller>) {
         Auditor::new(&controller).run(),
         crate::recovery::v18::take_in_absentees(&controller),
         removals::run(&controller),
+        crate::room::watch(&controller),
         drain::run(&controller),
         write_offs::run(&controller),
     );

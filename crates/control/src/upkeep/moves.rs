@@ -154,6 +154,8 @@ impl Mover {
                 }
                 let mut new = placement.shards.to_vec();
                 new.retain(|shard| !volume.placement.shards.contains(shard));
+                // A move that gives way goes back, even to a node whose removal waits for it.
+                new.retain(|shard| !moving.iter().any(|it| it.from.contains(shard)));
                 self.controller.check_staying(&mut transaction, &new).await?;
                 let (roster, version) = (self.controller.fleet.roster(), placement.version);
                 record_placement(&mut transaction, &mut volume, placement);

@@ -7,7 +7,7 @@
 
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, CatchUp, Envelope};
-use baton_proto::{Index, ReplicaId, ShardId, State, VolumeId};
+use baton_proto::{Index, ReplicaId, ShardId, Since, State, VolumeId};
 
 use super::Fate;
 use super::group::Group;
@@ -33,7 +33,7 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         false
     };
     let applied = cx.store.state(volume).map_or(0, |state| state.applied.index);
-    let CatchUp { state, since, changed } = match &envelope.body {
+    let CatchUp { state, since, changed, footprint_bytes } = match &envelope.body {
         Body::Append { .. } | Body::Snapshot(_) if me <= cx.store.tombstone(volume) => {
             return answer(cx, Body::Gone);
         }
@@ -65,6 +65,7 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
     let vote = Vote { me, epoch, voted_for: Some(from) };
     cx.identity.doubt_newcomer(&mut cx.store, volume, state.founding_run(me));
     cx.store.install(volume, vote, State::clone(state), changed);
+    footprint_bytes.0.inspect(|&bytes| cx.store.expect_size(volume, bytes));
     cx.stats.snapshots_installed += 1;
     true
 }
@@ -82,14 +83,23 @@ fn is_latecomer(cx: &Context, volume: VolumeId, me: ReplicaId) -> bool {
 /// Sets up a latecomer when there is no target to do it. Any replica's applied state will serve,
 /// since all of that is committed.
 pub fn introduce(cx: &mut Context, group: &Group, latecomer: ReplicaId) {
-    let state = Box::new(group.state(cx).clone());
-    let changed = cx.store.changed_since(group.volume, 0);
-    group.tell(cx, latecomer, Body::Introduce(CatchUp { state, since: 0, changed }));
+    let introduction = Body::Introduce(snapshot(cx, group, 0));
+    group.tell(cx, latecomer, introduction);
+}
+
+/// For a replica that has applied the entries up to `since`.
+pub fn snapshot(cx: &Context, group: &Group, since: Index) -> CatchUp {
+    CatchUp {
+        state: Box::new(group.state(cx).clone()),
+        since,
+        changed: cx.store.changed_since(group.volume, since),
+        footprint_bytes: Since(Some(cx.store.footprint_bytes(group.volume))),
+    }
 }
 
 /// Takes a snapshot from the current target, and answers it.
 pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot: CatchUp) {
-    let CatchUp { state, since, changed } = snapshot;
+    let CatchUp { state, since, changed, footprint_bytes } = snapshot;
     // We may have acknowledged some of our unapplied entries, which makes ours one of only two
     // copies. So all that the snapshot shows to be committed are applied, not dropped.
     let agrees = |&index: &Index| {
@@ -105,6 +115,7 @@ pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot:
     if (since..up_to).contains(&group.applied) && !group.state(cx).has_diverged_from(&state) {
         let (vote, applied) = (cx.store.vote(group.volume), state.applied);
         group.logged_at = cx.store.install(group.volume, vote, *state, &changed);
+        footprint_bytes.0.inspect(|&bytes| cx.store.expect_size(group.volume, bytes));
         (group.applied, group.applied_in) = (up_to, applied.epoch);
         group.repaired = cx.store.is_sound(group.volume);
         group.review_copy(cx);

@@ -208,8 +208,12 @@ impl Replica {
             || !cx.store.takes_writes();
         let sent = entries.len();
         if !has_room(cx) || is_backlogged {
+            let takes_overwrites = cx.store.health(cx.now).space < Space::Exhausted;
             let fits = |entry: &&Entry| match entry.record {
-                Record::Write { is_edge, .. } => is_edge && !is_backlogged,
+                Record::Write { .. } if is_backlogged => false,
+                Record::Write { is_edge, blocks, .. } => {
+                    is_edge || (takes_overwrites && cx.store.is_overwrite(envelope.volume, blocks))
+                }
                 _ => true,
             };
             entries.truncate(entries.iter().take_while(fits).count());

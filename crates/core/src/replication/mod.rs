@@ -404,6 +404,12 @@ impl Replica {
         if !group.repaired {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
         }
+        let unfilled = cx.store.next_unfilled(group.volume, 0);
+        if group.waits_for_room
+            || unfilled.is_some_and(|extent| !cx.store.has_room_to_fetch(group.volume, extent))
+        {
+            report.room.0.get_or_insert_default().waiting.add(group.volume);
+        }
         if group.is_fill_stalled(cx) {
             report.stalled_fills.add(group.volume);
         }
@@ -488,12 +494,12 @@ impl Replica {
         step: impl FnOnce(&mut Repair, &mut Context, &mut Group),
     ) {
         let Self { group, repair, election, target, .. } = self;
-        let before = (group.repaired, group.is_whole);
+        let before = (group.repaired, group.is_whole, group.waits_for_room);
         step(repair, cx, group);
         if !(group.repaired && group.is_whole) {
             group.review_copy(cx);
         }
-        if (group.repaired, group.is_whole) == before {
+        if (group.repaired, group.is_whole, group.waits_for_room) == before {
             return;
         }
         if let Some(target) = target {

@@ -216,7 +216,8 @@ impl Repair {
         }
         // The other members may have filled it already.
         let fills = is_unfilled
-            && (cx.health().space < Space::Scarce || (is_awaited && verdict != Verdict::Postponed));
+            && (cx.store.has_room_to_fetch(volume, extent)
+                || (is_awaited && verdict != Verdict::Postponed));
         let job = self.jobs.iter().position(|job| job.want.extent == extent);
         match job.map(|at| (at, self.jobs[at].step)) {
             Some((at, Step::Borrowing)) => {
@@ -255,9 +256,14 @@ impl Repair {
         let Pass::At(from) = self.pass else { return };
         let has_source = sources(group).any(|peer| cx.peers.reach(peer).is_some())
             || group.origin_version(cx).is_some();
-        let can_fetch = cx.health().space == Space::Ample && has_source;
-        match cx.store.next_flaw(group.volume, from) {
-            Some(want) if can_fetch => {
+        let flaw = cx.store.next_flaw(group.volume, from);
+        // Without room it goes on until a patch needs some. Those of missed overwrites don't.
+        if let Some(want) = &flaw {
+            group.waits_for_room = !cx.store.has_room_to_fetch(group.volume, want.extent)
+                && (group.waits_for_room || cx.health().space == Space::Exhausted);
+        }
+        match flaw {
+            Some(want) if has_source && !group.waits_for_room => {
                 self.pass = Pass::Full(want.extent + 1);
                 self.start(cx, group, Job { paced: true, ..Job::new(want.extent) });
                 self.resume_pass(cx, group);
@@ -306,8 +312,11 @@ impl Repair {
             return group.tell(cx, from, decline);
         };
         let job = &mut self.jobs[at];
-        // The disk has filled up since it asked. Its last room is for writes that a majority needs.
-        if job.paced && cx.store.health(cx.now).space >= Space::Scarce {
+        if job.paced
+            && !cx.store.has_room_to_fetch(group.volume, patch.want.extent)
+            && !cx.store.merges_in_place(group.volume, &patch)
+        {
+            group.waits_for_room = true;
             group.tell(cx, from, decline);
             let job = self.jobs.swap_remove(at);
             return self.end(cx, group, &job, Verdict::Postponed);
@@ -519,6 +528,7 @@ impl Repair {
         }
         group.repaired = repaired;
         group.has_lost_blocks &= !is_sound;
+        group.waits_for_room &= !is_sound;
         self.away_since.take_if(|_| is_sound);
         self.pass = Pass::None;
         if !is_sound {

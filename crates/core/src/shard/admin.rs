@@ -13,7 +13,7 @@ use crate::context::Held;
 use crate::identity::Witness;
 use crate::replication::Replica;
 use crate::store::{Store, Vote};
-use crate::tuning::LIST_MAX;
+use crate::tuning::{AWAY_FOR_GOOD, LIST_MAX};
 
 /// About 200 volumes, so that a page holds up no I/O for long.
 const COPIES_PAGE_BYTES: usize = 64 * 1024;
@@ -103,6 +103,11 @@ impl<S: Store + 'static> Shard<S> {
                 let page = self.cx.store.deleted(after, LIST_MAX).into_iter();
                 let dated = page.map(|id| (id, self.cx.store.tombstone(id).0 - DELETED));
                 return Ok(Done::Tombstones(dated.collect()));
+            }
+            Command::Reserve { volume, bytes } => {
+                // Long enough for another controller to finish the call, should this one die.
+                let until = self.cx.now + AWAY_FOR_GOOD;
+                return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, until)));
             }
             Command::Marks => return Ok(Done::Marks(self.cx.identity.testimonies())),
             _ => return Err(CommandError::Unsupported),

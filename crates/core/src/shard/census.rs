@@ -66,6 +66,8 @@ impl<S: Store + 'static> Shard<S> {
             repairs_per_s: cx.repairs_mut().take_pace() / REPORT_INTERVAL.as_secs() as u32,
             ..draft
         };
+        let room = report.room.0.get_or_insert_default();
+        (room.reserved_bytes, room.headroom_bytes) = (usage.reserved_bytes, usage.headroom_bytes);
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
         self.histories.volumes().for_each(|volume| report.remnants.add(volume));
         if !self.controllers.is_empty() {

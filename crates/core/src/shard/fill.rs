@@ -5,7 +5,7 @@
 //! would a patch. Whatever has been written or trimmed since has a higher version, and so stays.
 //!
 //! Until the origin is let go it is also repair's last source, and the other members stand in for an
-//! origin that lends nothing. A full node borrows only what is read, and keeps that in memory.
+//! origin that lends nothing. A node without room borrows only what is read, and keeps that in memory.
 //!
 //! ```text
 //!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
@@ -177,12 +177,11 @@ impl<S: Store + 'static> Shard<S> {
             && blocks.len() == EXTENT_BLOCKS as usize;
         // Repair must see a block's damage before a read can be refused, so that takes the last room.
         let has_damage = blocks.contains(&Content::Damaged);
-        let too_full = if is_awaited && has_damage { Space::Exhausted } else { Space::Scarce };
         let is_wanted = is_usable
             // What the origin may yet give is left unfilled, unless it comes with blocks that a
             // write-off would lose, or a read waits.
             && (is_final || is_awaited || blocks.iter().any(|it| *it != Content::Damaged))
-            && self.may_fill(volume, extent, version, too_full);
+            && self.may_fill(volume, extent, version, is_awaited && has_damage);
         if !is_wanted {
             self.repay(lender, loan);
             if is_usable && is_awaited && self.lacks_room_for(volume, extent, version) {
@@ -253,8 +252,7 @@ impl<S: Store + 'static> Shard<S> {
     /// If so, the extent is still borrowed for a read, but is not stored.
     fn lacks_room_for(&self, volume: VolumeId, extent: Extent, version: Index) -> bool {
         let store = &self.cx.store;
-        store.may_lack_origin(volume, extent, version)
-            && store.health(self.cx.now).space >= Space::Scarce
+        store.may_lack_origin(volume, extent, version) && !store.has_room_to_fetch(volume, extent)
     }
 
     /// A revert must know what has changed before it, so repair goes first unless that is hopeless.
@@ -263,12 +261,14 @@ impl<S: Store + 'static> Shard<S> {
         volume: VolumeId,
         extent: Extent,
         version: Index,
-        too_full: Space,
+        takes_last_room: bool,
     ) -> bool {
         let store = &self.cx.store;
-        if !store.may_lack_origin(volume, extent, version)
-            || store.health(self.cx.now).space >= too_full
-        {
+        let has_room = match takes_last_room {
+            true => store.health(self.cx.now).space < Space::Exhausted,
+            false => store.has_room_to_fetch(volume, extent),
+        };
+        if !store.may_lack_origin(volume, extent, version) || !has_room {
             return false;
         }
         let flaw = store.flaw(volume, extent);
@@ -291,7 +291,7 @@ impl<S: Store + 'static> Shard<S> {
         let (store, from) = (&self.cx.store, self.fills.next.get(&volume).copied().unwrap_or(0));
         match store.next_unfilled(volume, from).or_else(|| store.next_unfilled(volume, 0)) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
-            Some(extent) if self.cx.health().space == Space::Ample => {
+            Some(extent) if store.has_room_to_fetch(volume, extent) => {
                 self.borrow(volume, extent, Tried::default(), false)
             }
             Some(_) => self.with(volume, |replica, cx| replica.lack_room_to_fill(cx)),
@@ -311,7 +311,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn borrow(&mut self, volume: VolumeId, extent: Extent, tried: Tried, is_awaited: bool) {
         let origin = self.origin(volume).filter(|it| {
-            self.may_fill(volume, extent, it.version, Space::Scarce)
+            self.may_fill(volume, extent, it.version, false)
                 || (is_awaited && self.lacks_room_for(volume, extent, it.version))
         });
         let Some(origin) = origin else {

@@ -35,6 +35,9 @@ pub struct Usage {
     /// The shard's equal part of what its node holds, and can hold.
     pub used_bytes: u64,
     pub capacity_bytes: u64,
+    /// Likewise, as in [`RoomReport`](baton_proto::room::RoomReport).
+    pub reserved_bytes: u64,
+    pub headroom_bytes: u64,
     /// Changes held in memory until the disk takes them. The shard pushes back on this.
     pub backlog_bytes: usize,
     /// A drive has had one of its operations for over a second.

@@ -6,6 +6,7 @@ mod flaws;
 mod logs;
 mod reads;
 mod record;
+mod room;
 mod turns;
 mod volumes;
 
@@ -15,14 +16,15 @@ pub use flaws::Flaws;
 pub use logs::{Logs, Vote};
 pub use reads::{Flawed, Reads};
 pub use record::ShardRecord;
+pub use room::Room;
 pub use turns::{StoreEvent, Ticket, Turns};
 pub use volumes::{DELETED_TOMBSTONE, Volumes};
 
 /// Brings every method of a concrete store into scope.
 pub mod prelude {
     pub use super::{
-        Capacity as _, Fills as _, Flaws as _, Logs as _, Reads as _, ShardRecord as _, Turns as _,
-        Volumes as _,
+        Capacity as _, Fills as _, Flaws as _, Logs as _, Reads as _, Room as _, ShardRecord as _,
+        Turns as _, Volumes as _,
     };
 }
 
@@ -35,6 +37,12 @@ pub mod prelude {
 /// may wait for the next flush, or about a second.
 ///
 /// A call that names a volume which the store lacks is a bug, unless it says otherwise.
-pub trait Store: ShardRecord + Volumes + Logs + Reads + Fills + Flaws + Turns + Capacity {}
+pub trait Store:
+    ShardRecord + Volumes + Logs + Reads + Fills + Flaws + Turns + Capacity + Room
+{
+}
 
-impl<S> Store for S where S: ShardRecord + Volumes + Logs + Reads + Fills + Flaws + Turns + Capacity {}
+impl<S> Store for S where
+    S: ShardRecord + Volumes + Logs + Reads + Fills + Flaws + Turns + Capacity + Room
+{
+}

@@ -11,6 +11,7 @@ use baton_proto::{ReplicaId, ShardId, State, Time, VolumeId};
 use super::{Decision, Move, Planner, is_vacated};
 use crate::cluster::{Cause, Cluster, Mode, NodeState, Policy, ShardState, Stranded};
 use crate::placement::Load;
+use crate::room::Account;
 
 pub const POLICY: Policy = Policy {
     grace: Duration::from_secs(20),
@@ -35,6 +36,12 @@ pub struct Node {
     pub other_work: u64,
 }
 
+impl Node {
+    fn headroom(&self) -> u64 {
+        Account::new(self.capacity, 0).headroom_bytes
+    }
+}
+
 pub struct Volume {
     pub bytes: u64,
     pub placement: Placement,
@@ -42,6 +49,8 @@ pub struct Volume {
     heard: Placement,
     /// The bytes that each member has.
     pub members: BTreeMap<ShardId, u64>,
+    /// Those of them that are being built.
+    learners: BTreeSet<ShardId>,
     pub moving: Option<Move>,
     /// Its target never answers.
     pub is_silent: bool,
@@ -119,6 +128,7 @@ impl Model {
             heard: placement.clone(),
             placement,
             members: shards.into_iter().map(|shard| (shard, bytes)).collect(),
+            learners: BTreeSet::new(),
             moving: None,
             is_silent: false,
             is_uncopyable: false,
@@ -216,8 +226,14 @@ impl Model {
                     retiring: index >= node.shards - node.retiring,
                     unwell: node.is_unwell,
                     replicas,
-                    used_bytes: used / shares,
-                    capacity_bytes: node.capacity / shares,
+                    room: Account {
+                        capacity_bytes: node.capacity / shares,
+                        used_bytes: used / shares,
+                        reserved_bytes: missing_extents,
+                        headroom_bytes: node.headroom() / shares,
+                        has_stopped_copies: missing_extents > 0
+                            && used + node.headroom() >= node.capacity,
+                    },
                     ..Load::default()
                 };
                 let activity = activities.get(&ShardId { node: NodeId(id), index });
@@ -265,7 +281,12 @@ impl Model {
                 let staying = self.nodes.values().filter(|node| node.mode != Mode::Removing);
                 let racks = staying.map(|node| node.rack).collect::<BTreeSet<_>>().len();
                 assert!(racks < 3 || !placement.is_in_three_racks() || new.is_in_three_racks());
-                assert!(self.is_up(to) && self.nodes[&to.node.0].mode == Mode::Active);
+                let Volume { members, learners, .. } = &self.volumes[at];
+                let gives_way =
+                    cause == Cause::Starved && members.contains_key(&to) && !learners.contains(&to);
+                assert!(
+                    gives_way || (self.is_up(to) && self.nodes[&to.node.0].mode == Mode::Active)
+                );
                 if cause == Cause::Hot {
                     self.leave(at, from, to);
                 }
@@ -304,16 +325,22 @@ impl Model {
             }
             let (placed, bytes) = (self.volumes[at].heard.shards, self.volumes[at].bytes);
             let up: Vec<_> = placed.into_iter().filter(|&shard| self.is_up(shard)).collect();
-            let members = &mut self.volumes[at].members;
+            let Volume { members, learners, .. } = &mut self.volumes[at];
             for shard in &up {
-                let used = used.get_mut(&shard.node.0).unwrap();
-                let room = self.nodes[&shard.node.0].capacity.saturating_sub(*used);
+                if !members.contains_key(shard) {
+                    learners.insert(*shard);
+                }
+                let (node, used) =
+                    (&self.nodes[&shard.node.0], used.get_mut(&shard.node.0).unwrap());
+                let headroom = if learners.contains(shard) { node.headroom() } else { 0 };
+                let room = node.capacity.saturating_sub(*used + headroom);
                 let has = members.entry(*shard).or_default();
                 let fetched = (bytes - *has).min(COPY_RATE).min(room);
                 (*has, *used) = (*has + fetched, *used + fetched);
             }
             let is_done = up.len() == 3 && placed.iter().all(|shard| members[shard] == bytes);
             members.retain(|shard, has| placed.contains(shard) || (!is_done && *has == bytes));
+            learners.retain(|shard| members.get(shard).is_some_and(|has| *has < bytes));
             let volume = &mut self.volumes[at];
             if !volume.members.contains_key(&volume.target) {
                 volume.target = placed[0];
@@ -330,7 +357,12 @@ impl Model {
                 () if has < volume.bytes => Condition::CatchingUp,
                 () => Condition::Current,
             };
-            let (rack, disk, role) = (self.rack(shard), DiskId(1), MemberRole::Voter);
+            let role = if volume.learners.contains(&shard) {
+                MemberRole::Learner
+            } else {
+                MemberRole::Voter
+            };
+            let (rack, disk) = (self.rack(shard), DiskId(1));
             (Member { id: ReplicaId(id), shard, rack, disk, role }, condition)
         };
         let replicas: Vec<_> = (1..).zip(&volume.members).map(replica).collect();
@@ -345,6 +377,7 @@ impl Model {
             unreadable_extents: 0,
             are_copies_whole: true,
             is_fill_stalled: false,
+            footprint_bytes: baton_proto::Since(Some(volume.bytes)),
             is_reshaped: true,
         };
         (current >= 2 && !volume.is_silent).then_some(description)

@@ -5,6 +5,7 @@ use super::model::{Model, POLICY, shard};
 use super::*;
 use crate::cluster::{Mode, NodeState, ShardState, Stranded};
 use crate::placement::{Load, Placer, Site};
+use crate::room::Account;
 
 const FIRST_THREE: [u64; 3] = [0, 1, 2];
 
@@ -212,7 +213,7 @@ fn replicas_that_share_a_rack_spread_out_once_there_is_a_third_and_then_no_page_
 #[test]
 fn a_round_among_a_thousand_nodes_reads_few_pages_and_each_shard_has_its_turn() {
     let node = |id: u64| {
-        let load = Load { capacity_bytes: 1000, ..Load::default() };
+        let load = Load { room: Account::new(1000, 0), ..Load::default() };
         let away = id.is_multiple_of(3).then_some(POLICY.grace);
         let shards = vec![ShardState { load, away, ..ShardState::default() }; 8];
         NodeState { id: NodeId(id), rack: format!("r{}", id % 3), mode: Mode::Active, shards }
@@ -246,7 +247,7 @@ fn troubled_fleet(seed: u64) -> Model {
     }
     let mut placer = Placer::new(&sites, seed);
     for (shard, _) in model.cluster().shards() {
-        placer.set_load(shard, Load { up: true, capacity_bytes: 1, ..Load::default() });
+        placer.set_load(shard, Load { up: true, room: Account::new(1, 0), ..Load::default() });
     }
     for _ in 0..nodes * 3 {
         model.add(placer.place().unwrap(), random.random_range(1..120));
@@ -328,6 +329,7 @@ fn a_move_is_finished_only_once_the_new_copies_are_whole_or_the_old_are_written_
         is_reshaped: true,
         are_copies_whole: false,
         is_fill_stalled: false,
+        footprint_bytes: Default::default(),
     };
     let moving = Move { from: vec![shard(3)], to: vec![shard(2)] };
     let decide = |it: &Description| {

@@ -9,8 +9,7 @@ const IDLE: Load = Load {
     retiring: false,
     replicas: 0,
     targets: 0,
-    used_bytes: 0,
-    capacity_bytes: 1000,
+    room: Account::new(1000, 0),
     requests_per_s: 0,
 };
 
@@ -109,7 +108,9 @@ fn most_of_a_shards_volumes_are_shared_with_four_peers_and_a_nodes_with_many() {
 
 #[test]
 fn a_fuller_or_busier_shard_gets_fewer_volumes() {
-    for load in [Load { used_bytes: 500, ..IDLE }, Load { requests_per_s: 50_000, ..IDLE }] {
+    for load in
+        [Load { room: Account::new(1000, 500), ..IDLE }, Load { requests_per_s: 50_000, ..IDLE }]
+    {
         let mut placer = cluster(6, 3, 1);
         placer.set_load(shard(0), load);
         let counts = counts(place(&mut placer, 600).concat());
@@ -130,7 +131,7 @@ fn a_node_that_is_down_is_used_only_if_its_rack_has_no_other_and_never_as_the_ta
 
 #[test]
 fn a_full_rack_of_three_leaves_no_room() {
-    for full in [Load { used_bytes: 950, ..IDLE }, Load { cramped: true, ..IDLE }] {
+    for full in [Load { room: Account::new(1000, 950), ..IDLE }, Load { cramped: true, ..IDLE }] {
         let mut placer = cluster(3, 3, 1);
         placer.set_load(shard(1), full);
         assert_eq!(placer.place(), Err(NoPlace::NoRoom));

@@ -53,6 +53,8 @@ pub enum Promise {
     SafeSalvage,
     /// No loss of the catalog undoes a change of members that was confirmed.
     LastingMembers,
+    /// No rebuild, move or fill takes the room that is kept for guests, or keeps any reserved once it is over.
+    GuestsRoom,
     BoundedMemory,
     NoPanic,
 }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::moves::{Decision, Planner};
 use baton_plan::placement::Load;
+use baton_plan::room::Account;
 use baton_proto::admin::{Command, Report};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
-use baton_proto::peer::Space;
 use baton_proto::{Answer, NodeId, Op, Party, ShardId, Time, VolumeId};
 
 use super::Desk;
@@ -79,17 +79,12 @@ impl Overview {
         if away.is_some() {
             self.unsettled_at = self.unsettled_at.max(*at);
         }
-        let load = Load {
-            up: away.is_none(),
-            cramped: report.health.space != Space::Ample,
-            unwell: report.verdict != baton_proto::health::Verdict::Healthy,
-            retiring: false,
-            replicas: report.replicas,
-            targets: report.targets,
-            used_bytes: report.used_bytes,
-            capacity_bytes: report.capacity_bytes.min(upkeep.capacity_bytes),
-            requests_per_s: report.activity.requests * upkeep.request_weight,
-        };
+        let mut load = Load { up: away.is_none(), ..Load::reported(report) };
+        load.requests_per_s *= upkeep.request_weight;
+        if upkeep.capacity_bytes < report.capacity_bytes {
+            load.room = Account::new(upkeep.capacity_bytes, report.used_bytes)
+                .reserving(load.room.reserved_bytes);
+        }
         let (mut activity, weight) = (report.activity.clone(), upkeep.request_weight);
         (activity.requests, activity.writes) =
             (activity.requests * weight, activity.writes * weight);

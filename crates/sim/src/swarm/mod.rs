@@ -8,6 +8,7 @@ mod holds;
 mod last_copies;
 mod lasting;
 mod old_disks;
+mod room;
 mod snapshots;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,6 +17,7 @@ use std::time::Duration;
 use baton_core::shard::Memory;
 use baton_plan::cluster::Policy;
 use baton_plan::placement::{self, Placer, Site};
+use baton_plan::room::Account;
 use baton_proto::VolumeId;
 use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
 use strum::VariantArray;
@@ -25,6 +27,7 @@ use self::drives::DriveActs;
 use self::last_copies::LastCopyActs;
 use self::lasting::LastingFaults;
 use self::old_disks::OldDiskActs;
+use self::room::TightRoom;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
@@ -121,6 +124,7 @@ struct Swarm {
     last_copy_acts: LastCopyActs,
     old_disk_acts: OldDiskActs,
     lasting_faults: Option<LastingFaults>,
+    tight_room: Option<TightRoom>,
     backups: Vec<Backup>,
     /// The longest that a fault lasts.
     longest: Duration,
@@ -176,6 +180,7 @@ impl Swarm {
             last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
             old_disk_acts: OldDiskActs::new(seed, clusters == Clusters::Any),
             lasting_faults: LastingFaults::new(seed, lasting_percent),
+            tight_room: TightRoom::new(seed, if clusters == Clusters::Any { 40 } else { 0 }),
             backups: Vec::new(),
             longest,
         })
@@ -246,6 +251,10 @@ impl Swarm {
             self.world = world;
             self.drill_holds()?;
             world = self.world.finish()?;
+        } else if let Some(room) = self.tight_room {
+            world.restart_after_unheard_flaws()?;
+            room.drill(&mut world)?;
+            world = world.finish()?;
         }
         let traffic = world.take_traffic();
         let changes = world.volumes().into_iter().map(|v| world.targets(v).len() as u64 - 1);
@@ -293,7 +302,7 @@ fn placer(layout: Layout, seed: u64) -> Placer {
     let (shards, id) = (layout.shards as u16, |pid| layout.shard_of(pid));
     let site = |node| Site { node: id(node).node, rack: layout.rack_name(node), shards };
     let mut placer = Placer::new(&Vec::from_iter((0..layout.nodes).map(site)), seed);
-    let load = placement::Load { up: true, capacity_bytes: 1 << 30, ..Default::default() };
+    let load = placement::Load { up: true, room: Account::new(1 << 30, 0), ..Default::default() };
     layout.shard_pids().for_each(|pid| placer.set_load(id(pid), load));
     placer
 }

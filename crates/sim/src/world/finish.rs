@@ -60,6 +60,7 @@ impl World {
         self.run_for(GLANCE)?;
         self.demand_repair()?;
         self.demand(REPAIR, "a drive is not drained", Self::are_drains_over)?;
+        self.check_nothing_reserved()?;
         self.sweep_deleted()?;
         self.sweep()?;
         self.wiretap.conclude()?;

@@ -55,7 +55,10 @@ fn one_full_disk_stops_nothing_and_two_give_a_clear_error() {
         world.run_for(ms(4000))?;
         assert_eq!(world.refused_for_space(), 0);
         world.inflict(Fault::Disk(1, full), FOREVER);
-        world.run_for(ms(4000))?;
+        world.run_for(ms(1000))?;
+        // All of the guests' own writes may be overwrites.
+        world.request(Verb::Write, LEAD, 1024..1536);
+        world.run_for(ms(3000))?;
         assert!(world.refused_for_space() > 0);
         assert_stall(world, STALL_MAX);
         Ok(())
@@ -102,7 +105,7 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
         drain(world, ms(500))?;
         (0..3).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
         world.run_for(ms(2000))?;
-        world.request(Verb::Write, LEAD, 64..128);
+        world.request(Verb::Write, LEAD, 128..192);
         for sectors in [3..21, 33..34, 1001..1019] {
             world.request(Verb::Trim, LEAD, sectors);
         }

@@ -3,6 +3,7 @@
 
 mod limits;
 mod page_space;
+mod reservations;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use self::limits::leap_slabs;
 pub use self::limits::{ImageSize, LogLimits};
 use self::page_space::PageSpace;
+use self::reservations::Reservations;
 use crate::drive::Queue;
 use crate::index::{ALL_VERSIONS, Logged, Sinking, View, unit_of, whole_units, within};
 use crate::index::{
@@ -50,6 +52,7 @@ pub struct Engine<Q: Queue> {
     told: (u64, u64),
     io: Io<Q>,
     lease: Lease<Q::Device>,
+    reservations: Reservations,
     pages: PageSpace,
     /// The extents that have had blocks in each segment. Write-back takes them from here.
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
@@ -124,6 +127,7 @@ impl<Q: Queue> Engine<Q> {
             told: (0, 0),
             io,
             lease,
+            reservations: Reservations::default(),
             pages,
             referrers,
             garbage,
@@ -218,7 +222,7 @@ impl<Q: Queue> Engine<Q> {
         let (blocks, data) = (*blocks, std::mem::take(&mut payload.data));
         self.stats.appended_blocks += u64::from(blocks.count);
         let key = (volume, self.index.volume(volume).row_for(blocks.extent(), EntryIndex::MAX));
-        let units = self.take_direct_units(key, whole_units(blocks).len());
+        let units = self.take_direct_units(key, whole_units(blocks));
         let mut rest = data.clone();
         let head_blocks =
             if units.is_empty() { 0 } else { blocks.first.wrapping_neg() % UNIT_BLOCKS as u32 };
@@ -267,7 +271,8 @@ impl<Q: Queue> Engine<Q> {
         vacate: Option<usize>,
     ) {
         let is_whole = may_go_home && blocks.len() == UNIT_BLOCKS as usize;
-        if let [unit] = self.take_direct_units(key, is_whole.into())[..] {
+        let at = blocks.first().map_or(0, |(block, ..)| unit_of(*block));
+        if let [unit] = self.take_direct_units(key, at..at + usize::from(is_whole))[..] {
             let first = blocks[0].0;
             let slots =
                 blocks.iter().map(|(block, slot, _)| (*block, slot.at(Place::Home))).collect();
@@ -392,6 +397,26 @@ impl<Q: Queue> Engine<Q> {
 
     pub fn space(&self) -> Space {
         self.lease.outlook().space
+    }
+
+    pub fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
+        self.index.expect_size(volume, bytes);
+        self.tell();
+    }
+
+    /// Returns the bytes that the node lacks for it. See [`Room`](baton_core::store::Room).
+    pub fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64 {
+        self.reservations.remove(volume);
+        self.tell();
+        if bytes <= self.index.get(volume).map_or(0, |it| it.held_bytes()) {
+            return 0;
+        }
+        self.reservations.insert(volume, bytes, until);
+        let lacked = self.lease.try_to_tell(self.demand());
+        if lacked > 0 {
+            self.reservations.remove(volume);
+        }
+        lacked
     }
 
     /// Roughly what a checkpoint would take.
@@ -659,6 +684,7 @@ impl<Q: Queue> Engine<Q> {
     pub fn submit(&mut self, now: Time) -> Option<Time> {
         let collect_at = self.collect_garbage(now);
         self.trim_cache();
+        self.reservations.review(now, &mut self.index);
         self.log.step(now, &mut self.io, &mut self.lease);
         let demand = self.demand();
         self.told = (demand.promised_slabs, demand.owed_units);
@@ -713,11 +739,20 @@ impl<Q: Queue> Engine<Q> {
         self.log.unplaced_segments().saturating_sub(self.told.0)
     }
 
-    /// None while direct writes are failing, so that their rescue comes to an end.
-    fn take_direct_units(&mut self, key: ExtentKey, count: usize) -> Vec<Unit> {
-        match count == 0 || self.log.is_rescuing() {
+    /// None while direct writes are failing, so that their rescue comes to an end. Nor for an overwrite
+    /// on a full node, which has no room for a second home while the first is being freed.
+    fn take_direct_units(&mut self, key: ExtentKey, units: Range<usize>) -> Vec<Unit> {
+        let has_home = |at: usize| {
+            let home = self.index.extent(key).and_then(|it| it.row.homes[at]);
+            home.is_some_and(|it| {
+                self.lease.is_active(it.drive) && !self.lease.is_suspect(it.drive)
+            })
+        };
+        let stays_in_place =
+            matches!(self.space(), Space::Low | Space::Scarce) && units.clone().any(has_home);
+        match units.is_empty() || stays_in_place || self.log.is_rescuing() {
             true => Vec::new(),
-            false => self.lease.take_units(count, self.drive_of(key), false),
+            false => self.lease.take_units(units.len(), self.drive_of(key), false),
         }
     }
 
@@ -739,6 +774,8 @@ impl<Q: Queue> Engine<Q> {
     fn demand(&self) -> Demand {
         Demand {
             promised_slabs: self.log.promised_slabs(),
+            reserved_bytes: self.index.tally().reserved_bytes
+                + self.reservations.bytes(&self.index),
             stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.segments().count(),
             is_root_stale: self.log.is_root_stale(&self.lease),

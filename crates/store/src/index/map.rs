@@ -105,7 +105,11 @@ pub struct Tally {
     /// Those of them that snapshots add, beyond an extent's first above the bottom layer.
     pub buried_rows: u64,
     pub data_blocks: u64,
+    /// The units that those lie in, and how many of them have no home yet.
+    pub data_units: u64,
     pub owed_units: u64,
+    /// The room that its gaps will take as they are closed.
+    pub reserved_bytes: u64,
     pub deltas: u64,
     /// The deltas whose blocks are in the log. The others can be folded.
     pub logged: u64,
@@ -339,6 +343,7 @@ impl<'a> ExtentRef<'a> {
         Tally {
             rows: 1,
             data_blocks: self.row.data.len(),
+            data_units: self.row.data.groups(),
             owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
             deltas: self.deltas.len() as u64,
             ..Tally::default()
@@ -481,7 +486,9 @@ impl AddAssign for Tally {
         self.rows += more.rows;
         self.buried_rows += more.buried_rows;
         self.data_blocks += more.data_blocks;
+        self.data_units += more.data_units;
         self.owed_units += more.owed_units;
+        self.reserved_bytes += more.reserved_bytes;
         self.deltas += more.deltas;
         self.logged += more.logged;
         self.unapplied += more.unapplied;
@@ -494,7 +501,9 @@ impl SubAssign for Tally {
         self.rows -= less.rows;
         self.buried_rows -= less.buried_rows;
         self.data_blocks -= less.data_blocks;
+        self.data_units -= less.data_units;
         self.owed_units -= less.owed_units;
+        self.reserved_bytes -= less.reserved_bytes;
         self.deltas -= less.deltas;
         self.logged -= less.logged;
         self.unapplied -= less.unapplied;

@@ -167,6 +167,11 @@ impl Index {
         None
     }
 
+    /// It changes only what is reserved, and so needs no record.
+    pub fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
+        self.edit(volume, |it| it.expect_size(bytes));
+    }
+
     /// Takes it apart, a piece at a time, so that what has been imaged is no longer shared.
     pub fn into_image(self) -> impl Iterator<Item = Image> + Send {
         let Self { notes, tombstones, drives, volumes, .. } = self;

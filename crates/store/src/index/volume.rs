@@ -5,6 +5,8 @@
 //! than every home and page, and may replace a unit without looking at them. No snapshot is
 //! taken or dropped between the applied entry and such a block, so its layer is known.
 
+mod room;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,6 +42,8 @@ pub struct Volume {
     /// The sum of the unapplied entries'.
     entries: Tally,
     sinking_layers: u64,
+    /// The room that it will take once its present gaps are closed. A restart forgets it.
+    expected_bytes: Option<u64>,
 }
 
 /// All of a volume but its map.
@@ -108,7 +112,8 @@ impl Volume {
     pub fn from_parts(replica: Replica, map: Map) -> Self {
         let mut entries = Tally::default();
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
-        Self { sinking_layers: replica.layers.sinking().count() as u64, replica, map, entries }
+        let sinking_layers = replica.layers.sinking().count() as u64;
+        Self { replica, map, entries, sinking_layers, expected_bytes: None }
     }
 
     pub fn into_parts(self) -> (Replica, Map) {
@@ -129,6 +134,7 @@ impl Volume {
         let mut tally = self.map.tally();
         tally += self.entries;
         tally.sinking_layers = self.sinking_layers;
+        tally.reserved_bytes = self.reserved_bytes();
         tally
     }
 
@@ -301,25 +307,6 @@ impl Volume {
         (extents.into_iter().map(replaced).sum(), next)
     }
 
-    /// About how many more units it would take once it was reverted to a snapshot. It goes over the
-    /// extents as [`held_alone`](Self::held_alone) does.
-    pub fn growth_by_revert(&self, snapshot: Index, from: Extent) -> (i64, Option<Extent>) {
-        let since = snapshot + 1..Index::MAX;
-        let top = self.spans_from(snapshot).last().expect("the last span never ends");
-        let layers = || self.replica.layers.within(since.clone());
-        let each = COUNTED_EXTENTS.div_ceil(layers().count().max(1));
-        let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(each);
-        let next = layers().filter_map(too_far).min();
-        let units =
-            |it: Bits| (0..EXTENT_UNITS).filter(|&at| it.has_any_of_group(at)).count() as i64;
-        let growth = |extent| {
-            let copied = self.data(extent, 0..since.start) & self.held(extent, since.clone());
-            units(copied) - units(self.data(extent, top.clone()))
-        };
-        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), since.clone());
-        (extents.into_iter().map(growth).sum(), next)
-    }
-
     // Changing its log and its state.
 
     pub fn set_vote(&mut self, vote: Vote) {
@@ -470,6 +457,7 @@ impl Volume {
 
     pub fn set_gaps(&mut self, extent: Extent, gaps: Gaps) {
         self.replica.flaws.set_gaps(extent, gaps);
+        self.expected_bytes.take_if(|_| !self.replica.flaws.has_any_gap());
     }
 
     /// The page holds what these blocks' deltas say.

@@ -208,6 +208,12 @@ impl Jobs {
         self.resume(engine, Job { key, task, pages, blocks, outline: None, overlay, reads: 0 });
     }
 
+    /// How many merges wait for a page, or for room in the log.
+    pub fn merges(&self) -> u64 {
+        let jobs = self.waiting.values().flatten().map(|(job, _)| job).chain(&self.held);
+        jobs.filter(|job| matches!(job.task, Task::Merge(..))).count() as u64
+    }
+
     /// For reads alone, in place of a merge.
     pub fn keep(&mut self, volume: VolumeId, patch: Patch) {
         self.kept.add(volume, patch, self.uptime);

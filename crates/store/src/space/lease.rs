@@ -250,6 +250,11 @@ impl<D: Device> Lease<D> {
         self.change(|ledger, shard| ledger.set_demand(shard, demand));
     }
 
+    /// The same, unless the node then lacks room for all that is reserved. Returns how many bytes it does.
+    pub fn try_to_tell(&mut self, demand: Demand) -> u64 {
+        self.change(|ledger, shard| ledger.try_to_set_demand(shard, demand))
+    }
+
     /// It lies on one of the `shunned` drives only if no other will do.
     pub fn take_slab(&mut self, claim: Claim, shunned: Bits) -> Option<Slab> {
         self.trim_spares(if shunned.is_empty() && claim != Claim::Leap { u64::MAX } else { 0 });

@@ -1,8 +1,8 @@
 //! The node's accounts: which drives it has, what its shards need, and who may have what.
 //!
 //! ```text
-//!  0 ─────────────── data ─────────────── Low ── Scarce ── Exhausted ── capacity
-//!                                         92%     94%          └ the logs' floors ┘
+//!  0 ──────── data ──────── copies stop ── Low ── Scarce ── Exhausted ── capacity
+//!                               88%        92%     94%          └ the logs' floors ┘
 //! ```
 //!
 //! Data counts a whole unit for each block that is still in a log and has no home yet, so that
@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use baton_proto::Time;
 use baton_proto::peer::Space;
+use baton_proto::room::{HEADROOM_PERCENT, reservable};
 use parking_lot::Mutex;
 
 use super::allocator::{Allocator, Half};
@@ -38,7 +39,7 @@ use super::label::Label;
 use crate::DriveCounts;
 use crate::bits::Bits;
 use crate::drive::{Device, Operation};
-use crate::layout::{DriveId, DriveNumber, EXTENT_UNITS, Geometry, Slab, Unit};
+use crate::layout::{DriveId, DriveNumber, EXTENT_UNITS, Geometry, Slab, UNIT_BYTES, Unit};
 
 /// The slabs that are kept for any shard's log, however full the node.
 pub const LOG_FLOOR_SLABS: u64 = 8;
@@ -112,6 +113,8 @@ struct Stock {
 pub struct Demand {
     /// Homes for the blocks in its log that have none.
     pub owed_units: u64,
+    /// What its copies have yet to take. Guests may still take it first.
+    pub reserved_bytes: u64,
     /// The rows that snapshots have added to its index.
     pub buried_rows: u64,
     pub log_floor_slabs: u64,
@@ -163,6 +166,8 @@ pub struct Outlook {
     pub shards: u64,
     pub capacity_units: u64,
     pub charged_units: u64,
+    pub headroom_units: u64,
+    pub reserved_bytes: u64,
     /// The shard's equal part of the spare space.
     pub log_share_slabs: u64,
     /// The whole slabs that no log holds, or has been promised.
@@ -414,6 +419,20 @@ impl<D: Device> Ledger<D> {
         self.accounts[usize::from(shard)].demand = demand;
     }
 
+    /// The same, unless the node then lacks room for all that is reserved. Returns how many bytes it does.
+    pub fn try_to_set_demand(&mut self, shard: u16, demand: Demand) -> u64 {
+        let before = std::mem::replace(&mut self.accounts[usize::from(shard)].demand, demand);
+        let outlook = self.outlook();
+        let [capacity, headroom, used] =
+            [outlook.capacity_units, outlook.headroom_units, outlook.charged_units]
+                .map(|units| units * UNIT_BYTES as u64);
+        let lacked = (used + outlook.reserved_bytes).saturating_sub(reservable(capacity, headroom));
+        if lacked > 0 {
+            self.set_demand(shard, before);
+        }
+        lacked
+    }
+
     /// The shard's index knows of the drives as they are now. Returns that revision. Its root may have
     /// to change with them, until it says otherwise.
     pub fn acknowledge(&mut self, shard: u16) -> u64 {
@@ -441,6 +460,8 @@ impl<D: Device> Ledger<D> {
             shards,
             capacity_units,
             charged_units: self.charged_units(),
+            headroom_units: self.headroom_units(),
+            reserved_bytes: self.sum(|it| it.demand.reserved_bytes),
             log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
             free_slabs: self.free_slabs(),
             owed_slabs: self.owed_slabs(None),
@@ -450,8 +471,7 @@ impl<D: Device> Ledger<D> {
     }
 
     pub fn capacity_units(&self) -> u64 {
-        self.active().map(|drive| drive.allocator.capacity_slabs()).sum::<u64>()
-            * self.geometry.slab_units()
+        self.capacity_without(None)
     }
 
     /// What counts towards fullness. A snapshot's row takes memory even if its data has been trimmed,
@@ -472,23 +492,34 @@ impl<D: Device> Ledger<D> {
         if self.whole_slabs(without) < self.working_slabs() {
             return Space::Exhausted;
         }
-        let capacity_slabs: u64 = self.allocators(without).map(Allocator::capacity_slabs).sum();
-        let capacity_units = capacity_slabs * self.geometry.slab_units();
-        let floors: u64 = self.accounts.iter().map(|account| account.demand.log_floor_slabs).sum();
-        let left = capacity_units.saturating_sub(self.charged_units());
+        let left = self.capacity_without(without).saturating_sub(self.charged_units());
+        let levels = [(LOW, Space::Low), (SCARCE, Space::Scarce), ((0, 0), Space::Exhausted)];
+        let reached = levels.into_iter().take_while(|it| left <= self.margin_units(without, it.0));
+        reached.last().map_or(Space::Ample, |(_, space)| space)
+    }
+
+    /// What [copies](baton_proto::room) leave. Each shard's last extent may go beyond that, and must
+    /// not fill even the smallest node.
+    fn headroom_units(&self) -> u64 {
+        let least =
+            self.margin_units(None, LOW) + (self.accounts.len() as u64 + 1) * EXTENT_UNITS as u64;
+        least.max(self.capacity_units() * HEADROOM_PERCENT / 100)
+    }
+
+    fn capacity_without(&self, drive: Option<DriveNumber>) -> u64 {
+        self.allocators(drive).map(Allocator::capacity_slabs).sum::<u64>()
+            * self.geometry.slab_units()
+    }
+
+    /// A share of the capacity, or some slabs more than the logs' floors if that is more.
+    fn margin_units(&self, without: Option<DriveNumber>, (percent, slabs): (u64, u64)) -> u64 {
+        let floors = self.sum(|account| account.demand.log_floor_slabs);
         // The logs' stock must not pass for room on a file system that has nothing else left.
-        let is_shared = self.allocators(without).any(Allocator::is_bound_by_free_space);
+        let is_shared =
+            slabs > 0 && self.allocators(without).any(Allocator::is_bound_by_free_space);
         let stock = u64::from(is_shared) * LOG_STOCK_SLABS * u64::from(self.shards());
-        let [scarce, low] = [SCARCE, LOW].map(|(percent, slabs)| (percent, slabs + stock));
-        let is_within = |(percent, slabs): (u64, u64)| {
-            left <= (capacity_units * percent / 100)
-                .max((floors + slabs) * self.geometry.slab_units())
-        };
-        let levels = [((0, 0), Space::Exhausted), (scarce, Space::Scarce), (low, Space::Low)];
-        levels
-            .into_iter()
-            .find(|(margin, _)| is_within(*margin))
-            .map_or(Space::Ample, |(_, space)| space)
+        (self.capacity_without(without) * percent / 100)
+            .max((floors + slabs + stock) * self.geometry.slab_units())
     }
 
     // Handing out and taking back.

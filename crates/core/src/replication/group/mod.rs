@@ -45,6 +45,8 @@ pub struct Group {
     pub is_whole: bool,
     /// Since it was last sound, repair has found a block that no replica can give it.
     pub has_lost_blocks: bool,
+    /// Repair has declined a patch for want of room, and has found none since.
+    pub waits_for_room: bool,
     /// Since when it has got no further with the origin of this version.
     pub fill_stalled_since: Option<(Index, Time)>,
     pub fate: Fate,
@@ -85,6 +87,7 @@ impl Group {
             repaired: cx.store.is_sound(volume),
             is_whole: cx.store.outline(volume).is_whole(),
             has_lost_blocks: false,
+            waits_for_room: false,
             fill_stalled_since: None,
             fate: Fate::Lives,
             bar: Stamp::default(),

@@ -46,6 +46,7 @@ impl Group {
             repaired,
             is_whole,
             mark: None,
+            waits_for_room: baton_proto::Since(self.waits_for_room),
         })
     }
 

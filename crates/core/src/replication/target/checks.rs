@@ -28,6 +28,7 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
         | Op::Transfer { .. }
         | Op::Extents { .. }
         | Op::HeldAlone { .. }
+        | Op::GrowthByClone { .. }
         | Op::GrowthByRevert { .. } => (None, true),
     };
     match sender {

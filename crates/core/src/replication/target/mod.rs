@@ -49,8 +49,8 @@ pub struct Target {
     dropped_copy: Option<Caller>,
     /// The entry that is next to be committed, and since when it has been seen to wait.
     awaited: Option<(Index, Time)>,
-    /// Since when writes have found no room.
-    cramped_since: Option<Time>,
+    /// Since when writes of each [`Need`](writes::Need) have found no room.
+    cramped_since: [Option<Time>; 2],
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
@@ -84,7 +84,7 @@ impl Target {
             proposed: VecDeque::new(),
             dropped_copy: None,
             awaited: None,
-            cramped_since: None,
+            cramped_since: [None; 2],
             followers: Followers::new(cx, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
@@ -193,6 +193,9 @@ impl Target {
             Op::Extents { snapshot } => self.ask(cx, group, caller, Question::Extents(snapshot)),
             Op::GrowthByRevert { snapshot, from } => {
                 self.ask(cx, group, caller, Question::GrowthByRevert { snapshot, from });
+            }
+            Op::GrowthByClone { snapshot } => {
+                self.ask(cx, group, caller, Question::GrowthByClone(snapshot));
             }
             Op::HeldAlone { snapshot, from } => {
                 self.ask(cx, group, caller, Question::HeldAlone { snapshot, from });

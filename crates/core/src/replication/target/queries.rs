@@ -45,6 +45,7 @@ pub enum Question {
         snapshot: SnapshotId,
         from: Extent,
     },
+    GrowthByClone(SnapshotId),
     Describe,
     Hold(Grant),
     /// A refusal is final too, so a deposed target must not give one.
@@ -342,7 +343,9 @@ impl Target {
         verdict: Verdict,
     ) {
         // What was fetched may then be in memory alone, and not for long.
-        let lacks_room = cx.health().space >= Space::Scarce;
+        let lacks_room = cx.health().space >= Space::Scarce
+            || (cx.store.is_unfilled(group.volume, extent)
+                && !cx.store.has_room_to_fetch(group.volume, extent));
         let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
@@ -505,6 +508,10 @@ impl Target {
                 let (bytes, next) = state.snapshots.get_kept(snapshot).map_or((0, None), count);
                 Answer::Growth { bytes, next }
             }
+            Question::GrowthByClone(id) => {
+                let count = |snapshot| cx.store.growth_by_clone(volume, snapshot) as i64;
+                Answer::Growth { bytes: state.snapshots.get_kept(id).map_or(0, count), next: None }
+            }
             Question::Describe => Answer::Description(Box::new(Description {
                 state: state.clone(),
                 replicas: self.followers.conditions(cx, group).collect(),
@@ -513,6 +520,7 @@ impl Target {
                 is_reshaped: self.is_reshaped(cx, group),
                 are_copies_whole: self.followers.are_placed_whole(cx, group),
                 is_fill_stalled: group.is_fill_stalled(cx),
+                footprint_bytes: baton_proto::Since(Some(cx.store.footprint_bytes(volume))),
             })),
             Question::Hold(grant) => Answer::Hold(state.ownership.report_hold(grant)),
             Question::Refuse(refusal) => Answer::Refused(refusal),

@@ -10,6 +10,47 @@ use crate::flow::Class;
 use crate::replication::group::Group;
 use crate::tuning::STUCK_AFTER;
 
+/// What a write needs of a replica's disk, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Room in the log alone, which write-back gives back.
+    Overwrite,
+    /// Room for good.
+    Growth,
+}
+
+impl Need {
+    /// Only writes have one, and not the edge of a trim if that is one block in place of another.
+    fn of(cx: &Context, group: &Group, record: &Record) -> Option<Self> {
+        let Record::Write { blocks, is_edge, .. } = record else { return None };
+        match cx.store.is_overwrite(group.volume, *blocks) {
+            true => (!is_edge).then_some(Self::Overwrite),
+            // A target that is behind may only have missed the block.
+            false => (!is_edge
+                || !group.state(cx).snapshots.kept().is_empty()
+                || cx.store.allocated(group.volume, *blocks).is_empty())
+            .then_some(Self::Growth),
+        }
+    }
+
+    pub fn is_met_at(self, space: Space) -> bool {
+        match self {
+            Self::Overwrite => space < Space::Exhausted,
+            Self::Growth => space == Space::Ample,
+        }
+    }
+
+    /// Whether a majority has the room. A member that is out of reach has it `if_away`.
+    pub fn is_met(self, cx: &Context, group: &Group, if_away: bool) -> bool {
+        is_quorum(&group.members, |member: &Member| match member.id == group.me {
+            true => self.is_met_at(cx.health().space),
+            false => {
+                cx.peers.reach(member).map_or(if_away, |peer| self.is_met_at(peer.health().space))
+            }
+        })
+    }
+}
+
 impl Target {
     pub(super) fn take_write(
         &mut self,
@@ -20,48 +61,56 @@ impl Target {
     ) {
         self.count_request(cx, group);
         cx.stats.writes += 1;
-        let has_room = self.has_room(cx, group);
-        if has_room {
-            self.cramped_since = None;
-        }
-        if has_room || self.transfer.is_some() || !needs_room(cx, group, &record) {
-            self.enqueue(cx, caller, record);
-        } else if matches!(record, Record::Write { writer, .. }
-            if group.state(cx).ownership.has_shut_out(writer))
-        {
-            self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
-        } else if !self.may_find_room(cx, group) {
-            self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
+        match self.unmet_need(cx, group, &record).filter(|_| self.transfer.is_none()) {
+            None => self.enqueue(cx, caller, record),
+            Some(_)
+                if matches!(record, Record::Write { writer, .. }
+                if group.state(cx).ownership.has_shut_out(writer)) =>
+            {
+                self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced))
+            }
+            Some(need) if self.may_find_room(cx, group, need) => {}
+            Some(_) => self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace)),
         }
     }
 
+    /// What the record needs, if too few replicas have that.
+    fn unmet_need(&mut self, cx: &Context, group: &Group, record: &Record) -> Option<Need> {
+        if self.has_room(cx, group, Need::Growth) {
+            return None;
+        }
+        Need::of(cx, group, record).filter(|&need| !self.has_room(cx, group, need))
+    }
+
     /// Without a majority in touch, a write waits or is turned away, whatever the room.
-    fn has_room(&self, cx: &Context, group: &Group) -> bool {
-        let others_have = group.reaches_majority(cx, |peer| peer.health().space == Space::Ample)
-            && !self.followers.lean_on_a_full_disk(cx, group);
-        cx.health().space == Space::Ample && (others_have || !group.is_in_touch(cx))
+    fn has_room(&mut self, cx: &Context, group: &Group, need: Need) -> bool {
+        let others_have = group.reaches_majority(cx, |peer| need.is_met_at(peer.health().space))
+            && !self.followers.lean_on_a_full_disk(cx, group, need);
+        let has_room = need.is_met_at(cx.health().space) && (others_have || !group.is_in_touch(cx));
+        if has_room {
+            self.cramped_since[..=need as usize].fill(None);
+        }
+        has_room
     }
 
     /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
     pub(super) fn shed_if_cramped(&mut self, cx: &mut Context, group: &Group) {
-        if !self.waiting.is_empty() && self.transfer.is_none() && !self.has_room(cx, group) {
-            self.waiting.retain(|(_, record)| {
-                let is_shed = needs_room(cx, group, record);
+        if self.transfer.is_none() {
+            let mut waiting = std::mem::take(&mut self.waiting);
+            waiting.retain(|(_, record)| {
+                let is_shed = self.unmet_need(cx, group, record).is_some();
                 cx.budget_mut().release_request(if is_shed { record.weight() } else { 0 });
                 !is_shed
             });
+            self.waiting = waiting;
         }
     }
 
     /// ENOSPC pauses a VM until someone resumes it. So while only one disk is known to be full, a
     /// write is dropped, for its host to repeat once a silent peer is back or we have handed over.
-    fn may_find_room(&mut self, cx: &Context, group: &Group) -> bool {
-        let may_have_room = |member: &Member| match member.id == group.me {
-            true => cx.health().space == Space::Ample,
-            false => cx.peers.reach(member).is_none_or(|peer| peer.health().space == Space::Ample),
-        };
-        let since = *self.cramped_since.get_or_insert(cx.now);
-        is_quorum(&group.members, may_have_room) && cx.now - since < STUCK_AFTER
+    fn may_find_room(&mut self, cx: &Context, group: &Group, need: Need) -> bool {
+        let since = *self.cramped_since[need as usize].get_or_insert(cx.now);
+        need.is_met(cx, group, true) && cx.now - since < STUCK_AFTER
     }
 
     /// A change of owner waits behind nobody's writes.
@@ -154,15 +203,6 @@ impl Target {
         self.proposed.push_back((index, caller));
         self.mark_dirty(cx, group);
     }
-}
-
-/// Only writes do, and not the edge of a trim: that is one block, in place of another, unless a
-/// snapshot keeps the other.
-fn needs_room(cx: &Context, group: &Group, record: &Record) -> bool {
-    let Record::Write { blocks, is_edge, .. } = record else { return false };
-    !is_edge
-        || !group.state(cx).snapshots.kept().is_empty()
-        || cx.store.allocated(group.volume, *blocks).is_empty()
 }
 
 fn uncommitted_bytes_max(cx: &Context, group: &Group) -> usize {

@@ -24,6 +24,7 @@ pub struct Follower {
     applied: Index,
     repaired: bool,
     is_whole: bool,
+    waits_for_room: bool,
     /// It has erased its replica.
     gone: bool,
     /// Which run of its shard last answered. After a restart it must be told who the target is.
@@ -199,6 +200,7 @@ impl Followers {
                     cx.scheduler_mut().handle_appended(path, group.volume, answer.index);
                 }
                 follower.applied = answer.applied;
+                follower.waits_for_room = answer.waits_for_room.0;
                 follower.repaired = answer.repaired && answer.applied >= follower.snapshot_up_to;
                 let was_whole = follower.is_whole;
                 follower.is_whole = answer.is_whole && follower.repaired;
@@ -360,6 +362,7 @@ impl Follower {
             applied: 0,
             repaired: false,
             is_whole: false,
+            waits_for_room: false,
             gone: false,
             life: None,
             floor_told: 0,

@@ -1,7 +1,7 @@
 //! What one follower is sent, and when: entries, a probe if it has been silent, or a snapshot.
 
 use baton_proto::limits::APPEND_BYTES_MAX;
-use baton_proto::peer::{Body, CatchUp};
+use baton_proto::peer::Body;
 use baton_proto::planted::Bug;
 use baton_proto::{Index, Time};
 
@@ -9,6 +9,7 @@ use super::Follower;
 use super::standing::Standing;
 use crate::context::Context;
 use crate::flow::Demand;
+use crate::replication::catch_up;
 use crate::replication::group::{Group, Mode};
 use crate::tuning::{ANSWER_TIME, LASTING, backoff};
 
@@ -106,18 +107,18 @@ impl Follower {
     }
 
     pub(super) fn send_snapshot(&mut self, cx: &mut Context, group: &mut Group) {
-        let state = Box::new(group.state(cx).clone());
+        let state = group.state(cx);
         let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
-        let mut changed = cx.store.changed_since(group.volume, since);
+        let mut snapshot = catch_up::snapshot(cx, group, since);
         if Bug::SnapshotOmitsGaps.is_planted()
             && let Some(flaw) = cx.store.next_flaw(group.volume, 0)
         {
-            changed.remove(flaw.extent);
+            snapshot.changed.remove(flaw.extent);
         }
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
         (self.repaired, self.is_whole, self.probed_at) = (false, false, cx.now);
         group.note_snapshot_sent(self.member.id, state.applied.index);
-        group.tell(cx, self.member.id, Body::Snapshot(CatchUp { state, since, changed }));
+        group.tell(cx, self.member.id, Body::Snapshot(snapshot));
         group.wake_after(cx, ANSWER_TIME);
     }
 }

@@ -14,13 +14,14 @@
 use std::time::Duration;
 
 use baton_proto::peer::{Health, Space};
-use baton_proto::{Member, is_quorum};
+use baton_proto::{Member, Version, is_quorum};
 
 use super::{Follower, Followers};
 use crate::context::Context;
 use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
 use crate::replication::group::{Group, Mode};
+use crate::replication::target::writes::Need;
 use crate::tuning::{ANSWER_TIME, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,16 +85,28 @@ impl Followers {
         self.outrun(cx, group, PathId::OWN_DRIVE, delay) && cx.budget().can_spare_log()
     }
 
-    /// Whether a write could be committed only by a follower that is short of room.
-    pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group) -> bool {
+    /// Whether a write could be committed only by a follower that is short of room for it.
+    pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group, need: Need) -> bool {
         self.iter().any(|follower| follower.member.is_voter() && follower.is_short_of_room(cx))
-            && !self.have_majority_with_room(cx, group)
+            && !self.have_majority_with_room(cx, group, need)
     }
 
     fn judge(&self, cx: &Context, group: &Group, follower: &Follower) -> Standing {
         let Some(peer) = cx.peers.reach(&follower.member) else { return Standing::Away };
-        if peer.health().space >= Space::Scarce {
-            let is_needed = follower.member.is_voter() && !self.have_majority_with_room(cx, group);
+        // To a replica that is being built, even an overwrite is new data.
+        if follower.waits_for_room && !follower.member.is_voter() {
+            return Standing::Spared;
+        }
+        // A full volume takes only overwrites, which cost nothing to a follower that has all the rest.
+        // One that is behind may have missed nothing else, and says so if it has.
+        let (space, can_say) =
+            (peer.health().space, || cx.store.version() >= Version::RESERVED_ROOM);
+        let keeps_up = space == Space::Scarce
+            && (follower.is_in_step(group) || (can_say() && !follower.waits_for_room))
+            && !Need::Growth.is_met(cx, group, false);
+        if space >= Space::Scarce && !keeps_up {
+            let is_needed = follower.member.is_voter()
+                && !self.have_majority_with_room(cx, group, Need::Growth);
             return if is_needed { Standing::Needed } else { Standing::Spared };
         }
         let (path, delay) = (follower.sender.path(), follower.delay(cx, group));
@@ -150,15 +163,18 @@ impl Followers {
     }
 
     /// A disk's last room is not spent for speed, so any majority that is moving at all will do.
-    fn have_majority_with_room(&self, cx: &Context, group: &Group) -> bool {
+    fn have_majority_with_room(&self, cx: &Context, group: &Group, need: Need) -> bool {
         let is_stalled = |follower: &Follower| {
             follower.progress(group).matched < self.sent_up_to
                 && cx.now - follower.waited_since >= STUCK_AFTER
         };
-        let has_room = |health: Health| health.space < Space::Scarce && is_flushing(health);
+        let has_room = |follower: &Follower, health: Health| {
+            let is_free = need.is_met_at(health.space) && follower.is_in_step(group);
+            (health.space < Space::Scarce || is_free) && is_flushing(health)
+        };
         is_quorum(&group.members, |member| match self.get(member.id) {
             Some(follower) => {
-                cx.peers.reach(member).is_some_and(|peer| has_room(peer.health()))
+                cx.peers.reach(member).is_some_and(|peer| has_room(follower, peer.health()))
                     && !is_stalled(follower)
             }
             // The target's own disk has made room for its log already.
@@ -181,6 +197,11 @@ impl Follower {
             .log()
             .weight_after(self.progress(group).reached)
             .saturating_sub(group.uncommitted_bytes())
+    }
+
+    /// Whether it holds all that the target does, or will by the log alone.
+    fn is_in_step(&self, group: &Group) -> bool {
+        self.is_whole && self.progress(group).reached >= group.log().base()
     }
 
     fn is_short_of_room(&self, cx: &Context) -> bool {

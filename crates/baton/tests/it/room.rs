@@ -1,0 +1,281 @@
+//! Rebuilds, removals and fills on nodes that lack the room for all of them.
+
+use std::thread;
+
+use baton_api::{Node, NodeMode, Page, Status, Volume, VolumeHealth};
+use baton_local::{Role, Shape};
+use baton_nbd_client::Client;
+use serde_json::json;
+
+use crate::etcd::{Etcd, cluster_of};
+use crate::failure_domains::delay_disk;
+use crate::harness::{Answer, Api, GIB, MIB, TestCluster, noise, wait_until};
+use crate::tight_pools::{configure, disk};
+
+const CAPACITY: u64 = 400 * MIB;
+const UNIT: u64 = 64 << 10;
+const BLOCK: usize = 4096;
+/// Half of the room that is kept for guests on each node.
+const GROWTH: u64 = CAPACITY / 50;
+
+fn shape(nodes: usize) -> Shape {
+    let (capacity_bytes, repair_grace_s) = (Some(CAPACITY), Some(2));
+    Shape { nodes, racks: nodes, hosts: 1, capacity_bytes, repair_grace_s, ..Shape::default() }
+}
+
+fn status(api: &Api) -> Status {
+    api.get("status").ok()
+}
+
+fn fill(disk: &mut Client, from: u64, bytes: u64) {
+    let write = |at| disk.write(at, &noise(at, MIB as usize)).unwrap();
+    (from..from + bytes).step_by(MIB as usize).for_each(write);
+}
+
+fn try_to_clone(api: &Api, name: &str) -> Answer {
+    api.post("volumes", json!({ "name": name, "from": { "snapshot": "base", "volume": "image" } }))
+}
+
+/// Four nodes that are 72% full, with sixteen volumes that each take 24 MiB.
+struct Tenants {
+    cluster: TestCluster,
+    disks: Vec<Client>,
+}
+
+impl Tenants {
+    const EACH: u64 = 24 * MIB;
+
+    fn new(write: impl Fn(&Api, &str, &mut Client)) -> Self {
+        let cluster = TestCluster::with(shape(4));
+        let mut disks = Vec::from_iter((0..16).map(|it| disk(&cluster, &format!("v{it}"), GIB)));
+        (0..).zip(&mut disks).for_each(|(it, disk)| write(&cluster.api, &format!("v{it}"), disk));
+        Self { cluster, disks }
+    }
+
+    fn dense() -> Self {
+        Self::new(|_, _, disk| fill(disk, 0, Self::EACH))
+    }
+
+    /// Guests overwrite until the copies that fit have been made, and the others are said to wait.
+    fn overwrite_until_copies_wait(&mut self) -> Status {
+        let mut last = None;
+        wait_until("all that fits had been copied", || {
+            self.disks.iter_mut().for_each(|disk| disk.write(0, &[7; BLOCK]).unwrap());
+            let status = last.insert(status(&self.cluster.api));
+            let is_done =
+                |it: &Node| it.reserved_bytes == 0 && it.free_for_copies_bytes < Self::EACH + MIB;
+            status.waiting_for_room.count > 0
+                && status.nodes.iter().filter(|it| it.name != "n1").all(is_done)
+        });
+        last.unwrap()
+    }
+
+    /// Two more volumes fit on each node that is left.
+    fn see_n1_go(&mut self) -> Status {
+        let status = self.overwrite_until_copies_wait();
+        assert_eq!(status.waiting_for_room.count, 6, "{status:?}");
+        fill(&mut self.disks[0], GIB / 2, GROWTH);
+        status
+    }
+}
+
+#[test]
+fn a_rebuild_stops_short_of_the_guests_room_and_ends_once_it_has_what_status_asks_for() {
+    let mut tenants = Tenants::dense();
+    tenants.cluster.process("n1").kill().unwrap();
+    let waiting = tenants.see_n1_go();
+    tenants.disks[0].trim(GIB / 2, GROWTH as u32).unwrap();
+    assert!(waiting.problems.iter().any(|it| it.message.contains("MiB more would end the wait")));
+    let needed: u64 = waiting.room_needed_bytes.values().sum();
+    assert!((3 * Tenants::EACH..6 * Tenants::EACH).contains(&needed), "{waiting:?}");
+
+    let cluster = &tenants.cluster;
+    for (node, bytes) in &waiting.room_needed_bytes {
+        cluster.process(node).kill().unwrap();
+        // Copies get 87% of any capacity that is added.
+        let capacity = (CAPACITY + bytes * 100 / 87).next_multiple_of(MIB) + MIB;
+        configure(cluster.process(node), |config| config.capacity = Some(capacity));
+        cluster.revive(node);
+    }
+    (0..16).for_each(|it| cluster.api.wait_healthy(&format!("v{it}")));
+    assert_eq!(status(&cluster.api).waiting_for_room.count, 0);
+}
+
+#[test]
+fn a_removal_stops_short_of_the_guests_room_and_ends_once_volumes_are_trimmed() {
+    let mut tenants = Tenants::dense();
+    tenants.cluster.api.post("nodes/n1/remove", json!(null)).ok::<Node>();
+    tenants.see_n1_go();
+    tenants.disks.iter_mut().for_each(|disk| disk.trim(0, 8 * MIB as u32).unwrap());
+    wait_until("n1 was removed", || {
+        tenants.cluster.api.get("nodes/n1").ok::<Node>().mode == NodeMode::Removed
+    });
+}
+
+#[test]
+fn a_rebuild_counts_the_units_of_sparse_volumes_and_of_their_snapshots() {
+    let mut tenants = Tenants::new(|api, name, disk| {
+        let mut scatter = || {
+            let write = |at| disk.write(at, &[1; BLOCK]).unwrap();
+            (0..Tenants::EACH / 2).step_by(UNIT as usize).for_each(write)
+        };
+        scatter();
+        api.snapshot(name, &[name]);
+        scatter();
+    });
+    tenants.cluster.process("n1").kill().unwrap();
+    tenants.see_n1_go();
+}
+
+#[test]
+fn a_rebuild_under_way_gives_its_room_back_to_a_guest_that_grows() {
+    let cluster = TestCluster::with(shape(4));
+    let api = &cluster.api;
+    let (mut large, mut growing) = (disk(&cluster, "large", GIB), disk(&cluster, "growing", GIB));
+    let only_of = |volume, other| {
+        let [own, others] = [volume, other].map(|it| api.volume(it).replicas);
+        own.into_iter().map(|it| it.node).find(|node| others.iter().all(|it| it.node != *node))
+    };
+    let (lost, spare) =
+        (only_of("large", "growing").unwrap(), only_of("growing", "large").unwrap());
+    for node in cluster.with_role(Role::Node).filter(|it| it.name() != spare) {
+        node.kill().unwrap();
+        configure(node, |config| config.capacity = Some(GIB));
+        cluster.revive(node.name());
+    }
+    fill(&mut large, 0, 60 * MIB);
+    fill(&mut growing, 0, 280 * MIB);
+    ["large", "growing"].into_iter().for_each(|volume| api.wait_healthy(volume));
+
+    // Its sources are slow, so that the guest is the first to finish.
+    let sources = Vec::from_iter(
+        api.volume("large").replicas.into_iter().map(|it| it.node).filter(|it| *it != lost),
+    );
+    sources.iter().for_each(|node| delay_disk(&cluster, node, 200));
+    cluster.process(&lost).kill().unwrap();
+    let node = || api.get(&format!("nodes/{spare}")).ok::<Node>();
+    wait_until("the rebuild had begun", || node().reserved_bytes > 0);
+    cluster.process(&spare).kill().unwrap();
+    sources.iter().for_each(|node| delay_disk(&cluster, node, 0));
+    fill(&mut growing, 280 * MIB, 20 * MIB);
+    fill(&mut large, 60 * MIB, 60 * MIB);
+    cluster.revive(&spare);
+
+    api.wait_healthy("growing");
+    wait_until("the rebuild had given way", || {
+        let Node { replicas, reserved_bytes, up, .. } = node();
+        up && (replicas, reserved_bytes) == (1, 0)
+            && status(api).waiting_for_room.first == ["large"]
+    });
+    fill(&mut growing, 300 * MIB, 60 * MIB);
+    api.wait_healthy("growing");
+    (0..10).for_each(|at| growing.trim(at * 20 * MIB, 20 * MIB as u32).unwrap());
+    api.wait_healthy("large");
+}
+
+#[test]
+fn a_node_that_is_refilled_on_a_smaller_disk_keeps_the_guests_room_with_no_controller() {
+    let cluster = TestCluster::with(shape(3));
+    let mut disks = Vec::from_iter((0..4).map(|it| disk(&cluster, &format!("v{it}"), GIB)));
+    disks.iter_mut().for_each(|disk| fill(disk, 0, 84 * MIB));
+    let (n1, capacity) = (cluster.process("n1"), 300 * MIB);
+    n1.kill().unwrap();
+    n1.empty_data().unwrap();
+    configure(n1, |config| config.capacity = Some(capacity));
+    cluster.revive("n1");
+    cluster.process("c1").kill().unwrap();
+    // To the replicas that are being built, all of this is new.
+    disks.iter_mut().for_each(|disk| (0..2).for_each(|_| fill(disk, 0, 84 * MIB)));
+    cluster.revive("c1");
+    wait_until("the refill had stopped", || {
+        status(&cluster.api).room_needed_bytes.contains_key("n1")
+    });
+    let used_bytes = cluster.api.get("nodes/n1").ok::<Node>().used_bytes;
+    assert!(used_bytes < capacity * 91 / 100, "it holds {} MiB", used_bytes / MIB);
+
+    // On a disk of the old size it ends at 84%.
+    n1.kill().unwrap();
+    configure(n1, |config| config.capacity = Some(CAPACITY));
+    cluster.revive("n1");
+    (0..4).for_each(|it| cluster.api.wait_healthy(&format!("v{it}")));
+}
+
+#[test]
+fn clones_that_race_through_three_controllers_and_their_restarts_get_only_the_room_that_there_is() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_of(shape(3), &etcd);
+    let (mut image, mut vm) = (disk(&cluster, "image", GIB), disk(&cluster, "vm", GIB));
+    // Its data is a sixteenth of the 80 MiB that it takes.
+    (0..80 * MIB).step_by(UNIT as usize).for_each(|at| image.write(at, &[1; BLOCK]).unwrap());
+    cluster.api.snapshot("base", &["image"]);
+    let nodes = ["n1", "n2", "n3"];
+    nodes.iter().for_each(|node| delay_disk(&cluster, node, 100));
+
+    let answers: Vec<_> = thread::scope(|scope| {
+        let call = |(it, api)| scope.spawn(move || try_to_clone(api, &format!("c{it}")));
+        let calls: Vec<_> = (0..18).zip(apis.iter().cycle()).map(call).collect();
+        calls.into_iter().map(|call| call.join().unwrap()).collect()
+    });
+    let refusals = answers.iter().filter(|answer| answer.status >= 300);
+    assert_eq!(refusals.inspect(|it| it.refused(507, "needs 81 MiB")).count(), 15);
+    for controller in ["c1", "c2", "c3"] {
+        cluster.process(controller).kill().unwrap();
+        cluster.revive(controller);
+    }
+    try_to_clone(&cluster.api, "late").refused(507, "needs 81 MiB");
+
+    nodes.iter().for_each(|node| delay_disk(&cluster, node, 0));
+    let volumes = || cluster.api.get("volumes").ok::<Page<Volume>>().items;
+    wait_until("the clones were full", || {
+        volumes().iter().all(|it| !it.filling && it.health == VolumeHealth::Healthy)
+    });
+    fill(&mut vm, 0, GROWTH);
+    assert_eq!(cluster.api.delete(&format!("volumes/{}", volumes()[0].name)).status, 204);
+    wait_until("another had its room", || try_to_clone(&cluster.api, "late").status < 300);
+}
+
+#[test]
+fn reverts_that_race_get_only_the_room_that_there_is() {
+    let cluster = TestCluster::with(shape(3));
+    let (api, names) = (&cluster.api, ["a", "b", "c"]);
+    for name in names {
+        let mut disk = disk(&cluster, name, GIB);
+        for day in ["monday", "tuesday"] {
+            fill(&mut disk, 0, 46 * MIB);
+            api.snapshot(&format!("{name}-{day}"), &[name]);
+        }
+        assert_eq!(api.delete(&format!("attachments/{name}")).status, 204);
+    }
+    let revert = |name| {
+        api.post(&format!("volumes/{name}/revert"), json!({ "snapshot": format!("{name}-monday") }))
+    };
+    let mut statuses = thread::scope(|scope| {
+        names.map(|name| scope.spawn(move || revert(name).status)).map(|it| it.join().unwrap())
+    });
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 507, 507]);
+}
+
+#[test]
+fn full_nodes_take_overwrites_without_end_and_catch_up_on_those_that_they_miss() {
+    let cluster = TestCluster::with(shape(3));
+    let mut hog = disk(&cluster, "hog", GIB);
+    let full = (0..).find(|at| hog.write(at * MIB, &noise(*at, MIB as usize)).is_err()).unwrap();
+    fill(&mut hog, 0, 100 * MIB);
+    for (turn, node) in (0..).zip(["n1", "n2", "n3"]) {
+        cluster.process(node).kill().unwrap();
+        hog.write(turn * MIB + 512, &noise(turn, 3 * UNIT as usize)).unwrap();
+        // Each comes back 95% full.
+        configure(cluster.process(node), |config| config.capacity = Some(full * MIB * 100 / 95));
+        cluster.revive(node);
+        cluster.api.wait_healthy("hog");
+    }
+    fill(&mut hog, 100 * MIB, 100 * MIB);
+    cluster.api.wait_healthy("hog");
+    for turn in 0..3 {
+        assert!(
+            hog.read(turn * MIB + 512, 3 * UNIT as u32).unwrap() == noise(turn, 3 * UNIT as usize)
+        );
+    }
+    assert!(hog.write(GIB / 2, &[1; BLOCK]).is_err());
+}

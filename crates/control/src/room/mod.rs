@@ -1,0 +1,169 @@
+//! Reserving room for clones and reverts, and saying what waits for room.
+//!
+//! Each node keeps its own account, and is the one to grant a reservation. So calls that race can't
+//! promise the same room twice, through however many controllers, and a controller's restart forgets
+//! nothing.
+
+mod v18;
+mod waits;
+
+use std::collections::BTreeSet;
+
+use baton_plan::placement::NoPlace;
+use baton_plan::room::{Account, footprint_bytes};
+use baton_proto::admin::{Command, Done};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{NodeId, Party, ShardId, SnapshotId, Version, VolumeId};
+use futures_util::future::join_all;
+
+pub use self::v18::Promises;
+pub use self::waits::watch;
+use crate::Upkeep;
+use crate::catalog::Catalog;
+use crate::catalog::rows::Volume;
+use crate::failure::{Failure, Result};
+use crate::members::{Fleet, Links, Targets};
+
+#[derive(Clone, Copy)]
+pub struct Room<'a> {
+    pub catalog: &'a Catalog,
+    pub links: &'a Links,
+    pub targets: &'a Targets,
+    pub fleet: &'a Fleet,
+    pub upkeep: &'a Upkeep,
+    pub version: Version,
+    pub promises: &'a Promises,
+}
+
+/// Room on some shards for one volume's fill. Unless that begins soon, the nodes take it back.
+#[must_use]
+pub struct Reservation<'a> {
+    room: Room<'a>,
+    volume: VolumeId,
+    /// What each replica holds, and what the fill will add.
+    held_bytes: u64,
+    more_bytes: u64,
+    shards: BTreeSet<ShardId>,
+}
+
+impl<'a> Room<'a> {
+    /// What each replica of a clone would take.
+    pub async fn growth_by_clone(self, source: &Volume, snapshot: SnapshotId) -> Result<u64> {
+        match self.version >= Version::RESERVED_ROOM {
+            true => self.targets.growth_by_clone(source, snapshot).await,
+            false => v18::growth_by_clone(self.targets, source, snapshot).await,
+        }
+    }
+
+    /// Places a new volume on nodes that each reserve this much for it. Its first target comes first.
+    pub async fn place(
+        self,
+        volume: VolumeId,
+        bytes: u64,
+    ) -> Result<([ShardId; REPLICAS], Reservation<'a>)> {
+        let (mut reservation, mut full) = (self.reservation(volume, 0, bytes), Vec::new());
+        let mut least_lacked = u64::MAX;
+        'placing: loop {
+            let placed = self.fleet.placer().place_avoiding(&full);
+            let shards = match placed {
+                Ok(shards) => shards,
+                Err(why) => {
+                    reservation.release().await;
+                    return Err(match why {
+                        NoPlace::NoRoom if !full.is_empty() => {
+                            Failure::NoRoomToClone(mib(bytes), mib(least_lacked))
+                        }
+                        why => why.into(),
+                    });
+                }
+            };
+            // In one order, or calls that race could each get some of the nodes, and all fail.
+            for shard in BTreeSet::from(shards) {
+                if let lacked @ 1.. = reservation.extend_to(shard).await {
+                    least_lacked = least_lacked.min(lacked);
+                    full.push(shard.node);
+                    continue 'placing;
+                }
+            }
+            reservation.release_all_but(&shards).await;
+            return Ok((shards, reservation));
+        }
+    }
+
+    /// A majority will do, as for a write. The third replica then fills once its node has room.
+    pub async fn reserve_to_revert(self, volume: &Volume, bytes: u64) -> Result<Reservation<'a>> {
+        let held_bytes = footprint_bytes(&self.targets.describe(volume).await?.description);
+        let (mut reservation, mut refusals) = (self.reservation(volume.id, held_bytes, bytes), 0);
+        for shard in BTreeSet::from(volume.placement.shards) {
+            refusals += usize::from(reservation.extend_to(shard).await > 0);
+            if refusals > REPLICAS / 2 {
+                reservation.release().await;
+                return Err(Failure::NoRoomToRevert(volume.name.clone(), mib(bytes)));
+            }
+        }
+        Ok(reservation)
+    }
+
+    /// By the latest reports. `None` if the node has sent none.
+    pub fn account(self, node: NodeId) -> Option<Account> {
+        let roster = self.fleet.roster();
+        let sightings = roster.nodes.get(&node)?.running_shards().map(|it| self.fleet.sighting(it));
+        sightings.map(|it| Some(Account::reported(&it?.report))).sum()
+    }
+
+    fn reservation(self, volume: VolumeId, held_bytes: u64, more_bytes: u64) -> Reservation<'a> {
+        Reservation { room: self, volume, held_bytes, more_bytes, shards: BTreeSet::new() }
+    }
+}
+
+impl Reservation<'_> {
+    /// For a call that has failed.
+    pub async fn release(mut self) {
+        self.release_all_but(&[]).await;
+    }
+
+    /// Returns the bytes that the shard's node lacks, or 0 if it has reserved them.
+    async fn extend_to(&mut self, shard: ShardId) -> u64 {
+        if self.more_bytes == 0 || self.shards.contains(&shard) {
+            return 0;
+        }
+        // An earlier try may have chosen another shard of this node.
+        let elsewhere =
+            Vec::from_iter(self.shards.iter().copied().filter(|it| it.node != shard.node));
+        self.release_all_but(&elsewhere).await;
+        let account = self.room.account(shard.node);
+        let lacked = match self.room.version >= Version::RESERVED_ROOM {
+            // A node that is down counts the fill once it is back.
+            true => self
+                .tell(shard, self.held_bytes + self.more_bytes)
+                .await
+                .or_else(|| Some(account?.reserving(self.more_bytes).lacked_bytes())),
+            false => account.map(|it| self.room.promises.make(shard.node, it, self.more_bytes)),
+        };
+        if lacked.is_none_or(|bytes| bytes == 0) {
+            self.shards.insert(shard);
+        }
+        lacked.unwrap_or(0)
+    }
+
+    async fn release_all_but(&mut self, kept: &[ShardId]) {
+        let released: Vec<_> = self.shards.extract_if(.., |it| !kept.contains(it)).collect();
+        if self.room.version >= Version::RESERVED_ROOM {
+            join_all(released.into_iter().map(|shard| self.tell(shard, 0))).await;
+        } else {
+            released.iter().for_each(|it| self.room.promises.take_back(it.node, self.more_bytes));
+        }
+    }
+
+    async fn tell(&self, shard: ShardId, bytes: u64) -> Option<u64> {
+        let command = Command::Reserve { volume: self.volume, bytes };
+        match self.room.links.command_if_alive(Party::Shard(shard), command).await? {
+            Ok(Done::Lacks(bytes)) => Some(bytes),
+            _ => None,
+        }
+    }
+}
+
+fn mib(bytes: u64) -> u64 {
+    bytes.div_ceil(1 << 20)
+}

@@ -1,0 +1,122 @@
+//! The volumes that wait for room, and how much would end the wait.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_api::{self as api, Problem, Severity};
+use baton_plan::room::{Need, Shortfall, footprint_bytes};
+use baton_proto::VolumeId;
+use futures_util::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::{Room, mib};
+use crate::catalog::rows::{Placed, Volume, VolumeName};
+use crate::controller::Controller;
+use crate::failure::Result;
+
+/// The most volumes that are listed, and that are asked for their sizes.
+const LISTED_MAX: usize = 50;
+const NAMED_MAX: usize = 8;
+/// For each step. Status must answer even if the catalog or a volume does not.
+const PATIENCE: Duration = Duration::from_millis(500);
+const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Keeps the leader's gauges up to date.
+pub async fn watch(controller: &Controller) {
+    let set = |volumes: u64, bytes: u64| {
+        controller.metrics.volumes_waiting_for_room.set(volumes as i64);
+        controller.metrics.room_needed_bytes.set(bytes as i64);
+    };
+    let _step_down = scopeguard::guard((), |()| set(0, 0));
+    loop {
+        sleep(GAUGE_INTERVAL).await;
+        let Waits { volumes, needed_bytes } = controller.room().waits().await;
+        set(volumes.count, needed_bytes.values().sum());
+    }
+}
+
+pub struct Waits {
+    pub volumes: api::Sample,
+    /// What each node lacks, by its name.
+    pub needed_bytes: BTreeMap<String, u64>,
+}
+
+impl Waits {
+    pub fn problem(&self) -> Option<Problem> {
+        let Self { volumes: api::Sample { count, first }, needed_bytes: needed } = self;
+        let names = first[..first.len().min(NAMED_MAX)].join(", ");
+        let more = if *count > NAMED_MAX as u64 { ", …" } else { "" };
+        let total: u64 = needed.values().copied().map(mib).sum();
+        let parts = needed.iter().map(|(node, &bytes)| format!("{} MiB on {node}", mib(bytes)));
+        (*count > 0).then(|| Problem {
+            severity: Severity::Warning,
+            message: format!(
+                "copies of {count} volumes wait for room, and {total} MiB more would end the wait: \
+                 {names}{more}"
+            ),
+            advice: format!(
+                "Free {}: delete or trim volumes, or delete snapshots. Or add drives or nodes. \
+                 What is left there is kept for guests.",
+                Vec::from_iter(parts).join(", ")
+            ),
+        })
+    }
+}
+
+impl Room<'_> {
+    pub async fn waits(self) -> Waits {
+        let needs = self.needs().await;
+        let forecast = self.fleet.cluster(self.upkeep.policy()).forecast();
+        let Shortfall { waiting, mut lacked_bytes } = forecast.shortfall(needs);
+        let (mut waiting, mut most) = (BTreeSet::from_iter(waiting), 0);
+        for (shard, sighting) in self.fleet.sightings() {
+            let stopped = sighting.report.room.0.as_ref().map(|it| &it.waiting);
+            if let Some(stopped) = stopped.filter(|it| it.count > 0)
+                && let Some(bytes @ 1..) = self.account(shard.node).map(|it| it.lacked_bytes())
+            {
+                lacked_bytes.entry(shard.node).or_insert(bytes);
+                waiting.extend(&stopped.first);
+                most = most.max(stopped.count.into());
+            }
+        }
+        let name = async |id: VolumeId| {
+            let row = timeout(PATIENCE, self.catalog.get::<VolumeName>(&id.to_string())).await;
+            row.ok().and_then(|it| it.ok()?).map_or_else(|| id.to_string(), |it| it.name)
+        };
+        let count = most.max(waiting.len() as u64);
+        let first = join_all(waiting.into_iter().take(LISTED_MAX).map(name)).await;
+        let roster = self.fleet.roster();
+        let named = |(node, bytes)| Some((roster.nodes.get(&node)?.name.clone(), bytes));
+        let needed_bytes = lacked_bytes.into_iter().filter_map(named).collect();
+        Waits { volumes: api::Sample { count, first }, needed_bytes }
+    }
+
+    /// The replicas that are still placed on lost or leaving shards. Those that are not asked for
+    /// their sizes are taken to be like those that are.
+    async fn needs(self) -> Vec<(VolumeId, Need)> {
+        let Ok(Ok(placed)) = timeout(PATIENCE, self.leaving()).await else { return Vec::new() };
+        let size = async |placed: &Placed| {
+            let volume = self.catalog.get::<Volume>(&placed.name).await.ok()??;
+            Some(footprint_bytes(&self.targets.describe(&volume).await.ok()?.description))
+        };
+        let asked = placed.iter().take(LISTED_MAX).map(|it| timeout(PATIENCE, size(it)));
+        let sizes = join_all(asked.collect::<Vec<_>>()).await;
+        let sizes = Vec::from_iter(sizes.into_iter().map(|it| it.ok().flatten()));
+        let known = || sizes.iter().flatten();
+        let mean = known().sum::<u64>().checked_div(known().count() as u64);
+        let sizes = sizes.iter().copied().chain(std::iter::repeat(mean));
+        let need = |(it, bytes): (&Placed, Option<u64>)| {
+            Some((it.id, Need { from: it.shard, shards: it.shards, bytes: bytes? }))
+        };
+        placed.iter().zip(sizes).filter_map(need).collect()
+    }
+
+    async fn leaving(self) -> Result<Vec<Placed>> {
+        let shards = self.fleet.recent_cluster(self.upkeep.policy()).leaving();
+        let mut placed = Vec::new();
+        for shard in shards {
+            placed.extend(self.catalog.all::<Placed>(&format!("{shard}/")).await?);
+        }
+        Ok(placed)
+    }
+}

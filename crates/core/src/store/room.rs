@@ -1,0 +1,27 @@
+//! The room that a volume takes, and whether a change needs more. See [`baton_proto::room`].
+
+use baton_proto::peer::Patch;
+use baton_proto::{Blocks, Extent, Snapshot, Time, VolumeId};
+
+/// The store's side of the account of room. Admission, repair and fills ask.
+///
+/// Room is reserved for every replica that has gaps: its expected size less what it holds, or a whole
+/// extent for each gap if the store has been told no size since it opened.
+pub trait Room {
+    /// The room that the replica takes, with what is reserved for it.
+    fn footprint_bytes(&self, volume: VolumeId) -> u64;
+    /// About how much a clone of the snapshot would take.
+    fn growth_by_clone(&self, volume: VolumeId, of: &Snapshot) -> u64;
+    /// The replica will have this size once its gaps are closed, whether or not that fits.
+    fn expect_size(&mut self, volume: VolumeId, bytes: u64);
+    /// The same for a fill that will begin before `until`, but only if it fits. The store may lack
+    /// the volume. Returns how many bytes the node lacks, and reserves nothing unless that is 0.
+    fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64;
+    /// Whether what the extent lacks may be stored, however much room that takes. Writes that the
+    /// replica has missed are the guests' own, and may take their room. A copy may not.
+    fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
+    /// Whether a write of these blocks, which lie in one extent, would take no more room.
+    fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
+    /// The same for a merge.
+    fn merges_in_place(&self, volume: VolumeId, patch: &Patch) -> bool;
+}

@@ -1,0 +1,107 @@
+use super::model::{Model, POLICY, shard};
+use super::*;
+use crate::cluster::Mode;
+
+/// Nodes 0, 3 and 6 share a rack. Node 3 is empty, and may be given 870 bytes. The others are large.
+fn with_a_small_spare() -> Model {
+    let mut model = Model::new(4, 3);
+    model.add_node(6, 0);
+    [0, 1, 2, 6].into_iter().for_each(|node| model.node(node).capacity = 100_000);
+    model.node(6).mode = Mode::Draining;
+    model
+}
+
+fn add(model: &mut Model, node: u64, sizes: &[u64]) -> Vec<usize> {
+    sizes.iter().map(|&bytes| model.add([node, 1, 2].map(shard), bytes)).collect()
+}
+
+#[test]
+fn a_rebuild_or_a_removal_leaves_the_guests_room_through_restarts_of_the_planner() {
+    let losses: [fn(&mut Model); 2] =
+        [|model| model.set_up(0, false), |model| model.node(0).mode = Mode::Removing];
+    for lose in losses {
+        let mut model = with_a_small_spare();
+        add(&mut model, 0, &[280; 5]);
+        lose(&mut model);
+        for _ in 0..50 {
+            model.run(4);
+            model.planner = Planner::new(POLICY);
+        }
+        assert_eq!((model.started.len(), model.used(3)), (3, 840));
+    }
+}
+
+#[test]
+fn a_rebuild_gives_way_to_a_guest_and_begins_again_as_soon_as_it_fits() {
+    let mut model = with_a_small_spare();
+    add(&mut model, 0, &[600]);
+    model.set_up(0, false);
+    model.run_until(|model| model.used(3) >= 200);
+    model.node(3).ballast = 400;
+    model.run(100);
+    assert!(model.is_on(0, 0) && model.stranded(0).is_some());
+    assert_eq!((model.started.len(), model.used(3)), (2, 400));
+    model.node(3).ballast = 270;
+    model.run(40);
+    assert!(model.is_whole(0));
+}
+
+#[test]
+fn no_more_copies_give_way_than_must() {
+    let mut model = with_a_small_spare();
+    add(&mut model, 0, &[400, 400]);
+    model.set_up(0, false);
+    model.run_until(|model| model.used(3) >= 200);
+    model.node(3).ballast = 300;
+    model.run(100);
+    assert_eq!((model.started.len(), model.used(3)), (3, 700));
+}
+
+#[test]
+fn room_that_is_freed_goes_to_volumes_with_two_copies_before_a_removal() {
+    let mut model = with_a_small_spare();
+    add(&mut model, 6, &[100; 8]);
+    let degraded = add(&mut model, 0, &[280; 3]);
+    model.node(3).ballast = 860;
+    model.set_up(0, false);
+    model.node(6).mode = Mode::Removing;
+    model.run(60);
+    // Their targets answer later than the others do.
+    degraded.iter().for_each(|&volume| model.volumes[volume].is_silent = true);
+    model.node(3).ballast = 0;
+    model.run(3);
+    degraded.iter().for_each(|&volume| model.volumes[volume].is_silent = false);
+    model.run(200);
+    assert!(degraded.iter().all(|&volume| model.is_whole(volume)));
+}
+
+#[test]
+fn a_volume_that_fits_nowhere_keeps_no_room_from_a_removal() {
+    let mut model = with_a_small_spare();
+    add(&mut model, 6, &[100; 8]);
+    add(&mut model, 0, &[2000]);
+    model.set_up(0, false);
+    model.run(30);
+    model.node(6).mode = Mode::Removing;
+    model.run(200);
+    assert!(model.is_vacated(6));
+}
+
+#[test]
+fn the_shortfall_is_just_what_ends_the_wait() {
+    let mut model = with_a_small_spare();
+    let volumes = add(&mut model, 0, &[200; 3]);
+    model.node(3).ballast = 500;
+    model.set_up(0, false);
+    let need = Need { from: shard(0), shards: [0, 1, 2].map(shard), bytes: 200 };
+    let shortfall = model.cluster().forecast().shortfall(volumes.iter().map(|&it| (it, need)));
+    assert_eq!(
+        (shortfall.waiting, shortfall.lacked_bytes),
+        (vec![1, 2], [(NodeId(3), 230)].into())
+    );
+    for (freed, whole) in [(229, 2), (230, 3)] {
+        model.node(3).ballast = 500 - freed;
+        model.run(100);
+        assert_eq!(volumes.iter().filter(|&&it| model.is_whole(it)).count(), whole);
+    }
+}

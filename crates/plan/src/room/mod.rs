@@ -1,0 +1,167 @@
+//! The account of room: what each node holds, what it has promised to copies, and what is left.
+//!
+//! A node keeps its own account and [enforces it](baton_proto::room), so a decision that rests on a
+//! stale one wastes work at worst. All sizes are as the store counts them, in whole units.
+
+mod queue;
+mod v18;
+
+use std::collections::BTreeMap;
+
+use baton_proto::admin::Report;
+use baton_proto::limits::REPLICAS;
+use baton_proto::room::{HEADROOM_PERCENT, reservable};
+use baton_proto::{Description, NodeId, RackId, ShardId};
+
+pub(crate) use self::queue::{Queue, Urgency};
+
+/// A node's room, or one shard's part of that. The parts add up to the whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Account {
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Promised to copies, and not yet taken by them.
+    pub reserved_bytes: u64,
+    /// The part of the capacity that no copy may take.
+    pub headroom_bytes: u64,
+    /// Some replica has stopped copying for want of room.
+    pub has_stopped_copies: bool,
+}
+
+impl Account {
+    /// With nothing reserved, and the usual headroom.
+    pub const fn new(capacity_bytes: u64, used_bytes: u64) -> Self {
+        let headroom_bytes = capacity_bytes / 100 * HEADROOM_PERCENT;
+        Self {
+            capacity_bytes,
+            used_bytes,
+            headroom_bytes,
+            reserved_bytes: 0,
+            has_stopped_copies: false,
+        }
+    }
+
+    pub fn reported(report: &Report) -> Self {
+        let Some(room) = &report.room.0 else { return v18::account(report) };
+        Self {
+            capacity_bytes: report.capacity_bytes,
+            used_bytes: report.used_bytes,
+            reserved_bytes: room.reserved_bytes,
+            headroom_bytes: room.headroom_bytes,
+            has_stopped_copies: room.waiting.count > 0,
+        }
+    }
+
+    pub fn fullness(&self) -> f64 {
+        self.used_bytes as f64 / self.capacity_bytes.max(1) as f64
+    }
+
+    /// What may still be promised to copies.
+    pub fn free_bytes(&self) -> u64 {
+        self.reservable_bytes().saturating_sub(self.settled().used_bytes)
+    }
+
+    /// How much must be freed before all that is reserved fits.
+    pub fn lacked_bytes(&self) -> u64 {
+        self.settled().used_bytes.saturating_sub(self.reservable_bytes())
+    }
+
+    pub fn reserving(self, bytes: u64) -> Self {
+        Self { reserved_bytes: self.reserved_bytes.saturating_add(bytes), ..self }
+    }
+
+    /// Once all that is reserved has been copied.
+    pub fn settled(self) -> Self {
+        let used_bytes = self.used_bytes.saturating_add(self.reserved_bytes);
+        Self { used_bytes, reserved_bytes: 0, ..self }
+    }
+
+    pub fn freeing(self, bytes: u64) -> Self {
+        Self { used_bytes: self.used_bytes.saturating_sub(bytes), ..self }
+    }
+
+    fn reservable_bytes(&self) -> u64 {
+        reservable(self.capacity_bytes, self.headroom_bytes)
+    }
+}
+
+impl std::iter::Sum for Account {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            capacity_bytes: sum.capacity_bytes.saturating_add(part.capacity_bytes),
+            used_bytes: sum.used_bytes.saturating_add(part.used_bytes),
+            reserved_bytes: sum.reserved_bytes.saturating_add(part.reserved_bytes),
+            headroom_bytes: sum.headroom_bytes.saturating_add(part.headroom_bytes),
+            has_stopped_copies: sum.has_stopped_copies || part.has_stopped_copies,
+        })
+    }
+}
+
+/// The room that one more replica of the volume would take. Version 18 tells only of its data.
+pub fn footprint_bytes(description: &Description) -> u64 {
+    description.footprint_bytes.0.unwrap_or(description.used_bytes)
+}
+
+/// A replica that is to be copied off `from`, one of its volume's `shards`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Need {
+    pub from: ShardId,
+    pub shards: [ShardId; REPLICAS],
+    pub bytes: u64,
+}
+
+/// The accounts of the nodes that take replicas, in which copies can be booked ahead of time.
+#[derive(Clone, Debug, Default)]
+pub struct Forecast {
+    accounts: Vec<(NodeId, RackId, Account)>,
+    /// Every node's, unless there are too few racks to keep replicas apart.
+    racks: BTreeMap<NodeId, RackId>,
+}
+
+/// The copies that don't fit, and the room that would let them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shortfall<T> {
+    pub waiting: Vec<T>,
+    pub lacked_bytes: BTreeMap<NodeId, u64>,
+}
+
+impl Forecast {
+    pub(crate) fn new(
+        accounts: Vec<(NodeId, RackId, Account)>,
+        racks: BTreeMap<NodeId, RackId>,
+    ) -> Self {
+        Self { accounts, racks }
+    }
+
+    /// What would be left waiting, if these copies were made in turn. One that no amount of room
+    /// would help, for want of a node in another rack, is left out.
+    pub fn shortfall<T>(mut self, needs: impl IntoIterator<Item = (T, Need)>) -> Shortfall<T> {
+        let unmet: Vec<_> = needs.into_iter().filter(|it| self.book(&it.1).is_none()).collect();
+        let (mut waiting, mut lacked_bytes) = (Vec::new(), BTreeMap::new());
+        for (name, need) in unmet {
+            if let Some((node, _, account)) = self.roomiest(&need) {
+                *account = account.reserving(need.bytes);
+                lacked_bytes.insert(*node, account.lacked_bytes());
+                waiting.push(name);
+            }
+        }
+        Shortfall { waiting, lacked_bytes }
+    }
+
+    /// Returns the node that it was booked on, if it fits on any.
+    fn book(&mut self, need: &Need) -> Option<NodeId> {
+        let (node, _, account) =
+            self.roomiest(need).filter(|it| need.bytes <= it.2.free_bytes())?;
+        *account = account.reserving(need.bytes);
+        Some(*node)
+    }
+
+    fn roomiest(&mut self, need: &Need) -> Option<&mut (NodeId, RackId, Account)> {
+        let kept = need.shards.iter().filter(|&&shard| shard != need.from);
+        let kept: Vec<_> = kept.map(|it| (it.node, self.racks.get(&it.node))).collect();
+        let apart = self.accounts.iter_mut().filter(|(node, rack, _)| {
+            kept.iter().all(|(other, its_rack)| other != node && *its_rack != Some(rack))
+        });
+        apart.min_by_key(|(.., it)| (it.lacked_bytes(), std::cmp::Reverse(it.free_bytes())))
+    }
+}

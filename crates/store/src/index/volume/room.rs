@@ -1,0 +1,83 @@
+//! The room that a volume takes, and what each kind of change would add to that.
+
+use baton_proto::limits::EXTENT_BYTES;
+use baton_proto::{Extent, Index};
+
+use super::{COUNTED_EXTENTS, Volume, unit_of};
+use crate::layout::{UNIT_BLOCKS, bytes};
+
+impl Volume {
+    pub fn held_bytes(&self) -> u64 {
+        let tally = self.map.tally();
+        room_for(tally.data_units, tally.rows)
+    }
+
+    /// What its gaps will add to that.
+    pub fn reserved_bytes(&self) -> u64 {
+        let flaws = &self.replica.flaws;
+        match self.expected_bytes {
+            _ if !flaws.has_any_gap() => 0,
+            Some(expected) => expected.saturating_sub(self.held_bytes()),
+            None => (flaws.extents().len() + flaws.unfilled().len()) * EXTENT_BYTES as u64,
+        }
+    }
+
+    pub fn expect_size(&mut self, bytes: u64) {
+        self.expected_bytes = self.replica.flaws.has_any_gap().then_some(bytes);
+    }
+
+    /// Whether this version of a block would lie in a unit that has data already.
+    pub fn has_unit_for(&self, extent: Extent, block: u8, version: Index) -> bool {
+        self.map.extent(self.row_for(extent, version)).row.data.has_any_of_group(unit_of(block))
+    }
+
+    /// Whether the extent lacks a copy's worth: a layer from its very start, as after a move or the loss
+    /// of a drive, or more of an origin than it has units for. Otherwise it has only missed writes.
+    pub fn lacks_a_copy_of(&self, extent: Extent) -> bool {
+        let (gaps, replica) = (self.replica.flaws.gaps(extent), &self.replica);
+        let lacks = |version| gaps.iter().any(|gap| gap.contains(&version));
+        match replica.state.snapshots.origin().filter(|origin| lacks(origin.version)) {
+            _ if lacks(1) => true,
+            Some(origin) => self.growth_of_extent(extent, origin.index) > 0,
+            None => replica.layers.spans().any(|span| gaps.iter().any(|it| it.start == span.start)),
+        }
+    }
+
+    /// About how many more units it would take once it was reverted to a snapshot. It goes over the
+    /// extents as [`held_alone`](Self::held_alone) does.
+    pub fn growth_by_revert(&self, snapshot: Index, from: Extent) -> (i64, Option<Extent>) {
+        let since = snapshot + 1..Index::MAX;
+        let layers = || self.replica.layers.within(since.clone());
+        let each = COUNTED_EXTENTS.div_ceil(layers().count().max(1));
+        let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(each);
+        let next = layers().filter_map(too_far).min();
+        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), since.clone());
+        (extents.into_iter().map(|it| self.growth_of_extent(it, snapshot)).sum(), next)
+    }
+
+    /// The bytes that a clone of a snapshot would take. A large one's are scaled up from a sample.
+    pub fn growth_by_clone(&self, snapshot: Index) -> u64 {
+        let (extents, versions) = (self.extents_with_data(snapshot + 1), 0..snapshot + 1);
+        let room = |extent| match self.may_lack(extent, &versions) {
+            true => EXTENT_BYTES as u64,
+            false => room_for(self.data(extent, versions.clone()).groups(), 1),
+        };
+        // File systems repeat their layouts at powers of two.
+        let step = (extents.len() / COUNTED_EXTENTS as u64) | 1;
+        let sampled: u64 = extents.iter().step_by(step as usize).map(room).sum();
+        sampled * extents.len() / extents.len().div_ceil(step).max(1)
+    }
+
+    /// In units, by a revert.
+    fn growth_of_extent(&self, extent: Extent, snapshot: Index) -> i64 {
+        let top = self.spans_from(snapshot).last().expect("the last span never ends");
+        let copied =
+            self.data(extent, 0..snapshot + 1) & self.held(extent, snapshot + 1..Index::MAX);
+        copied.groups() as i64 - self.data(extent, top).groups() as i64
+    }
+}
+
+/// Each row has a page of one block.
+fn room_for(units: u64, rows: u64) -> u64 {
+    bytes(units * UNIT_BLOCKS + rows)
+}
