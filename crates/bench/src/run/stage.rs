@@ -61,6 +61,7 @@ impl Stage {
             drives_per_node,
             cpus,
             capacity_bytes,
+            repair_grace_s: workload.cluster.grace_s,
             hold_down_s: workload.cluster.hold_down_s,
             ..Shape::default()
         };

@@ -53,6 +53,8 @@ pub struct Shape {
     pub drives_per_node: usize,
     /// The controller's. By default it outlasts any run, so that nothing is balanced.
     pub hold_down_s: Option<u64>,
+    /// Likewise: by default no lost node's replicas are rebuilt elsewhere.
+    pub grace_s: Option<u64>,
     /// No shard is given a CPU of its own, so that the run can share a busy machine.
     ///
     /// Beside heavy builds, a storm changed no target with it, and over a thousand without
