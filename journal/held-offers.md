@@ -33,7 +33,7 @@ Within the last there were three smaller choices.
 ## Decision
 
 The rules are at the top of [`proto/hold.rs`](../crates/proto/src/hold.rs), [`agent/departure.rs`](../crates/core/src/agent/departure.rs) and [`agent/arrival.rs`](../crates/core/src/agent/arrival.rs).
-They were first checked in a small exhaustive model, with two disks, late messages and restarts. Sixteen variants of it were wrong, and each is now a test of the real agent against the real log's state.
+They were first checked in a small exhaustive model, with two disks, late messages and restarts. Sixteen variants of it were wrong, and each is now a test of the real agent against the real log's state. We planted each in the code, and its test failed.
 
 | Wrong variant | Test |
 | --- | --- |

@@ -9,7 +9,7 @@
 //! The log would refuse an early claim. But a copy that was delayed could land once the hold is lifted,
 //! and with it the write of a guest that has long been destroyed.
 
-use baton_proto::{Generation, Time};
+use baton_proto::{Generation, Hold, Time};
 
 use super::disk::Disk;
 use super::{Context, Event, Standing, earliest};
@@ -96,6 +96,8 @@ impl Arrival {
     /// Or has withdrawn the offer, and so will refuse the claim.
     fn has_lifted(&self, lead: &Disk) -> bool {
         let hold = lead.hold.report().map(|report| report.hold_on(self.generation));
-        lead.is_decided || hold.is_some_and(|hold| hold.is_none_or(|it| !it.bars_claim))
+        // A disk that has taken a deleted lead's place never barred the claim, so only a switch counts.
+        let is_yielded = |hold: &Hold| !hold.bars_claim && hold.disks[0].0 == lead.volume();
+        lead.is_decided || hold.is_some_and(|hold| hold.is_none_or(is_yielded))
     }
 }

@@ -131,6 +131,7 @@ impl Departure {
         }
         if self.stance == Stance::Yielded && disks.iter().any(|disk| disk.jobs.has_changes()) {
             self.stance = Stance::Withdrawing;
+            tracing::warn!(%offer, "a guest has written after this host let go: aborting its migration, unless that has switched");
             disks[0].send_withdrawal(offer);
         }
         true

@@ -142,6 +142,22 @@ fn a_write_that_is_held_for_long_is_reported_once_and_fails_at_an_abort() {
 }
 
 #[test]
+fn a_hold_outlasts_its_lead_volume() {
+    let mut story = Story::held();
+    story.export.volumes.remove(0);
+    story.restart();
+    let write = story.write(2, 0, 4 * KIB, 7);
+    story.serve_for_ms(1000);
+    assert_eq!(story.events, []);
+
+    story.commit(2, &Record::Switch(GRANT));
+    story.serve_for_ms(100);
+    story.release();
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
 fn a_hold_of_version_18_lasts_until_the_lead_is_claimed_and_asks_nothing_new() {
     let mut story = Story::unoffered(1);
     story.commit_on_all(&Record::Offer(GRANT));

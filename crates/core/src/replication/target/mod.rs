@@ -168,7 +168,7 @@ impl Target {
             }
             Op::Commit(record) => self.take_change(cx, group, caller, record),
             // No memory is set aside for data that will never be read.
-            Op::Read { grant, .. } | Op::Allocation { grant, .. }
+            Op::Read { grant, .. } | Op::Allocation { grant, .. } | Op::Hold(grant)
                 if self.is_ready(group) && group.state(cx).access(grant).is_none() =>
             {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
