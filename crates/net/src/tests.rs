@@ -5,6 +5,7 @@ mod flow;
 mod links;
 mod refusals;
 mod renewal;
+mod rosters;
 mod samples;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};

@@ -202,8 +202,7 @@ fn the_removal_of_a_third_racks_last_node_says_that_two_racks_are_left() {
     let said = cluster.baton("node remove n3 --timeout 60");
     assert!(said.code == Some(0) && said.stderr.contains("only 2 racks"), "{said:?}");
     assert!(cluster.baton("status").stdout.contains("only 2 racks"));
-    cluster.revive("n3");
-    cluster.baton("node undrain n3").ok();
+    crate::roster::join_anew(&cluster, "n3");
     assert!(!cluster.baton("status").stdout.contains("only 2 racks"));
 }
 

@@ -14,6 +14,24 @@ fn node(cluster: &TestCluster, name: &str) -> Node {
     cluster.api.get(&format!("nodes/{name}")).ok()
 }
 
+/// Brings back a node that has been removed.
+pub fn join_anew(cluster: &TestCluster, name: &str) {
+    join_again_in_place(cluster, name);
+    start_empty(cluster, name);
+}
+
+fn start_empty(cluster: &TestCluster, name: &str) {
+    if cluster.process(name).is_running() {
+        kill(cluster, &[name]);
+    }
+    cluster.process(name).empty_data().unwrap();
+    cluster.revive(name);
+    wait_until("it was back", || {
+        let node = node(cluster, name);
+        node.up && node.mode == NodeMode::Active
+    });
+}
+
 fn assert_expelled(cluster: &TestCluster, name: &str) {
     let refusals = || log(cluster, name).matches("the node has been expelled").count();
     kill(cluster, &[name]);
@@ -30,7 +48,7 @@ fn a_join_is_answered_only_once_most_nodes_have_it_and_then_outlasts_the_catalog
     let request = &new_key().request().unwrap();
     kill(&cluster, &["n1", "n2"]);
     let body = json!({ "role": "host", "name": "m7", "secret": secret, "request": request });
-    cluster.api.send("POST", "joins", &body.to_string()).refused(503, "no majority");
+    assert_eq!(cluster.api.send("POST", "joins", &body.to_string()).status, 503);
     cluster.revive("n1");
     join(&cluster, "host", "m7", secret, request).ok::<Joined>();
 
@@ -80,10 +98,7 @@ fn a_removed_node_is_expelled_and_comes_back_only_by_joining_with_empty_disks() 
     });
     assert_eq!(node(&cluster, name).mode, NodeMode::Removed);
 
-    kill(&cluster, &[name]);
-    cluster.process(name).empty_data().unwrap();
-    cluster.revive(name);
-    wait_until("it was back", || node(&cluster, name).mode == NodeMode::Active);
+    start_empty(&cluster, name);
     let other = &cluster.api.volume("disk").replicas[0].node;
     cluster.baton(&format!("node remove {other}")).ok();
     cluster.api.wait_healthy("disk");

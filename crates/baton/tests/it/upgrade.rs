@@ -2,6 +2,7 @@
 
 mod estate;
 mod holds;
+mod members;
 
 use std::collections::BTreeMap;
 use std::fs;
