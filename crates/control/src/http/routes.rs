@@ -677,7 +677,9 @@ async fn versions(State(control): Control) -> Json<Versions> {
     responses((status = OK, body = Versions)))]
 async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
     let versions = repeat(|| control.versions.finalise(Version(to.version))).await?;
-    control.registrar.confirm().await.map(|()| Json(versions))
+    // Full disks must not fail it. Until the first roster is saved, a rebuild goes by version 18's lists.
+    drop(control.registrar.confirm().await);
+    Ok(Json(versions))
 }
 
 /// Makes the token with which one machine can join.
