@@ -1,5 +1,9 @@
 # H54: shutting out old keys could lock out the rightful machine
 
+## Status
+
+Replaced by [the roster](roster.md) from version 19 on.
+
 ## How it showed
 
 A tester of [W54's fix](bug-W54-H40-a-replaced-machine-returns.md) found three ways. None lost data.

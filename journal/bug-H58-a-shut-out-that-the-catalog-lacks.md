@@ -1,4 +1,8 @@
-# H58: a shut-out that the catalog has not learnt locks out the rightful machine (open)
+# H58: a shut-out that the catalog has not learnt locks out the rightful machine
+
+## Status
+
+Fixed by [the roster](roster.md).
 
 ## How it showed
 

@@ -1,5 +1,9 @@
 # K20: a revocation was confirmed before any node had it
 
+## Status
+
+Replaced by [the roster](roster.md) from version 19 on.
+
 ## How it showed
 
 The controller was cut off from the nodes, revoked a host, and lost its disk. A complete rebuild let the host write again. A tester found it.

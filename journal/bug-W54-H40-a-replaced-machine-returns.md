@@ -1,5 +1,9 @@
 # W54 and H40: a replaced machine came back, and was let in
 
+## Status
+
+Replaced by [the roster](roster.md) from version 19 on.
+
 ## How it showed
 
 A tester gave a dead machine's name to a new one with `baton invite --again`, and later switched the old one on.

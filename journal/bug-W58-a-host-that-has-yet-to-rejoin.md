@@ -1,5 +1,9 @@
 # W58: after a rebuild, a host that had yet to rejoin got a final 404
 
+## Status
+
+Replaced by [the roster](roster.md): a rebuild now knows every host.
+
 ## How it showed
 
 An attachment to a host that exported nothing, and was away for the rebuild, was refused as not retryable. The reviewer of a [test's change](replaced-tests.md#l40s-fixture) noted it, and the author showed it.

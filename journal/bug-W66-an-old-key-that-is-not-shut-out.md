@@ -1,4 +1,8 @@
-# W66: an old key that is not shut out (open)
+# W66: an old key that is not shut out
+
+## Status
+
+Fixed by [the roster](roster.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Controllers hold the authority, and members keep one key
 
-**Status:** current. It replaces the offline authority and the certificates without expiry of [connections](connections.md).
+**Status:** current, but for how members are shut out, which is now [the roster](roster.md)'s. It replaces the offline authority and the certificates without expiry of [connections](connections.md).
 
 ## Problem
 

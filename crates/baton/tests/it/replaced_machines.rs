@@ -30,8 +30,8 @@ pub struct Successor {
 impl Successor {
     pub fn join(cluster: &TestCluster, name: &str) -> Self {
         let (old, root) = (cluster.process(name), cluster.dir().join(format!("new-{name}")));
-        let [a, b, c, _] = old.entry().address.octets();
-        let new = Self { root, role: old.role(), address: format!("{a}.{b}.{c}.150") };
+        let [a, b, c, d] = old.entry().address.octets();
+        let new = Self { root, role: old.role(), address: format!("{a}.{b}.{c}.{}", 150 + d) };
         join_again(cluster, name, &new.root, &new.address);
         if new.role == Role::Node {
             let mut config: toml::Table =
