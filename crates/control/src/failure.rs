@@ -269,6 +269,11 @@ pub enum Failure {
          If most have lost their credentials, first make them new ones with `baton cert issue`"
     )]
     Unconfirmed,
+    #[error(
+        "node {0} is not used until a majority of the nodes has saved that it is a member: start \
+         those that are down, or `baton cert revoke` those that are lost"
+    )]
+    Unadmitted(String),
     #[error("node {0} has a later roster than this catalog's; try again")]
     Superseded(String),
     #[error(
@@ -339,7 +344,7 @@ impl Failure {
             UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
             HungUp | Overtaken(..) | Unconfirmed | Unrecorded(_) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
-            Superseded(_) | NoRoster => Code::Unavailable,
+            Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,

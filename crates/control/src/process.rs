@@ -148,7 +148,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     };
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
-    let revoked = || controller.fleet.roster().revoked.clone();
+    let revoked = || controller.fleet.roster().former_members();
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),

@@ -46,6 +46,7 @@ pub enum Record {
         previous: Option<SessionId>,
         session: SessionId,
         /// Of the host's certificate. The shard that it is connected to fills this in.
+        #[serde(default)]
         serial: crate::Since<19, crate::Serial>,
     },
     /// Lets a host read, and claim.

@@ -85,6 +85,7 @@ fn a_removed_node_is_expelled_and_comes_back_only_by_joining_with_empty_disks() 
     cluster.baton(&format!("node remove {name}")).ok();
     assert_expelled(&cluster, name);
     cluster.api.post(&format!("nodes/{name}/undrain"), Value::Null).refused(409, "join anew");
+    cluster.baton("cert replace-authority --timeout 40").ok();
     lose_catalog(&cluster);
     rebuild(&cluster);
     assert_expelled(&cluster, name);
@@ -103,4 +104,17 @@ fn a_removed_node_is_expelled_and_comes_back_only_by_joining_with_empty_disks() 
     cluster.baton(&format!("node remove {other}")).ok();
     cluster.api.wait_healthy("disk");
     load.stop().assert_on(uri);
+}
+
+#[test]
+fn a_backup_of_the_catalog_does_not_bar_a_node_that_has_joined_anew_since() {
+    let mut etcd = crate::etcd::Etcd::start();
+    let (cluster, _) = crate::etcd::cluster_on(&etcd);
+    cluster.baton("node remove n3").ok();
+    etcd.back_up();
+    join_anew(&cluster, "n3");
+    etcd.restore();
+    rebuild(&cluster);
+    wait_until("it was up", || node(&cluster, "n3").up);
+    assert_eq!(node(&cluster, "n3").mode, NodeMode::Active);
 }

@@ -17,7 +17,7 @@ impl Controller {
     }
 
     pub async fn authority(&self) -> Result<api::Authority> {
-        self.keys.issuer.authority(&self.fleet.roster().revoked).await
+        self.keys.issuer.authority(&self.fleet.roster().former_members()).await
     }
 
     pub async fn replace_authority(&self, number: u32) -> Result<api::Authority> {

@@ -143,6 +143,14 @@ impl Controller {
             ));
         }
         let roster = self.fleet.roster();
+        if node.mode == NodeMode::Removed && !roster.is_expelled(node.id()) {
+            problems.push(warning(
+                format!(
+                    "the removal of node {name} ends once a majority of the nodes has saved it"
+                ),
+                "Start those that are down, or `baton cert revoke` those that are lost.",
+            ));
+        }
         let staying = roster.nodes.values().filter(|other| other.is_staying());
         let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
         let former: BTreeSet<_> = roster.nodes.values().map(|other| &other.rack).collect();

@@ -253,7 +253,8 @@ impl Issuer {
         })
     }
 
-    pub fn problems(&self, Roster { revoked, enrolments, .. }: &Roster) -> Vec<api::Problem> {
+    pub fn problems(&self, roster: &Roster) -> Vec<api::Problem> {
+        let (revoked, enrolments) = (&roster.former_members(), &roster.enrolments);
         let impostors = self.connected(|heard| match &heard.verdict {
             Some(Err(failure @ Failure::OtherKey(_))) => Some(failure.clone()),
             Some(Ok((Holding { member, key, .. }, _))) => {

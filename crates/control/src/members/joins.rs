@@ -129,7 +129,7 @@ impl Applicant {
             }
         }
         if !self.controller.fleet.roster().is_confirmed(node.id()) {
-            registrar.confirm().await?;
+            registrar.confirm().await.map_err(|_| Failure::Unadmitted(node.name))?;
         }
         Ok(())
     }

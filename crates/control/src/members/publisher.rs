@@ -141,7 +141,9 @@ impl Edition {
             while !plan::is_confirmed(roster, &saved) {
                 match asked.next().await.ok_or(Failure::Unconfirmed)? {
                     (node, Some(Ok(Done::Saved(true)))) => _ = saved.insert(node),
-                    (node, Some(Ok(_))) => return Err(Failure::Superseded(name(roster, node))),
+                    (node, Some(Ok(Done::Saved(false)))) => {
+                        return Err(Failure::Superseded(name(roster, node)));
+                    }
                     _ => {}
                 }
             }

@@ -89,6 +89,18 @@ impl Roster {
         roster::Roster { members, ..Default::default() }.shut_outs()
     }
 
+    /// Those that are revoked or expelled, and so get no more certificates.
+    pub fn former_members(&self) -> BTreeSet<Identity> {
+        let expelled = self
+            .nodes
+            .values()
+            .filter(|node| node.mode == NodeMode::Removed && !self.is_confirmed(node.id()));
+        expelled
+            .map(|node| Identity::new(Role::Node, &node.name))
+            .chain(self.revoked.clone())
+            .collect()
+    }
+
     /// Whether a rebuild of the catalog would wait for the node.
     pub fn is_confirmed(&self, node: NodeId) -> bool {
         self.confirmed.as_ref().is_none_or(|nodes| nodes.contains(&node))

@@ -81,7 +81,8 @@ impl Revocations {
         let Entry { state, enrolment, .. } = self.shut_out.get(&line.identity()?.party(0))?;
         let certified = line.certified?;
         // An expelled node that has joined again must first show a controller that it is empty.
-        let is_applying = enrolment.next == Some(certified) && matches!(me, Party::Control(_));
+        let is_later = certified.serial > enrolment.serial || enrolment.next == Some(certified);
+        let is_applying = is_later && matches!(me, Party::Control(_));
         match state {
             MemberState::Revoked => Some(Refusal::Revoked),
             MemberState::Expelled if !is_applying => Some(Refusal::Expelled),
