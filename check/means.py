@@ -133,7 +133,8 @@ class Means:
             await sleep(self._rng.uniform(1, 3))
 
     async def _lose_catalog(self, is_restored, absent=()):
-        """The `absent` die just before the rebuild. Sometimes the controller dies in it."""
+        """The `absent` die just before the rebuild, which waits for any node among them. Sometimes
+        the controller dies in it."""
         async def loss():
             await self._watch.note_histories()
             start = self._recorder.now()
@@ -150,6 +151,10 @@ class Means:
                 if self._rng.random() < 0.3:
                     await sleep(0.3 * self._rng.random() ** 2)
                     await self._hold(self._killed([controller]), 0)
+                if absent and not is_host_away:
+                    await sleep(self._rng.choice((1, 3, LONG_S)))
+                    assert not rebuild.done(), "the catalog was rebuilt without a node"
+                    await harms.aclose()
                 outcome = (await rebuild)["outcome"]
                 self._recorder.add("catalog_loss", start=start, end=self._recorder.now(),
                                    status=status, problems=said.get("problems"), outcome=outcome)

@@ -17,12 +17,21 @@ words! {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+/// The answer to a caller that still asks for an incomplete rebuild.
+pub const NO_INCOMPLETE_REBUILDS: &str = "a catalog is now rebuilt whole or not at all, so \
+    accept_incomplete (--accept-incomplete) is gone. Bring the absent nodes back, or name those that \
+    are gone for good in `expel` (--expel NODE)";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RebuildOptions {
     /// Only say what would be recovered. This works on a current catalog too.
     pub dry_run: bool,
-    /// Go on even if absent nodes may know more. It must then be rebuilt again when one is back.
+    /// Nodes that are gone for good. Their disks are given up, and they can only join anew.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub expel: Vec<String>,
+    /// No longer supported: `true` is refused. Use `expel`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub accept_incomplete: bool,
 }
 
@@ -40,9 +49,9 @@ pub struct Rebuild {
     pub revocations: usize,
     /// New ids and generations are above this.
     pub ids_above: u64,
-    /// The members that have not answered.
+    /// The hosts that have not answered, and the nodes that have not said what they hold.
     pub absent: Vec<String>,
-    /// What absent nodes may know, and nobody else does. It is complete if there is none.
+    /// Of a dry run: why the rebuild would be refused.
     pub missing: Vec<String>,
     /// What else is not as it was.
     pub notes: Vec<String>,

@@ -1,5 +1,6 @@
 //! `baton catalog`
 
+use baton_api::{ApiError, CatalogState, NO_INCOMPLETE_REBUILDS};
 use baton_api::{Client, Code, Rebuild, RebuildOptions, RebuildOutcome};
 
 use crate::error::Error;
@@ -9,7 +10,8 @@ use crate::remote::Remote;
 const EXAMPLES: &str = "\
 Examples:
   baton catalog rebuild --dry-run
-  baton catalog rebuild";
+  baton catalog rebuild
+  baton catalog rebuild --expel n4,n7";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -27,8 +29,10 @@ enum Verb {
         /// Only say what would be recovered, and what would not
         #[arg(long)]
         dry_run: bool,
-        /// Go on even if absent nodes may know more
-        #[arg(long)]
+        /// Nodes that are gone for good: their disks are given up, and they can only join anew
+        #[arg(long, value_name = "NODE", value_delimiter = ',')]
+        expel: Vec<String>,
+        #[arg(long, hide = true)]
         accept_incomplete: bool,
         /// Rebuild it even though it passes for current
         #[arg(long, conflicts_with = "dry_run")]
@@ -38,20 +42,32 @@ enum Verb {
 
 impl Catalog {
     pub fn run(self) -> Result<(), Error> {
-        let Verb::Rebuild { dry_run, accept_incomplete, force } = self.verb;
+        let Verb::Rebuild { dry_run, expel, accept_incomplete, force } = self.verb;
+        if accept_incomplete {
+            return Err(Error::Usage(NO_INCOMPLETE_REBUILDS.into()));
+        }
+        let options = RebuildOptions { dry_run, expel, accept_incomplete };
         self.remote.call(async |api, out| {
-            if force {
+            if force && api.status().await?.catalog != CatalogState::Old {
+                // A catalog that works is not given up for a rebuild that would be refused.
+                let trial =
+                    rebuild(api, &RebuildOptions { dry_run: true, ..options.clone() }).await?;
+                if let Some(why) = trial.missing.into_iter().next() {
+                    return Err(
+                        baton_api::Error::from(ApiError::new(Code::Unavailable, why)).into()
+                    );
+                }
                 api.distrust_catalog().await?;
             }
-            out.show(&rebuild(api, RebuildOptions { dry_run, accept_incomplete }).await?, describe)
+            out.show(&rebuild(api, &options).await?, describe)
         })
     }
 }
 
 /// Waits for as long as a rebuild is under way, which in a large cluster is longer than other calls.
-async fn rebuild(api: &Client, options: RebuildOptions) -> Result<Rebuild, baton_api::Error> {
+async fn rebuild(api: &Client, options: &RebuildOptions) -> Result<Rebuild, baton_api::Error> {
     loop {
-        match api.rebuild_catalog(options).await {
+        match api.rebuild_catalog(options.clone()).await {
             Err(error) if error.code() == Some(Code::Rebuilding) => {}
             result => return result,
         }
@@ -62,7 +78,9 @@ fn describe(rebuild: &Rebuild) -> String {
     let title = match (rebuild.outcome, rebuild.missing.is_empty()) {
         (RebuildOutcome::Needless, _) => return "The catalog is current: nothing was done.".into(),
         (RebuildOutcome::DryRun, true) => "A rebuild would recover:",
-        (RebuildOutcome::DryRun, false) => "A rebuild would be incomplete, and would recover:",
+        (RebuildOutcome::DryRun, false) => {
+            "A rebuild would be refused. The nodes that answer have:"
+        }
         (RebuildOutcome::Rebuilt, true) => "The catalog is current. Its last rebuild recovered:",
         (RebuildOutcome::Rebuilt, false) => "The last rebuild was incomplete, and recovered:",
     };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, Drive, DriveState, Meant, Node};
+use baton_api::{CatalogState, Client, Drive, DriveState, Meant, Node};
 use serde::Serialize;
 
 use crate::error::Error;
@@ -68,6 +68,10 @@ impl Verb {
             Self::Drain { which, timeout } => (drain(api, out, &which, timeout).await?, which.node),
             Self::Undrain(Which { node, path }) => (api.undrain_drive(&node, &path).await?, node),
             Self::Remove(Which { node, path }) => (api.remove_drive(&node, &path).await?, node),
+            // A rebuild of the catalog may be waiting for it.
+            Self::WriteOff { node, .. } if api.status().await?.catalog == CatalogState::Old => {
+                (api.write_off(&node).await?, node)
+            }
             Self::WriteOff { node, .. } => match api.node(&node).await?.write_off {
                 Some(wanted) => (api.meaning(Meant::id(wanted.id)).write_off(&node).await?, node),
                 None => (api.drives(&node).await?, node),

@@ -39,8 +39,8 @@ pub struct Controller {
     pub versions: Versions,
     pub marks: Marks,
     pub waits: Waits,
-    pub write_offs: WriteOffs,
     pub promises: Promises,
+    pub write_offs: Arc<WriteOffs>,
     pub stuck: Stuck,
     pub unheld: Unheld,
     pub metrics: Metrics,
@@ -58,6 +58,14 @@ impl Controller {
     ) -> Self {
         let fleet = Arc::new(Fleet::new());
         let continuity = Arc::new(Continuity::new(&catalog, links.clone()));
+        let write_offs = Arc::<WriteOffs>::default();
+        let rebuilder = Rebuilder::new(
+            &catalog,
+            links.clone(),
+            continuity.clone(),
+            write_offs.clone(),
+            version.clone(),
+        );
         Self {
             versions: Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()),
             name,
@@ -66,13 +74,13 @@ impl Controller {
             generations: Counter::new(catalog.clone(), "generations"),
             targets: Targets::new(links.clone()),
             registrar: Registrar::new(catalog.clone(), links.clone(), fleet.clone()),
-            rebuilder: Rebuilder::new(&catalog, links.clone(), continuity.clone()),
+            rebuilder,
             continuity,
             fleet,
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),
-            write_offs: WriteOffs::default(),
             promises: Promises::default(),
+            write_offs,
             stuck: Stuck::default(),
             unheld: Unheld::default(),
             catalog,

@@ -232,16 +232,28 @@ pub enum Failure {
     #[error("the catalog is being rebuilt; repeat the call")]
     Rebuilding,
     #[error(
-        "the catalog can't be rebuilt whole: {0}. Absent: {1}. Bring those nodes back, and repeat \
-         the call. To go on without them, set accept_incomplete (--accept-incomplete)"
+        "a rebuild of the catalog needs every node, and these do not answer: {0}. Bring them back, and \
+         repeat the call. If they are gone for good, give up their disks by naming them in `expel` \
+         (--expel {0}); with `dry_run` (--dry-run) that first says what would be lost"
     )]
-    Incomplete(String, String),
+    AbsentNodes(String),
     #[error(
-        "the catalog can't be rebuilt whole: {0}. Every known member has answered, so repeat the call. If \
-         this lasts, disks have been lost, or a rebooted node waits for a catalog to vouch for its \
-         own. To go on with the disks as they are, set accept_incomplete (--accept-incomplete)"
+        "a rebuild of the catalog needs every disk, and a drive that {0} can't read may have the last \
+         copy of some volume. Bring it back, or give it up with `baton node drive write-off`, and \
+         repeat the call"
     )]
-    IncompleteWithAll(String),
+    UnreadableNodes(String),
+    #[error(
+        "this release rebuilds a catalog only once the upgrade is finalised: run `baton upgrade \
+         finalise`. If the catalog is lost, roll the controllers back to the last release, and rebuild \
+         it with that first"
+    )]
+    RebuildBeforeFinalising,
+    #[error(
+        "the catalog is current, so no rebuild has expelled node {0}: use `baton node remove {0}`, or \
+         `baton cert revoke node {0}`"
+    )]
+    NoRebuildToExpel(String),
     #[error("the call is taking long, and may yet take effect; repeat it")]
     TimedOut,
     #[error(transparent)]
@@ -338,7 +350,8 @@ impl Failure {
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
             | Unreplaced(_) => Code::Conflict,
-            NoAuthority(_) | Pki(_) | Incomplete(..) | IncompleteWithAll(_) => Code::Unavailable,
+            NoAuthority(_) | Pki(_) | AbsentNodes(_) | UnreadableNodes(_) => Code::Unavailable,
+            RebuildBeforeFinalising | NoRebuildToExpel(_) => Code::Conflict,
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,

@@ -146,6 +146,22 @@ pub struct HeldCopy {
     pub state: State,
 }
 
+/// A copy as a rebuild of the catalog needs it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoggedCopy {
+    pub volume: VolumeId,
+    pub id: ReplicaId,
+    /// It runs: it is neither a remnant, nor in quarantine.
+    pub is_member: bool,
+    pub is_remnant: bool,
+    /// As of the last entry of its log, which may not be committed.
+    pub state: State,
+    /// As of the last entry that it has applied.
+    pub applied_members: Vec<crate::Member>,
+    /// The last entry after that which may change what a catalog holds.
+    pub unapplied_fact: Option<crate::Stamp>,
+}
+
 /// One of a host's exports.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldExport {
@@ -483,9 +499,9 @@ pub enum Command {
     HeldCopies { after: VolumeId },
     /// To a shard: likewise, the [tombstones](Deletion::tombstone) of the deletions that it knows.
     Deleted { after: VolumeId },
-    /// To a shard: remember this for a rebuild of the catalog. It erases nothing.
+    /// To a shard of a volume that has ended: remember this for a rebuild. It erases nothing.
     NoteDeletion { deletion: Deletion, era: u64 },
-    /// To a shard: a rebuild has undone this. The replica that it erased had an id up to this one.
+    /// To a shard: a rebuild of version 18 has undone this. It erased a replica with an id up to this.
     ForgetDeletion { deletion: Deletion, up_to: ReplicaId },
     /// To a shard: the highest mark that it has seen on each other disk.
     Marks,
@@ -517,6 +533,10 @@ pub enum Command {
     /// To a shard: keep room for its replica of the volume to grow to this size, by a fill that is
     /// about to begin. It is answered with [`Done::Lacks`]. A size of 0 gives the room back.
     Reserve { volume: VolumeId, bytes: u64 },
+    /// To a shard: like `HeldCopies`, with all of each log.
+    Inventory { after: VolumeId },
+    /// To a shard: the highest member of the volume that it has erased.
+    LastErased { volume: VolumeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -550,6 +570,11 @@ pub enum Done {
     Register(Box<Register>),
     /// The bytes that the node lacks for a reservation, or 0 if that has been made.
     Lacks(u64),
+    Inventory {
+        disk: DiskId,
+        copies: Vec<LoggedCopy>,
+    },
+    LastErased(ReplicaId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

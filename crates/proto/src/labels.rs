@@ -17,15 +17,15 @@ const ENDED_MAX: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Label {
     Volume(VolumeLabel),
-    /// The volume has been deleted, and is kept only for its snapshots and clones.
+    /// The volume has been deleted. It is erased once no snapshot or clone needs it.
     Deleted,
     /// It is given only to a snapshot that is whole.
     Snapshot(SnapshotLabel),
     /// The name of the host that has the pin of this generation.
     Reader(Generation, String),
     Connections(ConnectionsLabel),
-    /// A catalog of this era has answered a call for the volume, or for that snapshot of it. No
-    /// deletion from before its rebuild counts any more.
+    /// A catalog of version 18 has used the volume, or that snapshot of it, in this era. No tombstone
+    /// from before its rebuild counts any more.
     Used {
         snapshot: Option<SnapshotId>,
         era: u64,

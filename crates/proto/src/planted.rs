@@ -31,6 +31,8 @@ pub enum Bug {
     HomeBeforeSettled,
     HomesNotFlushed,
     FreedBeforeSettled,
+    DeletionNotLogged,
+    RebuildSkipsUnapplied,
     PinKeepsNothing,
     PatchReachesFrozenLayer,
     TrimExposesOrigin,

@@ -98,6 +98,16 @@ fn a_yield_that_outlives_the_sources_next_write_is_caught() {
 }
 
 #[test]
+fn a_deletion_that_is_confirmed_without_its_log_is_caught() {
+    assert_caught(Bug::DeletionNotLogged, Promise::WholeRebuilds);
+}
+
+#[test]
+fn a_rebuild_that_reads_only_what_was_applied_is_caught() {
+    assert_caught(Bug::RebuildSkipsUnapplied, Promise::WholeRebuilds);
+}
+
+#[test]
 fn a_missing_fence_is_caught() {
     assert_caught(Bug::NoFence, Promise::OneOwner);
 }

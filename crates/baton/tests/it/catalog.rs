@@ -332,7 +332,7 @@ fn a_rebuild_that_loses_its_controller_half_way_is_done_again_by_another() {
 }
 
 #[test]
-fn members_that_are_away_from_a_rebuild_fit_in_when_they_return() {
+fn hosts_that_are_away_from_a_rebuild_fit_in_when_they_return() {
     let cluster = TestCluster::with(Shape { hosts: 3, ..Shape::default() });
     let api = &cluster.api;
     let stranded = api.vm("stranded", "h2", &["stranded"], GIB).exports;
@@ -347,8 +347,9 @@ fn members_that_are_away_from_a_rebuild_fit_in_when_they_return() {
     assert_eq!(api.delete("volumes/deleted").status, 204);
 
     lose_catalog(&cluster);
+    cluster.revive("n3");
     let report = rebuild(api);
-    assert_eq!(report.absent, ["node n3", "host h2", "host h3"]);
+    assert_eq!(report.absent, ["host h2", "host h3"]);
     assert!(report.missing.is_empty() && report.volumes == 4, "{report:?}");
     assert_eq!(api.get("nodes/n3").ok::<Node>().mode, NodeMode::Draining);
     // A dead host's VM is rescued by its name.
@@ -356,7 +357,7 @@ fn members_that_are_away_from_a_rebuild_fit_in_when_they_return() {
     api.step("rescue", "finish").ok::<Migration>();
     assert_eq!(first_byte(&rescued["stranded"]), 5);
 
-    ["n3", "h2", "h3"].into_iter().for_each(|name| cluster.revive(name));
+    ["h2", "h3"].into_iter().for_each(|name| cluster.revive(name));
     wait_until("the deleted volume had left n3", || replicas(api, "n3") == 4);
     wait_until("h2 had closed its disk", || Client::connect(&stranded["stranded"]).is_err());
     let exports = || api.get("attachments/waiting").ok::<Attachment>().exports;
@@ -392,14 +393,14 @@ fn a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it() {
     lose_a_drive_and_the_catalog(false);
 }
 
+/// H17.
 #[test]
 fn a_node_that_has_lost_its_log_and_missed_a_rebuild_gets_its_write_off() {
-    baton_known_bug::known_bug!("H17" fails with "it got no write-off");
     lose_a_drive_and_the_catalog(true);
 }
 
 #[test]
-fn a_rebuild_without_a_majority_must_be_accepted_and_is_made_whole_when_the_nodes_return() {
+fn a_rebuild_without_a_majority_is_refused_and_is_whole_when_the_nodes_return() {
     let cluster = TestCluster::start();
     let api = &cluster.api;
     create(api, "idle");
@@ -414,17 +415,10 @@ fn a_rebuild_without_a_majority_must_be_accepted_and_is_made_whole_when_the_node
     lose_catalog(&cluster);
     cluster.revive("n1");
     assert_held(api);
-    cluster.baton("catalog rebuild --retry-for 0").failed(7, "--accept-incomplete");
-
-    let accepted = json!({ "accept_incomplete": true });
-    let report = api.post("catalog/rebuild", accepted).ok::<Rebuild>();
-    assert!(report.missing.iter().any(|it| it.contains("volume idle has no majority")));
-    let problems = api.get("status").ok::<Status>().problems;
-    assert!(problems.iter().any(|it| it.message.contains("incomplete")), "{problems:?}");
+    cluster.baton("catalog rebuild --retry-for 0").failed(7, "--expel n2,n3");
     // A host's exports are compared with the catalog each time that it joins.
     cluster.process("h1").kill().unwrap();
     cluster.revive("h1");
-    wait_until("h1 had joined", || api.get("hosts/h1").status == 200);
 
     ["n2", "n3"].into_iter().for_each(|name| cluster.revive(name));
     assert_held(api);
@@ -449,7 +443,9 @@ fn a_rebuilt_catalog_is_a_witness_against_an_old_disk_and_shuts_out_the_revoked(
     cluster.process("n3").kill().unwrap();
 
     lose_catalog(&cluster);
+    cluster.revive("n3");
     rebuild(api);
+    cluster.process("n3").kill().unwrap();
     let move_to_h2 = json!({ "id": "m", "attachment": "vm", "to": "h2" });
     assert_ne!(api.post("migrations", move_to_h2).status, 200);
     assert_eq!(items(api, "revocations").len(), 1);

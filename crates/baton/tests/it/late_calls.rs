@@ -321,7 +321,7 @@ fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk_beside_one_that_is
     let write = thread::spawn(move || writes(&uri));
     thread::sleep(3 * NO_WAIT);
     assert!(!write.is_finished(), "n2 took part on the word of n1 alone");
-    cluster.baton("catalog rebuild --accept-incomplete").ok();
+    cluster.baton("catalog rebuild").ok();
     wait_until("the rebuilt catalog had vouched for it", || write.is_finished());
     assert!(write.join().unwrap());
 }
@@ -343,22 +343,16 @@ fn rebuild_beside_a_reboot_and_an_empty_disk(cluster: &TestCluster) -> (u16, Str
     wait_until("the rebuild had ended", || {
         let it = api.send("POST", "catalog/rebuild", "{}");
         let body = it.body.to_string();
-        let has_ended = it.status == 200 || body.contains("rebuilt whole");
+        let has_ended = it.status == 200 || body.contains("needs every");
         answer.replace((it.status, body));
         has_ended
     });
     answer.into_inner()
 }
 
-#[test]
-fn a_rebuild_that_all_have_answered_does_not_ask_for_absent_nodes() {
-    let (status, body) = rebuild_beside_a_reboot_and_an_empty_disk(&TestCluster::start());
-    assert!(status == 200 || !body.contains("Absent: none"), "{body}");
-}
-
+/// H61.
 #[test]
 fn a_rebuild_beside_a_reboot_and_an_empty_disk_needs_no_operators_word() {
-    baton_known_bug::known_bug!("H61" fails with "it is refused");
     let (status, body) = rebuild_beside_a_reboot_and_an_empty_disk(&TestCluster::start());
     assert_eq!(status, 200, "it is refused: {body}");
 }

@@ -1,5 +1,6 @@
 //! Rolling between the last release, which `scripts/last-release` builds, and this build.
 
+mod deletions;
 mod estate;
 mod holds;
 mod members;

@@ -2,7 +2,7 @@
 
 use baton_api::{self as api, Meant, Page};
 use baton_proto::admin::{Command, CommandError, Done, DriveCommand, DriveReport, DriveState};
-use baton_proto::{Party, ShardId};
+use baton_proto::{NodeId, Party, ShardId};
 
 use crate::catalog::rows::Node;
 use crate::controller::Controller;
@@ -23,29 +23,29 @@ impl Controller {
         path: &str,
         change: fn(String) -> DriveCommand,
     ) -> Result<Page<api::Drive>> {
-        let node = self.row("node", name).await?;
+        let node: Node = self.row("node", name).await?;
         let items =
-            self.command_drives(&node, first_shard(&node), change(path.into()), path).await?;
+            self.command_drives(&node.name, first_shard(&node), change(path.into()), path).await?;
         Ok(Page { items, next: None })
     }
 
     /// On an operator's word, whatever is lost by it. A node that wants none is left as it is.
+    /// It needs no catalog, since a rebuild of that may be waiting for it.
     pub async fn write_off(&self, name: &str, intent: &Intent) -> Result<Page<api::Drive>> {
-        let node: Node = self.row("node", name).await?;
-        let items = match self.write_offs.of(node.id()) {
+        let items = match self.write_offs.of(NodeId::named(name)) {
             Some(wanted) => {
                 intent.check("write-off of node", name, Meant::id(wanted.write_off.id))?;
-                self.approve(&node, &wanted).await?
+                self.approve(name, &wanted).await?
             }
-            None => self.list_drives(&node).await?,
+            None => self.list_drives(&self.row("node", name).await?).await?,
         };
         Ok(Page { items, next: None })
     }
 
-    pub async fn approve(&self, node: &Node, wanted: &Wanted) -> Result<Vec<api::Drive>> {
+    pub async fn approve(&self, node: &str, wanted: &Wanted) -> Result<Vec<api::Drive>> {
         let command = DriveCommand::WriteOff(wanted.write_off.id);
         let drives = self.command_drives(node, wanted.from, command, "").await?;
-        self.write_offs.forget(node.id());
+        self.write_offs.forget(wanted.from.node);
         Ok(drives)
     }
 
@@ -56,7 +56,7 @@ impl Controller {
     }
 
     async fn list_drives(&self, node: &Node) -> Result<Vec<api::Drive>> {
-        self.command_drives(node, first_shard(node), DriveCommand::List, "").await
+        self.command_drives(&node.name, first_shard(node), DriveCommand::List, "").await
     }
 
     pub(super) fn reported_drives(&self, node: &Node) -> Vec<api::Drive> {
@@ -66,12 +66,12 @@ impl Controller {
 
     async fn command_drives(
         &self,
-        node: &Node,
+        node: &str,
         through: ShardId,
         command: DriveCommand,
         path: &str,
     ) -> Result<Vec<api::Drive>> {
-        let (party, name) = (Party::Shard(through), node.name.clone());
+        let (party, name) = (Party::Shard(through), node.to_owned());
         match self.links.command_if_alive(party, Command::Drive(command)).await {
             Some(Ok(Done::Drives(drives))) => Ok(drives.into_iter().map(shown).collect()),
             Some(Err(CommandError::NoDrive)) => Err(Failure::NoDrive(name, path.into())),

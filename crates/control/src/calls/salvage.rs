@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_api::{self as api, Change};
-use baton_plan::rebuild::SALVAGES_LEAP;
 use baton_plan::salvage::{self, Filter, Found, Plan, Refusal};
 use baton_proto::admin::{Command, Done};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, REPLICAS};
@@ -50,6 +49,9 @@ struct Risks {
 pub fn extent_bytes(extents: u64) -> u64 {
     extents * EXTENT_BLOCKS * BLOCK_BYTES as u64
 }
+
+/// More salvages than a rebuild of version 18 can have missed.
+const SALVAGES_LEAP: u16 = 8;
 
 impl Controller {
     pub async fn copies(&self, name: &str) -> Result<api::Copies> {

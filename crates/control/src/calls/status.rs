@@ -135,13 +135,12 @@ impl Controller {
         match self.continuity.check() {
             Err(CatalogError::Old(why)) => Some(critical(
                 format!("the catalog is empty or old ({why}), so calls and repairs are held"),
-                "Run `baton catalog rebuild`, with as many nodes up as can be. Meanwhile I/O, \
+                "Run `baton catalog rebuild`, once every node is up. Meanwhile I/O, \
                  failover and open migrations' switches go on, and nothing is erased or closed.",
             )),
             Err(_) => Some(warning(
                 "no node has confirmed yet that the catalog is current, so calls are held".into(),
-                "Start the nodes. If all are gone for good: `baton catalog rebuild --force \
-                 --accept-incomplete`.",
+                "Start the nodes. If all are gone for good, found a new cluster.",
             )),
             Ok(()) => {
                 let Rebuilt { report, .. } = self.catalog.get("").await.ok()??;

@@ -79,6 +79,7 @@ tables! {
     Presence: "controllers", |row| row.controller.clone();
     Leader: "leader", |_| String::new();
     Era: "era", |_| String::new();
+    Unconfirmed: "unconfirmed", |row| row.id.to_string();
     Rebuilt: "rebuilt", |_| String::new();
     Format: "format", |_| String::new();
 }
@@ -198,8 +199,7 @@ pub struct VolumeName {
     pub id: VolumeId,
     pub name: String,
     pub deleted: bool,
-    /// That of its deletion, or of the loss of its name. Until then, the latest era in which a catalog
-    /// is known to have reached its nodes.
+    /// The catalog's, when the row was written.
     pub era: u64,
 }
 
@@ -273,8 +273,7 @@ pub struct Left {
     pub id: VolumeId,
 }
 
-/// A snapshot from before the last rebuild that has been deleted. That the catalog lacks one of
-/// those proves nothing, since the rebuild saw only each volume's present history.
+/// A deleted snapshot, as version 18 recorded it. Nothing reads it.
 #[derive(Serialize, Deserialize)]
 pub struct Erased {
     pub snapshot: SnapshotId,
@@ -322,7 +321,7 @@ pub struct Attachment {
     /// If there are any, each disk that is not leaving has one, or is waiting for a migration to end.
     #[serde(default)]
     pub connections: Vec<Connection>,
-    /// An incomplete rebuild may have missed some of its disks. An export replaces a host's whole
+    /// A rebuild of version 18 may have missed some of its disks. An export replaces a host's whole
     /// list, so none is sent. Nor can it migrate, since those disks would stay behind.
     pub is_partial: bool,
 }
@@ -493,7 +492,7 @@ impl Hold {
         Self { volume, number, pin: None }
     }
 
-    /// For whatever snapshots a volume has that a rebuild could not ask, until a later one does.
+    /// For whatever snapshots a volume has that a rebuild of version 18 could not ask.
     pub const UNKNOWN: u64 = 0;
 }
 
@@ -807,7 +806,15 @@ pub struct Era {
     pub writer: Option<u64>,
 }
 
-/// The last rebuild.
+/// A volume that had no target at the last rebuild.
+#[derive(Serialize, Deserialize)]
+pub struct Unconfirmed {
+    pub id: VolumeId,
+    /// The catalog is right if this entry was committed. `None` if too few logs were left to tell.
+    pub up_to: Option<baton_proto::Stamp>,
+}
+
+/// The last rebuild. Only one of version 18 goes without any node, or brings a volume back.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Rebuilt {
     pub report: baton_api::Rebuild,

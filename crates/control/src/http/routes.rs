@@ -719,14 +719,13 @@ async fn rebuild_catalog(
     State(control): Control,
     Options(options): Options<RebuildOptions>,
 ) -> Result<Json<Rebuild>> {
-    repeat(|| control.rebuilder.rebuild(options)).await.map(Json)
+    repeat(|| control.rebuilder.rebuild(options.clone())).await.map(Json)
 }
 
 /// Has the catalog count as old. Calls and repairs are then held until it is rebuilt.
 #[utoipa::path(post, path = "/v1/catalog/distrust", responses((status = NO_CONTENT)))]
 async fn distrust_catalog(State(control): Control) -> Result<StatusCode> {
-    let distrust = || control.continuity.condemn("an operator has said so".into());
-    repeat(distrust).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.rebuilder.distrust()).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Says what is wrong, and what to do about it.

@@ -15,13 +15,16 @@ mod continuity;
 mod rewrite;
 mod rows;
 mod survey;
+mod unconfirmed;
 pub mod v18;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, RebuildOutcome};
+use baton_daemon::ClusterVersion;
 use baton_plan::rebuild::continuity::GATHERING_TIME;
+use baton_proto::Version;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -30,20 +33,20 @@ use tokio::time::{sleep, timeout};
 pub use self::continuity::Continuity;
 pub use self::rewrite::Rewrite;
 use self::survey::Surveyed;
-use crate::catalog::rows::{Era, Rebuilt};
+pub use self::unconfirmed::confirm_volumes;
+use crate::catalog::rows::{Era, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError};
-use crate::failure::{Failure, Result};
-use crate::members::{Links, Targets};
+use crate::failure::{Failure, Result, check_name, known};
+use crate::members::{Links, Targets, WriteOffs};
 
 /// How long a call waits for the rebuild, which goes on without it.
 const CALL_WAIT: Duration = Duration::from_secs(5);
 /// A result that no call has come for by then is out of date.
 const RESULT_LIFE: Duration = Duration::from_secs(10);
 
-const NAMED_MAX: usize = 8;
-
 pub struct Rebuilder {
     parts: Parts,
+    version: ClusterVersion,
     job: Mutex<Option<(api::RebuildOptions, Job)>>,
 }
 
@@ -57,25 +60,57 @@ struct Parts {
     links: Arc<Links>,
     targets: Arc<Targets>,
     continuity: Arc<Continuity>,
+    write_offs: Arc<WriteOffs>,
 }
 
 impl Rebuilder {
-    pub fn new(catalog: &Catalog, links: Arc<Links>, continuity: Arc<Continuity>) -> Self {
+    pub fn new(
+        catalog: &Catalog,
+        links: Arc<Links>,
+        continuity: Arc<Continuity>,
+        write_offs: Arc<WriteOffs>,
+        version: ClusterVersion,
+    ) -> Self {
         let targets = Arc::new(Targets::new(links.clone()));
-        let parts = Parts { catalog: catalog.unguarded(), links, targets, continuity };
-        Self { parts, job: Mutex::default() }
+        let parts = Parts { catalog: catalog.unguarded(), links, targets, continuity, write_offs };
+        Self { parts, version, job: Mutex::default() }
+    }
+
+    /// Has the catalog count as old, unless it could then not be rebuilt.
+    pub async fn distrust(&self) -> Result<()> {
+        self.check_version()?;
+        self.parts.continuity.condemn("an operator has said so".into()).await
     }
 
     /// Does nothing to a catalog that is current, and answers with its last rebuild.
     pub async fn rebuild(&self, options: api::RebuildOptions) -> Result<api::Rebuild> {
+        if options.accept_incomplete {
+            return Err(Failure::Malformed(api::NO_INCOMPLETE_REBUILDS.into()));
+        }
+        options.expel.iter().try_for_each(|name| check_name(name))?;
         let is_old = self.parts.catalog.get::<Era>("").await?.is_some_and(|era| era.old.is_some());
         if !is_old && !options.dry_run {
-            return self.parts.last_rebuild().await;
+            return self.parts.last_rebuild(&options.expel).await;
         }
-        let (asked, job) = self.join(options);
+        self.check_version()?;
+        let (asked, job) = self.join(options.clone());
         let (result, _) = timeout(CALL_WAIT, job.clone()).await.map_err(|_| Failure::Rebuilding)?;
         self.job.lock().take_if(|(_, current)| current.ptr_eq(&job) || current.peek().is_some());
         if asked == options { result } else { Err(Failure::Rebuilding) }
+    }
+
+    fn check_version(&self) -> Result<()> {
+        match self.version.get() >= Version::ROSTER {
+            true => Ok(()),
+            // A controller that has lost its folder learns the version from the nodes.
+            false
+                if self.parts.continuity.age() < GATHERING_TIME
+                    && self.parts.continuity.check().is_err() =>
+            {
+                Err(Failure::Rebuilding)
+            }
+            false => Err(Failure::RebuildBeforeFinalising),
+        }
     }
 
     /// The job that is under way, or else a new one.
@@ -88,7 +123,7 @@ impl Rebuilder {
         };
         current.take_if(|(_, job)| job.peek().is_some_and(is_stale));
         let begin = || {
-            let job = self.parts.clone().run(options).map(|it| (it, Instant::now()));
+            let job = self.parts.clone().run(options.clone()).map(|it| (it, Instant::now()));
             let job = job.boxed().shared();
             tokio::spawn(job.clone());
             (options, job)
@@ -105,38 +140,29 @@ impl Parts {
             true => None,
             false => match Rewrite::prepare(&self.catalog).await? {
                 Some(rewrite) => Some(rewrite),
-                None => return self.last_rebuild().await,
+                None => return self.last_rebuild(&options.expel).await,
             },
         };
-        let surveyed = Surveyed::gather(&self.catalog, &self.links, &self.targets).await?;
-        let mut report = surveyed.report();
+        let surveyed = Surveyed::gather(&self, &options).await?;
+        let mut report = surveyed.report(&options.expel);
         let Some(mut rewrite) = rewrite else { return Ok(report) };
-        let may_go_on = options.accept_incomplete || surveyed.contents.rests_on_hosts;
-        if !report.missing.is_empty() && !may_go_on {
-            report.absent.truncate(NAMED_MAX);
-            let missing = report.missing.remove(0);
-            return Err(match report.absent.is_empty() && report.nodes > 0 {
-                true => Failure::IncompleteWithAll(missing),
-                false if report.absent.is_empty() => Failure::Incomplete(missing, "none".into()),
-                false => Failure::Incomplete(missing, report.absent.join(", ")),
-            });
-        }
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
-        if let Ok(mustered) = crate::members::muster(&self.catalog, &self.links, &[], false).await {
-            let crate::members::Mustered { is_new_incarnation, .. } = mustered;
-            tracing::info!(is_new_incarnation, "the nodes have been mustered");
-            mustered.write(&self.links, &mut rewrite, |_| ()).await?;
-        }
-        rows::write(&mut rewrite, &self.targets, &surveyed, &report).await?;
+        rows::write(&mut rewrite, &self, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");
-        self.last_rebuild().await
+        self.last_rebuild(&options.expel).await
     }
 
     /// It is answered only once this controller can use the catalog.
-    async fn last_rebuild(&self) -> Result<api::Rebuild> {
+    async fn last_rebuild(&self, expel: &[String]) -> Result<api::Rebuild> {
         self.continuity.confirmed().await?;
+        for name in expel {
+            let node: Node = known(self.catalog.get(name).await?, "node", name)?;
+            if node.mode != api::NodeMode::Removed {
+                return Err(Failure::NoRebuildToExpel(node.name));
+            }
+        }
         match self.catalog.get::<Rebuilt>("").await? {
             Some(rebuilt) => Ok(rebuilt.report),
             // An empty catalog passes for a new one until a node says otherwise.

@@ -1,31 +1,34 @@
 //! The rows for what a survey has found.
 //!
 //! Whatever the logs can tell replaces what an old catalog has. What they can't is kept: history,
-//! migrations that have ended, members' keys, revocations, deletions, salvages and marks.
+//! migrations that have ended, erased volumes, and marks.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::{self as api, MigrationState, NodeMode};
-use baton_plan::rebuild::{self as plan, Contents, Socket};
-use baton_proto::admin::{self, Deletion, Listing};
+use baton_plan::rebuild::{self as plan, Contents, Socket, Standing};
+use baton_proto::Salvaged;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Label, Record, VolumeId};
 
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 
+use super::Parts;
 use super::rewrite::Rewrite;
 use super::survey::Surveyed;
 use crate::catalog::Row;
 use crate::catalog::rows::*;
 use crate::failure::Result;
-use crate::members::Targets;
+use crate::members::{Links, Targets};
 
 /// The tables that are made afresh.
 #[derive(Default)]
 struct Tables {
     volumes: Vec<Volume>,
     moves: Vec<Move>,
+    salvaged: Vec<Salvaged>,
     superseded: Vec<Superseded>,
+    unconfirmed: Vec<Unconfirmed>,
     left: Vec<Left>,
     attachments: Vec<Attachment>,
     exported: Vec<Exported>,
@@ -37,9 +40,9 @@ struct Tables {
     unfinished: Vec<Unfinished>,
 }
 
-pub async fn write(
+pub(super) async fn write(
     rewrite: &mut Rewrite,
-    targets: &Targets,
+    Parts { links, targets, .. }: &Parts,
     surveyed: &Surveyed,
     report: &api::Rebuild,
 ) -> Result<()> {
@@ -54,21 +57,18 @@ pub async fn write(
     tables.add_snapshots(contents);
     tables.add_volumes(surveyed);
 
-    relabel(targets, &tables.volumes, contents).await;
-    write_members(rewrite, surveyed).await?;
-    write_names(rewrite, &tables.volumes, surveyed).await?;
+    rewrite.replace(&tables.salvaged).await?;
+    write_members(rewrite, links, surveyed).await?;
+    relabel(targets, &tables.volumes, contents).await?;
+    write_names(rewrite, &tables.volumes, contents).await?;
     write_migrations(rewrite, tables.migrations, contents).await?;
     rewrite.replace(&Vec::from_iter(tables.volumes.iter().flat_map(Volume::placed))).await?;
     rewrite.replace(&tables.volumes).await?;
     rewrite.replace(&tables.moves).await?;
-    rewrite.replace(&contents.salvaged).await?;
+    rewrite.replace(&tables.unconfirmed).await?;
     rewrite.put(&tables.superseded).await?;
     rewrite.put(&tables.left).await?;
-    let erased = contents.deletions.iter().filter_map(|(&it, &era)| match Deletion::of(it) {
-        Deletion::Snapshot(snapshot) => Some(Erased { snapshot, era }),
-        _ => None,
-    });
-    rewrite.replace(&erased.collect::<Vec<_>>()).await?;
+    rewrite.replace::<Erased>(&[]).await?;
     rewrite.replace(&tables.attachments).await?;
     rewrite.replace(&tables.exported).await?;
     rewrite.replace(&tables.snapshots).await?;
@@ -76,17 +76,14 @@ pub async fn write(
     rewrite.replace(&tables.holds).await?;
     rewrite.replace(&tables.releases).await?;
     rewrite.replace(&tables.unfinished).await?;
-    let is_complete = contents.missing.is_empty();
-    let awaited = if is_complete { BTreeSet::new() } else { surveyed.unheard.clone() };
-    let unlisted: BTreeSet<_> = surveyed.roster.unlisted().collect();
-    let mut behind = unlisted.clone();
-    behind.extend(surveyed.roster.nodes.keys().filter(|_| surveyed.has_stale_tombstones));
-    rewrite.put(&[Rebuilt { report: report.clone(), awaited, unlisted, behind }]).await
+    let behind = surveyed.mustered.roster.nodes().into_iter();
+    let behind = behind.filter(|_| contents.has_stale_tombstones).collect();
+    rewrite.put(&[Rebuilt { report: report.clone(), behind, ..Rebuilt::default() }]).await
 }
 
 impl Tables {
     /// It comes last, since each row names its attachment.
-    fn add_volumes(&mut self, Surveyed { contents, growing, .. }: &Surveyed) {
+    fn add_volumes(&mut self, Surveyed { contents, growing, silent, .. }: &Surveyed) {
         let disks =
             self.attachments.iter().flat_map(|it| it.disks.iter().map(|disk| (disk.id, &it.name)));
         let attached: HashMap<_, _> = disks.collect();
@@ -100,9 +97,15 @@ impl Tables {
                 volume.growing_to = Some(blocks);
                 self.unfinished.push(Work::Growth.on(&volume.name));
             }
-            if !found.is_confirmed && !found.is_unfounded {
-                volume.has_had_snapshots = true;
-                self.holds.push(Hold::new(id, Hold::UNKNOWN));
+            self.unconfirmed.extend(match found.standing {
+                Standing::Logged { unapplied_fact: up_to @ Some(_) } => {
+                    Some(Unconfirmed { id, up_to })
+                }
+                standing if standing.is_sure() || found.is_salvaged => None,
+                _ => Some(Unconfirmed { id, up_to: None }),
+            });
+            if found.is_salvaged {
+                self.unfinished.push(Work::Salvage.on(&id.to_string()));
             }
             if volume.founders.is_some() {
                 self.unfinished.push(Work::Creation.on(&volume.name));
@@ -118,11 +121,12 @@ impl Tables {
                 from: it.from,
                 to: it.to,
             }));
-            self.superseded.extend(found.superseded.iter().map(|&node| Superseded {
-                node,
-                id,
-                salvages: found.history,
-            }));
+            let salvages = found.state.salvages();
+            self.salvaged
+                .extend((salvages > 0).then_some(Salvaged { volume: id, count: salvages }));
+            // A node that waits for a write-off may have a remnant of it.
+            let keepers = silent.iter().filter(|_| found.is_salvaged || salvages > 0);
+            self.superseded.extend(keepers.map(|&node| Superseded { node, id, salvages }));
             let is_placed = |node| volume.placement.shards.iter().any(|shard| shard.node == node);
             let left = found.holders.iter().filter(|&&node| !is_placed(node));
             self.left.extend(left.map(|&node| Left { node, id }));
@@ -131,7 +135,7 @@ impl Tables {
     }
 
     fn add_attachment(&mut self, found: &plan::Attachment, id: u64, contents: &Contents) {
-        let plan::Attachment { name, host, disks, migration, is_partial } = found;
+        let plan::Attachment { name, host, disks, migration } = found;
         let disk = |disk: &plan::Disk| Disk {
             name: contents.volumes[&disk.volume].name.clone(),
             id: disk.volume,
@@ -216,7 +220,7 @@ impl Tables {
             highest: Generation(contents.era),
             migration: under_way.map(|it| it.id.clone()),
             connections,
-            is_partial: *is_partial,
+            is_partial: false,
         });
     }
 
@@ -293,7 +297,8 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
     let (state, label) = (&found.state, &found.state.labels.volume);
     let source = source(id, found, contents);
     let founders: Vec<_> = state.members.iter().map(|it| (it.shard, it.rack, it.disk)).collect();
-    let founders = <[_; REPLICAS]>::try_from(founders).ok().filter(|_| found.is_unfounded);
+    let founders =
+        <[_; REPLICAS]>::try_from(founders).ok().filter(|_| found.standing == Standing::Unfounded);
     Volume {
         name: found.name.clone(),
         id,
@@ -309,7 +314,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         attachment: None,
         highest: Generation(contents.era),
         owner_changes: 0,
-        salvages: found.salvages,
+        salvages: state.salvages(),
         salvaging: None,
         has_had_snapshots: !state.snapshots.kept().is_empty(),
         from: label.from.clone().map(|(snapshot, volume)| api::Origin { snapshot, volume }),
@@ -321,39 +326,26 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
     }
 }
 
-/// Puts each new name in its volume's log, or the next rebuild might give the old one back. One
-/// that has no target makes this rebuild incomplete, and is seen to by the next.
-async fn relabel(targets: &Targets, volumes: &[Volume], contents: &Contents) {
+/// Puts each new name in its volume's log, or the next rebuild might give the old one back.
+async fn relabel(targets: &Targets, volumes: &[Volume], contents: &Contents) -> Result<()> {
     let mut relabels = Vec::new();
     for volume @ Volume { id, name, .. } in volumes {
         let found = &contents.volumes[id];
         let old = &found.state.labels.volume;
-        if found.is_confirmed && !is_nameless(name) && *name != old.name {
+        if found.standing == Standing::Served && !is_nameless(name) && *name != old.name {
             relabels.push(targets.label(volume, Label::Volume(volume.label(old.version + 1))));
         }
     }
-    join_all(relabels).await;
+    try_join_all(relabels).await.map(drop)
 }
 
-async fn write_names(
-    rewrite: &mut Rewrite,
-    live: &[Volume],
-    Surveyed { contents, reached, .. }: &Surveyed,
-) -> Result<()> {
-    let date = |it: Deletion| contents.deletions.get(&it.tombstone()).copied();
-    let live = live.iter().map(|&Volume { id, ref name, .. }| {
-        let found = &contents.volumes[&id];
-        let seen = plan::last_use(&found.state, Deletion::Name(id));
-        let era = date(Deletion::Name(id)).unwrap_or(match found.is_confirmed {
-            true => contents.era,
-            false => reached.get(&id).map_or(seen, |&era| era.max(seen)),
-        });
-        VolumeName { id, name: name.clone(), deleted: false, era }
-    });
-    let deleted = contents.deleted.iter().map(|&id| {
-        let era = date(Deletion::Volume(id)).expect("only a tombstone deletes a volume");
-        VolumeName { id, name: id.to_string(), deleted: true, era }
-    });
+async fn write_names(rewrite: &mut Rewrite, live: &[Volume], contents: &Contents) -> Result<()> {
+    let era = contents.era;
+    let live =
+        live.iter().map(|it| VolumeName { id: it.id, name: it.name.clone(), deleted: false, era });
+    let deleted = contents.deleted.iter();
+    let deleted =
+        deleted.map(|(&id, &era)| VolumeName { id, name: id.to_string(), deleted: true, era });
     rewrite.replace(&live.chain(deleted).collect::<Vec<_>>()).await
 }
 
@@ -367,7 +359,7 @@ async fn write_migrations(
     let (mut rows, mut forgotten) = (BTreeMap::new(), Vec::new());
     for work in catalog.all::<Unfinished>(&Work::Migration.on("").key()).await? {
         let Some(mut old) = catalog.get::<Migration>(&work.name).await? else { continue };
-        let lead = contents.volumes.get(&old.disks[0].id).filter(|lead| lead.is_confirmed);
+        let lead = contents.volumes.get(&old.disks[0].id).filter(|lead| lead.standing.is_sure());
         let grant = Grant { generation: old.generation, host: HostId::named(&old.to) };
         let has_had = |id, owner| {
             contents.volumes.get(id).is_some_and(|it| it.state.ownership.has_owned(owner))
@@ -417,60 +409,31 @@ async fn write_migrations(
 
 async fn write_members(
     rewrite: &mut Rewrite,
-    Surveyed { roster, contents, .. }: &Surveyed,
+    links: &Links,
+    Surveyed { mustered, contents, .. }: &Surveyed,
 ) -> Result<()> {
-    let catalog = rewrite.catalog().clone();
-    rewrite.put(&Vec::from_iter(roster.revoked.iter().cloned())).await?;
-    // One that has been used since would be good again.
-    rewrite.replace::<Invitation>(&[]).await?;
-    let old = catalog.all::<Node>("").await?;
     let placed = contents.volumes.values().flat_map(|volume| volume.state.placement.shards);
     let placed: BTreeSet<_> = placed.collect();
-    let row = |listing: &Listing| {
-        let mut node = node(listing, old.iter().find(|old| old.name == listing.node_name));
+    let complete = |node: &mut Node| {
+        let id = node.id();
         if node.mode == NodeMode::Removing {
             // It counts as down until it is admitted, and its removal must not end meanwhile.
-            let held = contents.volumes.values().filter(|it| it.holders.contains(&listing.node));
+            let held = contents.volumes.values().filter(|it| it.holders.contains(&id));
             node.needed_by.extend(held.take(1).map(|volume| volume.name.clone()));
         }
-        let ever = placed.iter().filter(|it| it.node == listing.node).map(|shard| shard.index);
-        // The disks are recorded as the node is admitted, and nothing is placed on it before.
+        let ever = placed.iter().filter(|shard| shard.node == id).map(|shard| shard.index);
         for index in ever.chain(0..node.shard_count) {
             node.shards.entry(index).or_insert(Shard { disk: DiskId::default() });
         }
-        node
     };
-    rewrite.put(&roster.nodes.values().map(row).collect::<Vec<_>>()).await?;
     rewrite.put(&Vec::from_iter(contents.hosts().into_iter().map(|name| Host { name }))).await?;
+    mustered.write(links, rewrite, complete).await?;
     let mut witnessed = Vec::new();
     for (&node, marks) in &contents.marks {
-        let row = catalog.get::<Witnessed>(&node.to_string()).await?;
+        let row = rewrite.catalog().get::<Witnessed>(&node.to_string()).await?;
         let mut row = row.unwrap_or_else(|| Witnessed::new(node));
         marks.iter().for_each(|&(disk, mark)| _ = row.raise(disk, mark));
         witnessed.push(row);
     }
-    rewrite.put(&witnessed).await?;
-    rewrite.put(&[RosterVersion(rand::random())]).await
-}
-
-fn node(Listing { node_name, address, site, .. }: &Listing, old: Option<&Node>) -> Node {
-    Node {
-        name: node_name.clone(),
-        rack: site.rack.clone(),
-        address: *address,
-        joined_ms: old.map_or_else(now_ms, |old| old.joined_ms),
-        mode: match site.mode {
-            admin::NodeMode::Active => NodeMode::Active,
-            admin::NodeMode::Draining => NodeMode::Draining,
-            admin::NodeMode::Removing => NodeMode::Removing,
-            admin::NodeMode::Removed => NodeMode::Removed,
-        },
-        shard_count: site.shards,
-        retiring: 0,
-        has_lost_disk: Default::default(),
-        shards: old.map(|old| old.shards.clone()).unwrap_or_default(),
-        // Only the lost catalog knew whether it was.
-        was_drained: site.mode == admin::NodeMode::Removing,
-        needed_by: old.map(|old| old.needed_by.clone()).unwrap_or_default(),
-    }
+    rewrite.put(&witnessed).await
 }

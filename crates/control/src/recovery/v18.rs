@@ -7,12 +7,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_plan::rebuild::v18::is_used_since;
-use baton_proto::admin::{Command, Deletion, HeldCopy};
+use baton_proto::admin::{Command, Deletion, Done, HeldCopy};
 use baton_proto::{Label, NodeId, ReplicaId, ShardId, SnapshotId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use super::survey::tombstones;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Left, Node, Rebuilt, Snapshot, VolumeName, is_nameless};
 use crate::controller::Controller;
@@ -134,7 +133,7 @@ async fn has_a_later_history(controller: &Controller, shard: ShardId) -> Result<
 /// erase it in the next rebuild.
 async fn forget_undone_deletions(controller: &Controller, shard: ShardId) -> Result<()> {
     let (catalog, era) = (&controller.catalog, controller.catalog.era().await?);
-    let tombstones = tombstones(&controller.links, shard).await.ok_or(Failure::TimedOut)?;
+    let tombstones = tombstones(controller.deletions(), shard).await?;
     let snapshots = catalog.all::<Snapshot>("").await?;
     let snapshots = BTreeSet::from_iter(snapshots.iter().map(|it| it.id));
     for (tombstone, _) in tombstones.into_iter().filter(|&(_, dated)| dated < era) {
@@ -155,6 +154,18 @@ async fn forget_undone_deletions(controller: &Controller, shard: ShardId) -> Res
         controller.deletions().command(shard, Command::ForgetDeletion { deletion, up_to }).await?;
     }
     Ok(())
+}
+
+/// Each with the era of its deletion.
+async fn tombstones(deletions: Deletions<'_>, shard: ShardId) -> Result<Vec<(VolumeId, u64)>> {
+    let mut all: Vec<(VolumeId, u64)> = Vec::new();
+    loop {
+        let after = all.last().map(|last| last.0).unwrap_or_default();
+        match deletions.command(shard, Command::Deleted { after }).await? {
+            Done::Tombstones(page) if !page.is_empty() => all.extend(page),
+            _ => return Ok(all),
+        }
+    }
 }
 
 async fn last_rebuild(catalog: &Catalog) -> Result<Rebuilt> {

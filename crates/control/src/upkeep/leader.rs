@@ -7,10 +7,11 @@ use tokio::time::sleep;
 
 use super::audit::Auditor;
 use super::moves::Mover;
-use super::{drain, removals, write_offs};
+use super::{drain, lost_disks, removals, write_offs};
 use crate::catalog::rows::Leader;
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
+use crate::recovery::{confirm_volumes, v18};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A leader whose heartbeat stands still for this long, on another's clock, is replaced by it.
@@ -22,7 +23,9 @@ pub async fn lead(controller: Arc<Controller>) {
     tokio::join!(
         Mover::new(controller.clone()).run(),
         Auditor::new(&controller).run(),
-        crate::recovery::v18::take_in_absentees(&controller),
+        confirm_volumes(&controller),
+        lost_disks::run(&controller),
+        v18::take_in_absentees(&controller),
         removals::run(&controller),
         crate::room::watch(&controller),
         drain::run(&controller),

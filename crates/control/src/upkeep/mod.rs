@@ -8,6 +8,7 @@ mod audit;
 mod drain;
 mod leader;
 pub mod leftovers;
+mod lost_disks;
 mod moves;
 mod reconciler;
 mod removals;

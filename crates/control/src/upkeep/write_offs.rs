@@ -30,25 +30,12 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let roster = controller.fleet.roster();
     // A catalog that has lost the node has lost its volumes too.
     let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
-    // Nor does one that was rebuilt without the node know all of them.
+    // A rebuild of version 18 that went without the node may lack a volume that only it has.
     let rebuilt = controller.catalog.get::<Rebuilt>("").await?;
-    let (stakes, held) = (controller.stakes(node).await?, wanted.write_off.held.as_deref());
-    if let Some(rebuilt) = rebuilt.filter(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
-        // Unless the node has listed them in its request, and each is among those looked at below.
-        let known: BTreeSet<_> = stakes.iter().map(|stake| stake.id).collect();
-        // A copy of a salvaged volume may be the only one of its history.
-        let is_known = |it: &Held| {
-            known.contains(&it.volume)
-                && it.salvages == 0
-                && !roster.salvages.contains_key(&it.volume)
-        };
-        // An empty drive may have taken the place of one that has a volume's only copy.
-        let is_complete = !wanted.write_off.is_list_partial && rebuilt.report.missing.is_empty();
-        let held = held.filter(|_| is_complete);
-        if !held.is_some_and(|held| held.iter().all(is_known)) {
-            return Ok(());
-        }
+    if rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
+        return Ok(());
     }
+    let (stakes, held) = (controller.stakes(node).await?, wanted.write_off.held.as_deref());
     let sharing: BTreeSet<_> = stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
     let others =
         roster.nodes.values().filter(|it| sharing.contains(&it.id()) && it.id() != node.id());
@@ -67,7 +54,7 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
         return Ok(());
     }
     tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
-    controller.approve(node, &wanted).await.map(drop)
+    controller.approve(&node.name, &wanted).await.map(drop)
 }
 
 /// No other copy stands in for one from before a salvage, so only an operator may give that up. The

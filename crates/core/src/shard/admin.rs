@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, HeldCopy, Moment};
+use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, Moment};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
@@ -14,9 +14,6 @@ use crate::identity::Witness;
 use crate::replication::Replica;
 use crate::store::{Store, Vote};
 use crate::tuning::{AWAY_FOR_GOOD, LIST_MAX};
-
-/// About 200 volumes, so that a page holds up no I/O for long.
-const COPIES_PAGE_BYTES: usize = 64 * 1024;
 
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
@@ -89,7 +86,6 @@ impl<S: Store + 'static> Shard<S> {
                 let volumes = volumes.into_iter().filter(|&volume| volume > after);
                 return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
-            Command::HeldCopies { after } => return Ok(Done::HeldCopies(self.held_copies(after))),
             Command::NoteDeletion { deletion, .. } if !is_reserved(deletion.tombstone()) => {
                 return Err(CommandError::Unsupported);
             }
@@ -99,18 +95,12 @@ impl<S: Store + 'static> Shard<S> {
             Command::ForgetDeletion { deletion, up_to } => {
                 self.cx.store.undelete(deletion.tombstone(), up_to);
             }
-            Command::Deleted { after } => {
-                let page = self.cx.store.deleted(after, LIST_MAX).into_iter();
-                let dated = page.map(|id| (id, self.cx.store.tombstone(id).0 - DELETED));
-                return Ok(Done::Tombstones(dated.collect()));
-            }
             Command::Reserve { volume, bytes } => {
                 // Long enough for another controller to finish the call, should this one die.
                 let until = self.cx.now + AWAY_FOR_GOOD;
                 return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, until)));
             }
-            Command::Marks => return Ok(Done::Marks(self.cx.identity.testimonies())),
-            _ => return Err(CommandError::Unsupported),
+            question => return self.inventory(&question).ok_or(CommandError::Unsupported),
         }
         Ok(Done::Ok)
     }
@@ -123,24 +113,6 @@ impl<S: Store + 'static> Shard<S> {
             self.with(volume, Replica::waive_doubt);
         }
         volumes.into_iter().take(LIST_MAX).collect()
-    }
-
-    /// A page ends between two volumes.
-    fn held_copies(&self, after: VolumeId) -> Vec<HeldCopy> {
-        let mut ids = self.cx.store.volumes();
-        ids.retain(|&id| volume_of(id) > after);
-        ids.sort_by_key(|&id| volume_of(id));
-        let (mut page, mut bytes) = (Vec::<HeldCopy>::new(), 0);
-        for id in ids {
-            let volume = volume_of(id);
-            if bytes > COPIES_PAGE_BYTES && page.last().is_some_and(|last| last.volume != volume) {
-                break;
-            }
-            let state = self.cx.store.state(id).expect("it has just been listed").clone();
-            bytes += postcard::to_stdvec(&state).expect("a state is plain data").len();
-            page.push(HeldCopy { volume, is_remnant: is_reserved(id), state });
-        }
-        page
     }
 
     fn create(

@@ -9,6 +9,7 @@ mod census;
 mod departure;
 mod fill;
 mod heartbeat;
+mod inventory;
 mod lend;
 mod peek;
 mod salvage;

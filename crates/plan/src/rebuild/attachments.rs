@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use baton_proto::{Connection, Generation, GrantLabel, HostId, MigrationLabel, VolumeId};
+use baton_proto::{Connection, Generation, GrantLabel, MigrationLabel, VolumeId};
 
-use super::{Socket, Sockets, Volume, Volumes, rename_duplicates};
+use super::{Socket, Sockets, Standing, Volume, Volumes, rename_duplicates};
 
 #[derive(Debug, PartialEq)]
 pub struct Attachment {
@@ -15,8 +15,6 @@ pub struct Attachment {
     pub disks: Vec<Disk>,
     /// The one that is under way, or else the one that brought it here.
     pub migration: Option<Migration>,
-    /// It may have other disks too, which the rebuild has missed.
-    pub is_partial: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -84,15 +82,25 @@ pub(super) fn gather(
     for (&id, volume) in volumes {
         let is_deleted = volume.state.labels.is_deleted;
         let Some(part) = Part::of(id, volume).filter(|_| !is_deleted) else { continue };
-        // A replica that is behind may name an owner of long ago, and so may a volume that has lost
-        // its name because it was deleted.
-        let is_sure = volume.is_confirmed && volume.name == volume.state.labels.volume.name;
-        if is_sure || sockets.of(&part.holder.host, part.holder.generation) != Socket::NotExported {
+        // A copy that is behind may name an owner of long ago. So may the log of a volume that a salvage
+        // has replaced, which is detached without it.
+        let is_attached = match sockets.exports(part.holder, id) {
+            _ if volume.standing.is_sure() && !volume.is_salvaged => true,
+            Some(is_exported) => is_exported,
+            None => volume.standing != Standing::Ended,
+        };
+        if is_attached {
             by_name.entry(&part.holder.attachment).or_default().push(part);
         }
     }
     let mut attachments = Vec::new();
-    for (name, parts) in by_name {
+    for (name, mut parts) in by_name {
+        let replaces =
+            |part: &Part| volumes[&part.id].state.labels.volume.lineage.0.replaces.clone();
+        let replaced = Vec::from_iter(parts.iter().flat_map(replaces));
+        parts.retain(|part| {
+            !replaced.contains(&part.id) || sockets.exports(part.holder, part.id) == Some(true)
+        });
         let under_way = parts.iter().filter_map(|it| it.under_way).max_by_key(|it| it.generation);
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for part in parts {
@@ -106,38 +114,10 @@ pub(super) fn gather(
     }
     let named = attachments.iter_mut().map(|it| {
         let latest = it.disks.iter().map(|disk| disk.generation).max().unwrap_or_default();
-        (0, latest, &mut it.name)
+        (latest, &mut it.name)
     });
     rename_duplicates("attachment", named, notes);
     attachments
-}
-
-/// How surely a VM is using the volume.
-pub(super) fn use_of(id: VolumeId, volume: &Volume, sockets: Sockets) -> u64 {
-    match Part::of(id, volume).map(|it| sockets.of(&it.holder.host, it.holder.generation)) {
-        Some(Socket::At(_)) => 2,
-        // A deleted volume's leftover names an owner of long ago.
-        Some(Socket::Unknown) if volume.is_confirmed => 1,
-        _ => 0,
-    }
-}
-
-impl Attachment {
-    /// For an incomplete rebuild. Only its hosts can tell that it has no other disk. `is_settled`
-    /// says whether a volume's target has been asked, or it has been deleted.
-    pub(super) fn may_lack_disks(
-        &self,
-        sockets: Sockets,
-        is_settled: impl Fn(&VolumeId) -> bool,
-    ) -> bool {
-        let destination = self.migration.iter().filter(|it| !it.is_finished).map(|it| &it.to);
-        destination.chain([&self.host]).any(|host| {
-            let Some(exports) = sockets.0.get(&HostId::named(host)) else { return true };
-            let its = exports.iter().filter(|export| export.attachment == self.name);
-            let mut volumes = its.flat_map(|export| &export.volumes);
-            volumes.any(|id| !is_settled(id) && self.disks.iter().all(|disk| disk.volume != *id))
-        })
-    }
 }
 
 /// The host and the generation that had the volume before the migration that is under way.
@@ -219,5 +199,5 @@ fn assemble(
             is_held: is_held.0,
         })
     });
-    Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration, is_partial: false }
+    Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration }
 }

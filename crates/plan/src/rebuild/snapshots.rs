@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_proto::{Generation, Pin, Reader, SnapshotId, VolumeId};
+use baton_proto::{Generation, Pin, Reader, SnapshotId, VolumeId, with_suffix};
 
-use super::{Socket, Sockets, Volume, Volumes, rename_duplicates};
+use super::{Socket, Sockets, Standing, Volume, Volumes, rename_duplicates};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Snapshots {
@@ -38,12 +38,11 @@ pub struct Export {
 
 type Part<'a> = (VolumeId, &'a Volume);
 
-/// `is_complete` says that there are no volumes but these.
+/// Nothing is ended on the word of a copy that may be behind.
 pub(super) fn gather(
     volumes: &Volumes,
     deleted: &BTreeSet<SnapshotId>,
     sockets: Sockets,
-    is_complete: bool,
     notes: &mut Vec<String>,
 ) -> Snapshots {
     let (mut all, mut parts) = (Snapshots::default(), BTreeMap::<_, Vec<Part>>::new());
@@ -56,13 +55,13 @@ pub(super) fn gather(
         let is_deleted = deleted.contains(&id);
         match (!is_deleted).then(|| assemble(id, &parts, sockets, notes)).flatten() {
             Some(snapshot) => all.taken.push(snapshot),
-            None if is_complete || is_deleted => {
+            None if is_deleted || parts.iter().any(|(_, it)| it.standing.is_sure()) => {
                 all.untaken.extend([(id, parts.iter().map(|it| it.0).collect())])
             }
             None => {}
         }
     }
-    let named = all.taken.iter_mut().map(|it| (it.created_ms, it.id, &mut it.name));
+    let named = all.taken.iter_mut().map(|it| (it.id, &mut it.name));
     rename_duplicates("snapshot", named, notes);
 
     let exports = all.taken.iter().flat_map(|snapshot| &snapshot.exports);
@@ -70,8 +69,9 @@ pub(super) fn gather(
     for (&id, volume) in volumes {
         for &Pin { generation, reader, .. } in volume.state.snapshots.pins() {
             match reader {
-                Reader::Host(_) if exported.contains(&generation) || !is_complete => {}
-                Reader::Clone(clone) if volumes.get(&clone).map_or(!is_complete, is_filling) => {
+                Reader::Host(_) if exported.contains(&generation) || !volume.standing.is_sure() => {
+                }
+                Reader::Clone(clone) if volumes.get(&clone).is_some_and(is_filling) => {
                     all.clones.insert(clone, (id, generation));
                 }
                 _ => all.unpinned.entry(generation).or_default().push(id),
@@ -126,17 +126,29 @@ fn assemble(
         let (name, found, count) = (&label.name, parts.len(), label.count);
         notes.push(format!("snapshot {name} has only {found} of its {count} volumes"));
     }
+    // A remnant may have missed the snapshot's deletion, or the closing of an export.
+    let has_ended = |volume: &Volume| volume.standing == Standing::Ended;
+    let mut name = label.name.clone();
+    if parts.iter().all(|(_, volume)| has_ended(volume) && !volume.is_salvaged) {
+        name = with_suffix(&name, &format!(".{id}"));
+        notes
+            .push(format!("only remnants have snapshot {}, so it is listed as {name}", label.name));
+    }
     let mut exports = BTreeMap::new();
     for (_, volume) in &parts {
         let labels = &volume.state.labels;
         for pin in volume.state.snapshots.pins().iter().filter(|pin| pin.snapshot == id) {
             let Some(host) = labels.reader(pin.generation) else { continue };
+            let socket = sockets.of(host, pin.generation);
+            if has_ended(volume) && !matches!(socket, Socket::At(_)) {
+                continue;
+            }
             exports.entry(pin.generation).or_insert_with(|| Export {
                 host: host.to_owned(),
                 generation: pin.generation,
                 since: None,
                 is_compared: vec![false; parts.len()],
-                socket: sockets.of(host, pin.generation),
+                socket,
             });
         }
     }
@@ -151,7 +163,7 @@ fn assemble(
     }
     let size = |volume: &Volume| volume.state.snapshots.get(id).map_or(0, |it| it.size_blocks);
     Some(Snapshot {
-        name: label.name.clone(),
+        name,
         id,
         created_ms: label.created_ms,
         disks: parts.iter().map(|(volume, it)| (*volume, size(it))).collect(),

@@ -10,7 +10,7 @@ use super::{ERA_LEAP, highest_given};
 pub fn is_used_since(state: &State, deletion: Deletion, era: u64) -> bool {
     let last_use = match deletion {
         Deletion::Snapshot(id) => state.labels.used_in(Some(id)),
-        _ => highest_given(state).max(state.labels.used_in(None)),
+        _ => highest_given(state),
     };
     last_use >= era.saturating_add(ERA_LEAP)
 }

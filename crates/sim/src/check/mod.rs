@@ -55,6 +55,8 @@ pub enum Promise {
     LastingMembers,
     /// No rebuild, move or fill takes the room that is kept for guests, or keeps any reserved once it is over.
     GuestsRoom,
+    /// A rebuilt catalog has all that was confirmed, and nothing that was deleted.
+    WholeRebuilds,
     BoundedMemory,
     NoPanic,
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_plan::cluster::Cause;
 use baton_plan::moves;
+use baton_plan::rebuild::Contents;
 use baton_proto::admin::{Export, ExportedVolume, Limits};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
@@ -122,6 +123,18 @@ impl Catalog {
             holds_writes: false,
             volumes,
             snapshot: None,
+        }
+    }
+
+    /// Takes from a rebuild what no caller would repeat: the marks, and the moves that logs have begun.
+    pub fn adopt(&mut self, rebuilt: &Contents) {
+        self.marks = rebuilt.marks.values().flatten().copied().collect();
+        for (id, volume) in &mut self.volumes {
+            let found = rebuilt.volumes.get(id).filter(|it| it.state.placement == volume.placement);
+            if let Some((found, old)) = found.zip(volume.moving.as_mut()) {
+                // A controller's audit erases the leftovers, which here the end of the move does.
+                old.to = found.moving().unwrap_or_default().to;
+            }
         }
     }
 

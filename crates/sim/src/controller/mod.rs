@@ -293,6 +293,10 @@ impl Controller {
         calls.repeat_an_old_one(dice);
     }
 
+    pub fn adopt(&mut self, rebuilt: &baton_plan::rebuild::Contents) {
+        self.desk.borrow_mut().catalog.adopt(rebuilt);
+    }
+
     /// Forgets all but the catalog, and takes up from there whatever is half done.
     pub fn restart(&mut self, now: Time) {
         self.scripts.clear();

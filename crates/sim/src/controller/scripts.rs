@@ -228,6 +228,9 @@ impl Script {
         let (volumes, Some(home)) = self.vm(vm) else { return Ok(()) };
         self.commit(&volumes, Record::Withdraw(home.generation)).await;
         self.commit(&volumes, Record::Release(home.generation)).await;
+        if !Bug::DeletionNotLogged.is_planted() {
+            self.commit(&volumes, Record::Label(baton_proto::Label::Deleted.into())).await;
+        }
         for id in volumes {
             let Desk { catalog, calls, .. } = &mut *self.0.borrow_mut();
             let Some(volume) = catalog.volumes.remove(&id) else { continue };

@@ -3,6 +3,7 @@
 //! testing").
 
 mod acts;
+mod catalogs;
 mod drives;
 mod holds;
 mod last_copies;
@@ -23,6 +24,7 @@ use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
 use strum::VariantArray;
 
 use self::acts::Act;
+use self::catalogs::CatalogActs;
 use self::drives::DriveActs;
 use self::last_copies::LastCopyActs;
 use self::lasting::LastingFaults;
@@ -119,6 +121,7 @@ struct Swarm {
     vms: usize,
     load: Load,
     acts: Vec<Act>,
+    catalog_acts: CatalogActs,
     drive_acts: DriveActs,
     snapshot_acts: SnapshotActs,
     last_copy_acts: LastCopyActs,
@@ -175,6 +178,7 @@ impl Swarm {
             vms: disks.len(),
             load,
             acts,
+            catalog_acts: CatalogActs::new(seed, clusters == Clusters::Any),
             drive_acts,
             snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
             last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
@@ -216,6 +220,7 @@ impl Swarm {
             let (victim, other) = self.dice.pick(&[(a, b), (b, a)]);
             let act = self.dice.pick(&self.acts);
             self.act(act, victim, other)?;
+            self.catalog_acts.maybe_act(&mut self.world, self.longest)?;
             self.drive_acts.maybe_act(&mut self.world, self.longest)?;
             self.old_disk_acts.maybe_act(&mut self.world, self.longest)?;
             self.snapshot_acts.maybe_act(&mut self.world, self.load)?;

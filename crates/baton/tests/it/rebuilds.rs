@@ -1,0 +1,554 @@
+//! A catalog is rebuilt whole, or not at all, and brings back nothing whose deletion was confirmed.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use baton_api::{CatalogState, Migration, MigrationState, Node, NodeMode, Rebuild};
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::control_edges::{
+    comes_true, create, first_byte, kill, nodes_of, revive, status, two_volumes_apart, visiting,
+    write,
+};
+use crate::etcd::{Etcd, cluster_on};
+use crate::failure_domains::delay_disk;
+use crate::half_done::lose_catalog;
+use crate::harness::{Api, GIB, TestCluster, wait_until};
+
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+
+fn six_nodes() -> TestCluster {
+    TestCluster::with(Shape { nodes: 6, ..Shape::default() })
+}
+
+fn wait_until_old(api: &Api) {
+    wait_until("the catalog was found out", || status(api).catalog == CatalogState::Old);
+}
+
+fn rebuild(api: &Api, expel: &[String]) -> Rebuild {
+    wait_until_old(api);
+    api.post("catalog/rebuild", json!({ "expel": expel })).ok()
+}
+
+/// Waits until a rebuild is refused with these words, and checks that it has changed nothing.
+pub fn assert_refused(api: &Api, mentions: &str) {
+    wait_until_old(api);
+    wait_until(&format!("a refusal said {mentions:?}"), || {
+        let answer = api.send("POST", "catalog/rebuild", "");
+        assert_eq!(answer.status, 503, "{answer:?}");
+        answer.body["message"].as_str().unwrap().contains(mentions)
+    });
+    assert_eq!(status(api).catalog, CatalogState::Old);
+}
+
+fn assert_refused_without(api: &Api, nodes: &[String]) {
+    let mut nodes = nodes.to_vec();
+    nodes.sort();
+    assert_refused(api, &format!("(--expel {})", nodes.join(",")));
+}
+
+/// The controller's whole machine: its catalog, and its own mark of that.
+fn copy_machine(cluster: &TestCluster, is_restoring: bool) {
+    let mark = cluster.dir().join("credentials/c1/catalog.mark");
+    for file in [cluster.process("c1").entry().data.join("catalog.redb"), mark] {
+        let backup = cluster.dir().join(file.file_name().unwrap());
+        let (from, to) = if is_restoring { (backup, file) } else { (file, backup) };
+        fs::copy(from, to).unwrap();
+    }
+}
+
+fn writes(uri: &str) -> bool {
+    Client::connect(uri).and_then(|mut disk| disk.write(0, &[9; 4096])).is_ok()
+}
+
+#[test]
+fn a_migration_that_was_aborted_stays_aborted_through_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let source = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    api.begin("m", "vm", "h2");
+    assert_eq!(api.step("m", "abort").ok::<Migration>().state, MigrationState::Aborted);
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+
+    // A worker that died before it heard of the abort starts its job again.
+    let begun = api.post("migrations", json!({ "id": "m", "attachment": "vm", "to": "h2" }));
+    let finished = api.step("m", "finish");
+    assert!(writes(&source), "the source is fenced: {begun:?}, {finished:?}");
+}
+
+#[test]
+fn migrations_that_were_finished_stay_so_through_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["root", "data"], GIB);
+    for (id, to) in [("out", "h2"), ("back", "h1")] {
+        api.begin(id, "vm", to);
+        api.step(id, "finish").ok::<Migration>();
+    }
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+    assert_eq!(api.begin("out", "vm", "h2").state, MigrationState::Finished);
+    api.step("out", "finish").ok::<Migration>();
+    assert_eq!(api.volume("data").owner.as_deref(), Some("h1"));
+}
+
+#[test]
+fn an_old_catalog_that_one_stale_node_vouches_for_closes_no_running_vms_disk() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    api.wait_healthy("disk");
+    kill(&cluster, &["n3", "c1"]);
+    copy_machine(&cluster, false);
+    cluster.revive("c1");
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    write(&uri, 1);
+
+    // The controller's machine is restored, and the first node that it hears has been away since.
+    kill(&cluster, &["c1"]);
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).pause().unwrap());
+    copy_machine(&cluster, true);
+    revive(&cluster, &["c1", "n3"]);
+    let was_closed = comes_true(|| Client::connect(&uri).is_err());
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).resume().unwrap());
+
+    assert_eq!(rebuild(api, &[]).attachments, 1);
+    let is_open = comes_true(|| writes(&uri));
+    let (shown, problems) = (api.get("attachments/vm"), status(api).problems);
+    assert!(!was_closed, "closed; open after the rebuild: {is_open}; {shown:?}, {problems:?}");
+}
+
+#[test]
+fn a_deleted_volume_stays_deleted_through_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "secret");
+    visiting(api, "secret", |uri| write(uri, 1));
+    kill(&cluster, &NODES);
+    let answer = api.send("DELETE", "volumes/secret", "");
+    lose_catalog(&cluster);
+    revive(&cluster, &NODES);
+    let mut report = rebuild(api, &[]);
+    if answer.status != 204 {
+        assert_eq!(answer.status, 503, "{answer:?}");
+        assert_eq!(api.delete("volumes/secret").status, 204);
+        lose_catalog(&cluster);
+        report = rebuild(api, &[]);
+    }
+    assert_eq!(api.get("volumes/secret").status, 404, "{report:?}");
+}
+
+#[test]
+fn a_connection_is_not_answered_with_an_empty_path_while_its_host_is_away_after_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    let new = json!({ "name": "c", "attachment": "vm", "host": "h1" });
+    let first = api.post("volumes/disk/connections", new.clone());
+    kill(&cluster, &["h1"]);
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+
+    let again = api.send("POST", "volumes/disk/connections", &new.to_string());
+    assert!(again.status == 503 || again == first, "{again:?}");
+}
+
+#[test]
+fn a_repeated_migration_or_attachment_is_not_answered_without_its_exports_after_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let source = api.vm("vm", "h1", &["disk"], GIB).exports;
+    let destination = api.begin("move", "vm", "h2").exports;
+    kill(&cluster, &["h1", "h2"]);
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+
+    let repeats = [
+        ("migrations", json!({ "id": "move", "attachment": "vm", "to": "h2" }), destination),
+        ("attachments", json!({ "name": "vm", "host": "h1", "volumes": ["disk"] }), source),
+    ];
+    for (path, body, _) in &repeats {
+        let again = api.send("POST", path, &body.to_string());
+        assert_eq!(again.status, 503, "{again:?}");
+    }
+    revive(&cluster, &["h1", "h2"]);
+    for (path, body, exports) in repeats {
+        assert_eq!(api.post(path, body).body["exports"], json!(exports));
+    }
+}
+
+#[test]
+fn a_backup_from_just_before_a_power_cut_is_found_out_by_nodes_that_were_up_after_it() {
+    let cluster = TestCluster::start();
+    let (api, controller) = (&cluster.api, cluster.process("c1"));
+    // As a snapshot of the controller's machine takes it, with no restart.
+    controller.pause().unwrap();
+    copy_machine(&cluster, false);
+    controller.resume().unwrap();
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    write(&uri, 1);
+    thread::sleep(Duration::from_secs(5));
+
+    kill(&cluster, &["c1", "n1", "n2", "n3"]);
+    copy_machine(&cluster, true);
+    // As the guide says, the nodes start first.
+    NODES.iter().for_each(|node| cluster.process(node).start().unwrap());
+    cluster.revive("c1");
+    let is_found_out = comes_true(|| status(api).catalog == CatalogState::Old);
+    let (is_open, volume) = (Client::connect(&uri).is_ok(), api.send("GET", "volumes/disk", ""));
+    assert!(is_found_out && is_open, "the VM's disk is open: {is_open}; {volume:?}");
+}
+
+#[test]
+fn a_connection_that_was_never_answered_can_be_deleted_after_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    ["root", "extra"].into_iter().for_each(|name| drop(create(api, name)));
+    let new = json!({ "name": "c", "attachment": "vm", "host": "h1" });
+    api.post("volumes/root/connections", new.clone()).ok::<Value>();
+    kill(&cluster, &["n2", "n3"]);
+    assert_eq!(api.send("POST", "volumes/extra/connections", &new.to_string()).status, 503);
+    revive(&cluster, &["n2", "n3"]);
+    wait_until("the reconciler had finished it", || api.volume("extra").owner.is_some());
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+
+    let again = api.send("POST", "volumes/extra/connections", &new.to_string());
+    assert_eq!(api.delete("volumes/extra/connections/c").status, 204);
+    assert_eq!(api.volume("extra").attachment, None, "and its repeat got {again:?}");
+}
+
+#[test]
+fn a_host_that_is_connected_and_idle_can_be_migrated_to_after_etcd_is_emptied_and_rebuilt() {
+    let etcd = Etcd::start();
+    let (_cluster, apis) = cluster_on(&etcd);
+    let api = &apis[0];
+    api.vm("vm", "h1", &["disk"], GIB);
+    etcd.control("del --prefix baton/");
+    let report = rebuild(api, &[]);
+    assert!(report.absent.is_empty(), "{report:?}");
+
+    let begin = json!({ "id": "m", "attachment": "vm", "to": "h2" }).to_string();
+    let mut answer = None;
+    let has_begun =
+        comes_true(|| answer.insert(api.send("POST", "migrations", &begin)).status == 200);
+    assert!(has_begun, "{answer:?}, {:?}, {:?}", api.get("hosts").body, status(api).problems);
+}
+
+fn back_up_catalog(cluster: &TestCluster) {
+    kill(cluster, &["c1"]);
+    copy_machine(cluster, false);
+    cluster.revive("c1");
+}
+
+/// `db` is healthy and has a 1. Returns its nodes, and the other three.
+fn one_volume_on_six_nodes(cluster: &TestCluster) -> (Vec<String>, Vec<String>) {
+    let api = &cluster.api;
+    create(api, "db");
+    visiting(api, "db", |uri| write(uri, 1));
+    api.wait_healthy("db");
+    let own = nodes_of(api, "db");
+    let others = (1..=6).map(|it| format!("n{it}")).filter(|it| !own.contains(it)).collect();
+    (own, others)
+}
+
+fn restore_catalog(cluster: &TestCluster) {
+    kill(cluster, &["c1"]);
+    copy_machine(cluster, true);
+    cluster.revive("c1");
+    assert_eq!(cluster.api.post("catalog/distrust", Value::Null).status, 204);
+}
+
+/// W79. A rebuild without these nodes would leave the volume out, and then confirm its deletion.
+#[test]
+fn a_rebuild_waits_for_every_node_and_confirms_no_deletion_meanwhile() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    let (own, _) = one_volume_on_six_nodes(&cluster);
+    api.snapshot("daily", &["db"]);
+    kill(&cluster, &own);
+    lose_catalog(&cluster);
+    assert_refused_without(api, &own);
+    api.post("catalog/rebuild", json!({ "accept_incomplete": true })).refused(400, "--expel");
+    cluster.baton("catalog rebuild --accept-incomplete").failed(2, "--expel");
+    api.post("catalog/rebuild", json!({ "expel": ["n9"] })).refused(404, "n9");
+    let paths = ["snapshots/daily", "volumes/db"];
+    assert_eq!(paths.map(|path| api.send("DELETE", path, "").status), [503; 2]);
+
+    revive(&cluster, &own[..2]);
+    assert_refused_without(api, &own[2..]);
+    assert!(cluster.baton("catalog rebuild --dry-run").ok().contains("would be refused"));
+    revive(&cluster, &own[2..]);
+    let Rebuild { volumes, snapshots, .. } = rebuild(api, &[]);
+    assert_eq!((volumes, snapshots, visiting(api, "db", first_byte)), (1, 1, 1));
+    assert_eq!(paths.map(|path| api.delete(path).status), [204; 2]);
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+    assert_eq!(paths.map(|path| api.get(path).status), [404; 2]);
+}
+
+#[test]
+fn a_vm_keeps_a_disk_whose_nodes_are_away_and_moves_with_it_afterwards() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    let (near, far) = two_volumes_apart(api);
+    let uri = api.vm("vm", "h1", &[&near, &far], GIB).exports[&far].clone();
+    let (mut disk, away) = (Client::connect(&uri).unwrap(), nodes_of(api, &far));
+    kill(&cluster, &away);
+    let held = thread::spawn(move || disk.write(0, &[2; 4096]));
+    lose_catalog(&cluster);
+    assert_refused_without(api, &away);
+    assert!(!held.is_finished());
+
+    revive(&cluster, &away);
+    rebuild(api, &[]);
+    held.join().unwrap().unwrap();
+    let moved = api.begin("m", "vm", "h2").exports;
+    api.step("m", "finish").ok::<Migration>();
+    assert_eq!((moved.len(), first_byte(&moved[&far])), (2, 2));
+}
+
+#[test]
+fn nodes_whose_drives_hang_count_as_absent() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    let (mut disk, holders) = (Client::connect(&uri).unwrap(), nodes_of(api, "disk"));
+    holders.iter().for_each(|node| delay_disk(&cluster, node, 20_000));
+    let held = thread::spawn(move || disk.write(0, &[7; 4096]));
+    lose_catalog(&cluster);
+    assert_refused(api, "a rebuild of the catalog needs every");
+    holders.iter().for_each(|node| delay_disk(&cluster, node, 0));
+    held.join().unwrap().unwrap();
+    assert_eq!((rebuild(api, &[]).attachments, first_byte(&uri)), (1, 7));
+}
+
+#[test]
+fn a_catalog_that_works_is_not_given_up_for_a_rebuild_that_would_be_refused() {
+    let cluster = TestCluster::start();
+    create(&cluster.api, "db");
+    kill(&cluster, &["n3"]);
+    cluster.baton("catalog rebuild --force").failed(7, "--expel n3");
+    cluster.baton("catalog rebuild --expel n3").failed(4, "cert revoke");
+    assert_eq!(cluster.api.get("nodes/n3").ok::<Node>().mode, NodeMode::Active);
+}
+
+#[test]
+fn an_expelled_nodes_volumes_heal_elsewhere_and_its_return_changes_nothing() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    let (own, _) = one_volume_on_six_nodes(&cluster);
+    kill(&cluster, &own[..1]);
+    lose_catalog(&cluster);
+    wait_until_old(api);
+    assert!(
+        cluster.baton(&format!("catalog rebuild --expel {}", own[0])).ok().contains("expelled")
+    );
+    cluster.baton(&format!("catalog rebuild --expel {}", own[0])).ok();
+    visiting(api, "db", |uri| write(uri, 2));
+    wait_until("it had left the node", || !nodes_of(api, "db").contains(&own[0]));
+    api.wait_healthy("db");
+    cluster.process(&own[0]).start().unwrap();
+    assert!(!comes_true(|| status(api).catalog == CatalogState::Old));
+    assert_eq!(visiting(api, "db", first_byte), 2);
+}
+
+#[test]
+fn a_volume_that_ends_with_its_expelled_nodes_keeps_its_remnant() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    let (own, _) = one_volume_on_six_nodes(&cluster);
+    kill(&cluster, &own[..2]);
+    lose_catalog(&cluster);
+    let report = rebuild(api, &own[..2]);
+    assert!(report.notes.iter().any(|it| it.contains("volume db has ended")), "{report:?}");
+    assert_eq!((report.volumes, api.get("volumes/db").status), (0, 404));
+    assert_eq!(api.get("volumes/db.v1/copies").body["copies"][0]["node"], own[2]);
+}
+
+/// W62. Two rebuilds that shared no node could each undo what the other had confirmed.
+#[test]
+fn a_backup_is_not_rebuilt_without_the_nodes_that_have_gone_on() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    let (own, others) = one_volume_on_six_nodes(&cluster);
+    back_up_catalog(&cluster);
+    kill(&cluster, &others);
+    lose_catalog(&cluster);
+    assert_refused_without(api, &others);
+    revive(&cluster, &others);
+    rebuild(api, &[]);
+    visiting(api, "db", |uri| write(uri, 2));
+
+    kill(&cluster, &own);
+    restore_catalog(&cluster);
+    assert_refused_without(api, &own);
+    assert_eq!(api.send("DELETE", "volumes/db", "").status, 503);
+    revive(&cluster, &own);
+    rebuild(api, &[]);
+    assert_eq!(visiting(api, "db", first_byte), 2);
+    assert_eq!(api.delete("volumes/db").status, 204);
+    restore_catalog(&cluster);
+    assert_eq!(rebuild(api, &[]).volumes, 0, "it is back");
+}
+
+/// W62. No tombstone is left, and the one copy has never heard of the deletions.
+#[test]
+fn deletions_outlast_a_lost_catalog_and_the_removal_of_all_nodes_that_heard_of_them() {
+    let cluster = TestCluster::with(Shape { nodes: 9, ..Shape::default() });
+    let api = &cluster.api;
+    write(&api.vm("vm", "h1", &["db"], GIB).exports["db"], 1);
+    api.snapshot("daily", &["db"]);
+    api.wait_healthy("db");
+    let nodes = nodes_of(api, "db");
+    kill(&cluster, &[&nodes[0], "h1"]);
+    let paths = ["attachments/vm", "snapshots/daily", "volumes/db"];
+    assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);
+    for node in &nodes[1..] {
+        cluster.baton(&format!("node remove {node} --timeout 60")).ok();
+        _ = cluster.process(node).kill();
+    }
+    lose_catalog(&cluster);
+    revive(&cluster, &nodes[..1]);
+    let report = rebuild(api, &[]);
+    assert_eq!(paths.map(|path| api.get(path).status), [404; 3], "it is back: {report:?}");
+
+    let remnant = api.get("snapshots").body["items"][0]["name"].as_str().unwrap().to_owned();
+    for path in [&format!("snapshots/{remnant}"), "volumes/db.v1"] {
+        assert_eq!(api.delete(path).status, 204);
+    }
+    let replicas = || api.get(&format!("nodes/{}", nodes[0])).ok::<Node>().replicas;
+    wait_until("the remnant was erased", || replicas() == 0);
+}
+
+#[test]
+fn no_kind_of_deletion_is_confirmed_or_done_until_the_volumes_log_has_it() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    ["plain", "held"].iter().for_each(|name| drop(create(api, name)));
+    ["idle", "exported"].iter().for_each(|name| drop(api.snapshot(name, &["held"])));
+    let export = api.export("exported", "h2", None)["held"].clone();
+    api.vm("vm", "h1", &["disk"], GIB);
+    kill(&cluster, &["n1", "n2"]);
+    let closing = "snapshots/exported/exports/h2";
+    let paths =
+        ["attachments/vm", "volumes/disk", "volumes/plain", "volumes/held", "snapshots/idle"];
+    for path in paths.iter().chain(&["attachments/vm", closing]) {
+        assert_eq!(api.send("DELETE", path, "").status, 503, "{path}");
+    }
+
+    // Neither the catalog of that time nor the node that was up has anything that could erase later.
+    back_up_catalog(&cluster);
+    lose_catalog(&cluster);
+    revive(&cluster, &["n1", "n2"]);
+    rebuild(api, &[]);
+    restore_catalog(&cluster);
+    rebuild(api, &[]);
+    assert_eq!((paths.map(|path| api.get(path).status), first_byte(&export)), ([200; 5], 0));
+
+    kill(&cluster, &["n3", "h1", "h2"]);
+    paths.iter().chain(&[closing]).for_each(|path| assert_eq!(api.delete(path).status, 204));
+    kill(&cluster, &["n1"]);
+    lose_catalog(&cluster);
+    revive(&cluster, &["n3", "h1", "h2"]);
+    assert_eq!(rebuild(api, &["n1".into()]).snapshot_exports, 0);
+    assert_eq!(paths.map(|path| api.get(path).status), [404; 5]);
+}
+
+#[test]
+fn a_volume_whose_nodes_are_revoked_can_be_detached_and_deleted() {
+    let cluster = six_nodes();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["lost"], GIB);
+    api.snapshot("daily", &["lost"]);
+    let gone = nodes_of(api, "lost")[..2].to_vec();
+    kill(&cluster, &gone);
+    let paths = ["attachments/vm", "volumes/lost", "snapshots/daily"];
+    for node in &gone {
+        assert_eq!(paths.map(|path| api.send("DELETE", path, "").status), [503; 3]);
+        cluster.baton(&format!("cert revoke node {node}")).ok();
+    }
+    assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);
+    lose_catalog(&cluster);
+    rebuild(api, &[]);
+    for collection in ["attachments", "volumes", "snapshots"] {
+        assert_eq!(api.get(collection).body["items"], json!([]));
+    }
+}
+
+/// Puts an empty folder in the place of this one, or puts it back.
+fn swap_mount(folder: &Path) {
+    let away = folder.with_extension("unmounted");
+    match away.exists() {
+        true => fs::remove_dir_all(folder).and_then(|()| fs::rename(away, folder)).unwrap(),
+        false => fs::rename(folder, away).and_then(|()| fs::create_dir(folder)).unwrap(),
+    }
+}
+
+/// n1 has the last copy of `db`, and starts with no drive mounted once the catalog is lost.
+fn hide_a_last_copy() -> TestCluster {
+    let cluster = TestCluster::with(Shape { drives_per_node: 2, ..Shape::default() });
+    let api = &cluster.api;
+    create(api, "db");
+    visiting(api, "db", |uri| write(uri, 1));
+    api.wait_healthy("db");
+    kill(&cluster, &["n2", "n3"]);
+    wait_until("they were missed", || status(api).nodes.iter().filter(|it| it.up).count() == 1);
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).empty_data().unwrap());
+    revive(&cluster, &["n2", "n3"]);
+    wait_until("they were admitted", || status(api).nodes.iter().all(|it| it.up));
+    // It is answered once the nodes have a roster, which by then has the new disks.
+    cluster.baton("cert revoke host h2").ok();
+
+    kill(&cluster, &["n1"]);
+    lose_catalog(&cluster);
+    cluster.process("n1").entry().drives.iter().for_each(|drive| swap_mount(drive));
+    cluster.process("n1").start().unwrap();
+    assert_refused(api, "a drive that n1 can't read");
+    cluster
+}
+
+#[test]
+fn a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy() {
+    let cluster = hide_a_last_copy();
+    kill(&cluster, &["n1"]);
+    cluster.process("n1").entry().drives.iter().for_each(|drive| swap_mount(drive));
+    cluster.revive("n1");
+    assert_eq!(rebuild(&cluster.api, &[]).volumes, 1);
+    cluster.baton("volume salvage db --accept-data-loss").ok();
+    assert_eq!(visiting(&cluster.api, "db", first_byte), 1);
+}
+
+#[test]
+fn a_drive_that_holds_up_a_rebuild_can_be_written_off_without_a_catalog() {
+    let cluster = hide_a_last_copy();
+    cluster.baton("node drive write-off n1 --accept-data-loss").ok();
+    assert_eq!(rebuild(&cluster.api, &[]).nodes, 3);
+}
+
+#[test]
+fn disks_that_return_with_later_facts_than_the_rebuild_saw_call_for_another() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "db");
+    api.wait_healthy("db");
+    kill(&cluster, &["n1"]);
+    api.snapshot("daily", &["db"]);
+    let swap = || {
+        kill(&cluster, &["n2", "n3"]);
+        ["n2", "n3"].iter().for_each(|node| swap_mount(&cluster.process(node).entry().data));
+        revive(&cluster, &["n2", "n3"]);
+    };
+    lose_catalog(&cluster);
+    swap();
+    cluster.revive("n1");
+    let report = rebuild(api, &[]);
+    assert!(report.notes.iter().any(|it| it.contains("db has too few disks")), "{report:?}");
+    swap();
+    assert_eq!((report.snapshots, rebuild(api, &[]).snapshots), (0, 1));
+}

@@ -1,0 +1,40 @@
+//! Striking a lost disk off the roster, once each of its volumes has a majority without it. Until
+//! then, another node's copy may be a volume's last, which a rebuild of the catalog must know.
+
+use std::time::Duration;
+
+use baton_proto::Since;
+use futures_util::future::{join_all, try_join_all};
+use tokio::time::sleep;
+
+use crate::calls::Stake;
+use crate::catalog::rows::Node;
+use crate::controller::Controller;
+use crate::failure::Result;
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const VOLUMES_AT_ONCE: usize = 32;
+
+pub async fn run(controller: &Controller) {
+    loop {
+        sleep(INTERVAL).await;
+        let roster = controller.fleet.roster();
+        let nodes = roster.nodes.values().filter(|node| node.has_lost_disk.0);
+        // What fails is looked at afresh in the next round.
+        join_all(nodes.map(|node| strike_off(controller, &node.name)).collect::<Vec<_>>()).await;
+    }
+}
+
+async fn strike_off(controller: &Controller, name: &str) -> Result<()> {
+    let mut transaction = controller.catalog.transaction();
+    let Some(node) = transaction.get::<Node>(name).await? else { return Ok(()) };
+    let check = async |stake: &Stake| match controller.catalog.volume(stake.id).await? {
+        Some(volume) => controller.targets.describe(&volume).await.map(drop),
+        None => Ok(()),
+    };
+    for some in controller.stakes(&node).await?.chunks(VOLUMES_AT_ONCE) {
+        try_join_all(some.iter().map(check).collect::<Vec<_>>()).await?;
+    }
+    transaction.put(&Node { has_lost_disk: Since(false), ..node });
+    controller.registrar.commit(transaction).await.map(drop)
+}

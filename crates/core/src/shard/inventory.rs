@@ -1,0 +1,80 @@
+//! What a shard holds and has erased, for a controller, a page at a time.
+
+use baton_proto::admin::{Command, DELETED, Done, HeldCopy, LoggedCopy};
+use baton_proto::planted::Bug;
+use baton_proto::{Record, VolumeId};
+
+use super::Shard;
+use super::salvage::{is_reserved, volume_of};
+use crate::store::Store;
+use crate::tuning::LIST_MAX;
+
+/// About 200 volumes, so that a page holds up no I/O for long.
+const PAGE_BYTES: usize = 64 * 1024;
+
+impl<S: Store + 'static> Shard<S> {
+    /// `None` for any other kind of command.
+    pub fn inventory(&self, question: &Command) -> Option<Done> {
+        let (store, identity) = (&self.cx.store, &self.cx.identity);
+        Some(match *question {
+            Command::HeldCopies { after } => {
+                Done::HeldCopies(self.page(after).into_iter().map(|(_, copy)| copy).collect())
+            }
+            Command::Inventory { after } => {
+                Done::Inventory { disk: identity.disk(), copies: self.logged_copies(after) }
+            }
+            Command::LastErased { volume } => Done::LastErased(store.tombstone(volume)),
+            Command::Deleted { after } => {
+                let page = store.deleted(after, LIST_MAX).into_iter();
+                Done::Tombstones(page.map(|id| (id, store.tombstone(id).0 - DELETED)).collect())
+            }
+            Command::Marks => Done::Marks(identity.testimonies()),
+            _ => return None,
+        })
+    }
+
+    /// A replica may not know that the end of its log is committed, so all of it counts.
+    fn logged_copies(&self, after: VolumeId) -> Vec<LoggedCopy> {
+        let logged = |(id, HeldCopy { volume, is_remnant, mut state }): (_, HeldCopy)| {
+            let (applied_members, mut unapplied_fact) = (state.members.clone(), None);
+            let unapplied = self.cx.store.unapplied(id).into_iter();
+            for entry in unapplied.filter(|_| !Bug::RebuildSkipsUnapplied.is_planted()) {
+                state.apply(&entry);
+                unapplied_fact = is_fact(&entry.record).then_some(entry.stamp).or(unapplied_fact);
+            }
+            let (id, is_member) = (self.cx.store.vote(id).me, self.replicas.contains_key(&id));
+            LoggedCopy { volume, id, is_member, is_remnant, state, applied_members, unapplied_fact }
+        };
+        self.page(after).into_iter().map(logged).collect()
+    }
+
+    /// Each with its id in the store. A page ends between two volumes.
+    fn page(&self, after: VolumeId) -> Vec<(VolumeId, HeldCopy)> {
+        let mut ids = self.cx.store.volumes();
+        ids.retain(|&id| volume_of(id) > after);
+        ids.sort_by_key(|&id| volume_of(id));
+        let (mut page, mut bytes) = (Vec::<(_, HeldCopy)>::new(), 0);
+        for id in ids {
+            let volume = volume_of(id);
+            if bytes > PAGE_BYTES && page.last().is_some_and(|(_, last)| last.volume != volume) {
+                break;
+            }
+            let state = self.cx.store.state(id).expect("it has just been listed").clone();
+            bytes += postcard::to_stdvec(&state).expect("a state is plain data").len();
+            page.push((id, HeldCopy { volume, is_remnant: is_reserved(id), state }));
+        }
+        page
+    }
+}
+
+/// Whether the record may change what a catalog holds of its volume.
+fn is_fact(record: &Record) -> bool {
+    !matches!(
+        record,
+        Record::Noop
+            | Record::Write { .. }
+            | Record::Zero { .. }
+            | Record::Open { .. }
+            | Record::ForgetEpochs { .. }
+    )
+}
