@@ -478,12 +478,12 @@ fn a_move_that_is_under_way_at_the_loss_is_finished() {
     wait_until("its target knew", || is_on(new));
 
     lose_catalog(&cluster);
-    rebuild(api);
+    api.post("catalog/rebuild", json!({ "expel": ["n2"] })).ok::<Rebuild>();
     // The members may have changed already. Even so, the old copy stays until the volume is whole.
     let mode = || api.get(&format!("nodes/{old}")).ok::<Node>().mode;
     wait_until("it was admitted", || api.get(&format!("nodes/{old}")).body["up"] == true);
     assert_eq!(mode(), NodeMode::Removing);
-    cluster.process("n2").resume().unwrap();
+    crate::rebuilds::join_anew(&cluster, "n2");
     wait_until("the node was removed", || mode() == NodeMode::Removed);
     assert_eq!((is_on(old), is_on(new)), (false, true));
     load.stop().assert_on(disk);

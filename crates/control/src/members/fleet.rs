@@ -248,7 +248,7 @@ impl Fleet {
     /// All that the planner goes by, as it is now.
     pub fn cluster(&self, policy: Policy) -> Cluster {
         let inner = self.inner.lock();
-        let mut nodes: Vec<_> = inner.roster.nodes_in_use().collect();
+        let mut nodes: Vec<_> = inner.roster.nodes_with_replicas().collect();
         nodes.sort_by_key(|node| (node.joined_ms, &node.name));
         let nodes = nodes.into_iter().map(|node| inner.node_state(node)).collect();
         let settled_for = inner.unsettled.elapsed();

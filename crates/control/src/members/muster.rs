@@ -81,9 +81,8 @@ impl Mustered {
         complete: impl Fn(&mut Node),
     ) -> Result<()> {
         let roster = &self.roster;
-        if self.absent.is_empty() {
-            Edition::new(links, roster.clone()).confirm(links).await?;
-        }
+        assert!(self.absent.is_empty(), "a rebuild needs every node");
+        Edition::new(links, roster.clone()).confirm(links).await?;
 
         let old = rewrite.catalog().all::<Node>("").await?;
         let (mut nodes, mut hosts, mut enrolled) = (Vec::new(), Vec::new(), Vec::new());

@@ -137,6 +137,11 @@ impl Roster {
         self.revoked.contains(&Identity::new(Role::Node, &node.name))
     }
 
+    /// Those in use, and those that a rebuild has expelled and whose replicas have yet to be replaced.
+    pub fn nodes_with_replicas(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values().filter(|node| node.mode != NodeMode::Removed || node.has_lost_disk.0)
+    }
+
     /// The nodes that have not been removed.
     pub fn nodes_in_use(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|node| node.mode != NodeMode::Removed)

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use baton_api::NodeMode;
 use baton_proto::Since;
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -28,6 +29,10 @@ pub async fn run(controller: &Controller) {
 async fn strike_off(controller: &Controller, name: &str) -> Result<()> {
     let mut transaction = controller.catalog.transaction();
     let Some(node) = transaction.get::<Node>(name).await? else { return Ok(()) };
+    // The planner looks at an expelled node only until then.
+    if node.mode == NodeMode::Removed && !controller.placed_on(&node).await?.is_empty() {
+        return Ok(());
+    }
     let check = async |stake: &Stake| match controller.catalog.volume(stake.id).await? {
         Some(volume) => controller.targets.describe(&volume).await.map(drop),
         None => Ok(()),

@@ -56,7 +56,8 @@ async fn refresh(controller: &Controller, lacking: &mut HashMap<ShardId, Lacking
     let roster = controller.fleet.roster();
     let since = |shard| controller.fleet.sighting(shard).filter(|it| it.up).map(|it| it.since);
     lacking.retain(|&shard, known| known.since == since(shard));
-    let mut due: Vec<_> = roster.nodes_in_use().flat_map(|node| node.running_shards()).collect();
+    let mut due: Vec<_> =
+        roster.nodes_with_replicas().flat_map(|node| node.running_shards()).collect();
     due.retain(|shard| {
         lacking.get(shard).is_none_or(|known| {
             let may_change = known.since.is_none() || !known.volumes.is_empty();

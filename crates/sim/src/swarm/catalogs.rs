@@ -22,9 +22,8 @@ impl CatalogActs {
     /// A rebuild that is only judged changes nothing, so every run has those.
     pub fn maybe_act(&mut self, world: &mut World, longest: Duration) -> Verdict {
         let dice = &mut self.dice;
-        let down = Vec::from_iter(world.node_pids().filter(|&node| world.shard(node).is_none()));
         let some = Vec::from_iter(world.node_pids().filter(|_| dice.percent(40)));
-        for expelled in [down, some] {
+        for expelled in [world.nodes_down(), some] {
             world.try_rebuild(&expelled)?;
         }
         if dice.percent(self.percent) {

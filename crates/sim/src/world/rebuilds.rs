@@ -24,21 +24,28 @@ impl World {
                 self.judge_rebuilt_volume(id, &contents, faulty.is_empty())?;
             }
         }
-        for id in &catalog.deleted {
+        self.judge_deletions(&contents).map(|()| Some(contents))
+    }
+
+    /// Called just as a deletion is confirmed, when no copy has yet been erased.
+    pub(super) fn judge_new_deletion(&self) -> Verdict {
+        self.survey_nodes(&self.nodes_down()).map_or(Ok(()), |it| self.judge_deletions(&it))
+    }
+
+    pub fn nodes_down(&self) -> Vec<Pid> {
+        self.node_pids().filter(|&node| self.shard(node).is_none()).collect()
+    }
+
+    /// A deletion can be lost as a write can: with a disk that had it, and one more fault.
+    fn judge_deletions(&self, contents: &Contents) -> Verdict {
+        for id in &self.controller.catalog().deleted {
             let Some(found) = contents.volumes.get(id) else { continue };
             let is_back = !found.state.labels.is_deleted && found.standing != Standing::Ended;
-            let is_excused =
-                found.state.members.iter().any(|member| {
-                    self.harmed_nodes().any(|node| node == member.shard.node.0 as Pid)
-                });
-            require!(
-                WholeRebuilds,
-                !is_back || is_excused,
-                "{id} is back, as {:?}",
-                found.standing
-            );
+            let mut nodes = found.state.members.iter().map(|member| member.shard.node.0 as Pid);
+            let is_excused = nodes.any(|node| self.harmed_nodes().any(|harmed| harmed == node));
+            require!(WholeRebuilds, !is_back || is_excused, "{id} is back: {:?}", found.standing);
         }
-        Ok(Some(contents))
+        Ok(())
     }
 
     /// The controller dies, and goes on from the moves and marks that a rebuild finds.
