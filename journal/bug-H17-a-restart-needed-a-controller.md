@@ -1,7 +1,8 @@
 # H17: a node that restarted while another was down waited for a controller
 
-Partly fixed. A node that missed the rebuild, and has lost the drive with a shard's log, still needs an operator's word for its write-off.
-The outside check met that again, as H37. With reboots, the node counts as away, and its volumes' I/O is held meanwhile.
+## Status
+
+Fixed by [whole rebuilds](whole-rebuilds.md).
 
 ## How it showed
 

@@ -1,4 +1,8 @@
-# H61: a rebuild waits for a volume that waits for the catalog (open)
+# H61: a rebuild waits for a volume that waits for the catalog
+
+## Status
+
+Fixed by [whole rebuilds](whole-rebuilds.md).
 
 ## How it showed
 

@@ -1,5 +1,9 @@
 # H73: a complete rebuild was condemned again and again
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester of [L58's fix](bug-L58-the-witness-is-away-for-the-rebuild.md), which had caused it, accepted a rebuild without the node of a missed salvage, removed that node, and rebuilt again. Each sweep then found the catalog old.

@@ -1,5 +1,9 @@
 # L12: drives that hung through a rebuild were written off
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 The catalog was rebuilt while the drives of a volume's three nodes hung. They were restarted, each with a drive late, and all three write-offs were approved. If the drives just recovered, the catalog stayed current without the volume.

@@ -1,5 +1,9 @@
 # L36: a rebuild from a backup erased a deleted volume's snapshots
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A deleted volume was kept for its snapshot. The catalog was backed up, and then the replicas moved. The backup was restored and rebuilt while their new nodes were down.

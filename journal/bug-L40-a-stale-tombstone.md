@@ -1,5 +1,9 @@
 # L40: a stale tombstone erased a volume that was in use
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 Only one node heard of a deletion. The catalog was lost, and rebuilt while that node was down, so the volume came back (W17). A VM then wrote to it.

@@ -1,5 +1,9 @@
 # L44: a node's partial list of its volumes got its last copy written off
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester found it, in a mend of [H17](bug-H17-a-restart-needed-a-controller.md). A node that had missed a rebuild started with empty folders in its drives' places. That undid L39's fix.

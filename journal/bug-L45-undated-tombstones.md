@@ -1,5 +1,9 @@
 # L45: a stale tombstone still erased a volume that was in use
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester found it, trying to break the fix of [L40](bug-L40-a-stale-tombstone.md). Only n3 heard of a deletion, a rebuild brought the volume back, and a VM wrote to it.

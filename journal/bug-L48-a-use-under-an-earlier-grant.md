@@ -1,5 +1,9 @@
 # L48: a stale tombstone erased what was in use under a grant from before it
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A host was away while its volume was detached and deleted, and only one node heard of that. A rebuild brought back the volume and its attachment, and the guest went on writing. The next rebuild erased it. So it did an exported snapshot.

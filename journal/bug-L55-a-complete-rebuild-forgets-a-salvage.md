@@ -1,5 +1,9 @@
 # L55: a rebuild that passed for complete forgot a salvage
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester salvaged a volume on one node, attached it again, and lost that node with the catalog. The two old replicas returned, and `catalog rebuild` needed no flag. It closed the running VM's export, and a new attachment read the old data.

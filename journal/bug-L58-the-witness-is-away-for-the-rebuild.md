@@ -1,5 +1,9 @@
 # L58: a rebuild forgot a salvage, if the VM's host was away for it
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester of [L55's fix](bug-L55-a-complete-rebuild-forgets-a-salvage.md) cut the host off during the rebuild. On its return its export was closed, and a new attachment read the data from before the salvage.

@@ -1,5 +1,9 @@
 # W1: an incomplete rebuild took disks from running VMs, and a migration split them
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A VM's second disk was on absent nodes. After `--accept-incomplete` its host was sent an export without that disk, and closed it. A migration then moved only the first.

@@ -1,5 +1,9 @@
 # W6: a rebuild gave a live volume's name away, and dropped its attachment
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 Two volumes had one name. The rebuild renamed the one in use, called it probably deleted, and closed its VM's disk. A volume that had once been renamed lost its VM at every later rebuild.

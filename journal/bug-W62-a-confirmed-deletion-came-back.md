@@ -1,5 +1,9 @@
 # W62: a deletion that got 204 came back
 
+## Status
+
+Fixed by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester found three ways, trying to break the fixes of [W17](bug-W17-rebuild-answers.md) and [L45](bug-L45-undated-tombstones.md).

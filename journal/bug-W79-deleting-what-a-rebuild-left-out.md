@@ -1,4 +1,8 @@
-# W79: the deletion of something that a rebuild had left out got 204, and it came back (open)
+# W79: the deletion of something that a rebuild had left out got 204, and it came back
+
+## Status
+
+Fixed by [whole rebuilds](whole-rebuilds.md).
 
 ## How it showed
 

@@ -1,5 +1,9 @@
 # W80: a node's removal hid a salvage that a rebuild had missed
 
+## Status
+
+Its fix is replaced by [whole rebuilds](whole-rebuilds.md).
+
 ## How it showed
 
 A tester of the first fix of [H73](bug-H73-a-rebuild-that-is-never-enough.md), which had caused it, removed the absent node before the VM's host returned. Its export was then closed, and the old data was served, as in L58.

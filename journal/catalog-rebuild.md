@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It replaces turning away the members that an empty catalog did not know, and the warning against restoring a backup.
+Current for labels and marks. [Whole rebuilds](whole-rebuilds.md) replace its incomplete rebuilds and its rule for deletions. It replaces turning away the members that an empty catalog did not know, and the warning against restoring a backup.
 
 ## Problem
 

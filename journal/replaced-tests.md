@@ -928,3 +928,29 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- |
 | Those that use `Api::begin`; the moves in `power_loss_elsewhere.rs`, `upgrade.rs` and `guest/hypervisor.sh`; `the_first_write_takes_the_disks_that_have_yet_to_arrive`; the second try in `a_rollback_shuts_the_destination_out_…`; `whatever_the_race_and_wherever_the_controller_dies_…` | They say `hold_writes: false`, which was the default. The last also has a twin with the hold. | |
 | `a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy` | It was expected to fail, and demanded that the stale write be refused at once. That write must now wait, be named in the status, be refused at the rollback, and leave its block unwritten. | |
+
+## Whole rebuilds
+
+`partial_rebuilds.rs` is now `rebuilds.rs`.
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `an_incomplete_rebuild_takes_no_disk_from_a_running_vm`<br>`a_vm_does_not_move_without_the_disk_that_an_incomplete_rebuild_missed`<br>`a_vm_that_an_incomplete_rebuild_knows_in_part_begins_no_migration_but_its_neighbour_does` | They rebuilt without a disk's nodes. | `a_vm_keeps_a_disk_whose_nodes_are_away_and_moves_with_it_afterwards`: that is refused, the write is held, and the VM later moves with both disks. | |
+| `a_volume_in_use_keeps_its_name_and_its_vm_when_an_incomplete_catalog_gave_the_name_out`<br>`a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next`<br>`a_rebuild_that_misses_a_volume_in_one_absent_rack_is_not_called_complete`<br>`a_rebuild_from_a_backup_keeps_the_snapshot_of_a_deleted_volume_that_has_moved_out_of_reach`<br>`the_deletion_of_a_volume_that_a_rebuild_has_left_out_is_not_confirmed` | They rebuilt without any of a volume's nodes. The last was marked as W79. | `a_rebuild_waits_for_every_node_and_confirms_no_deletion_meanwhile`. Namesakes: `of_two_with_one_name_the_earlier_is_renamed_and_kept`. | |
+| `nodes_whose_drives_hung_through_a_rebuild_make_the_catalog_old_when_they_answer_again`<br>`nothing_is_written_off_unasked_on_nodes_whose_drives_hung_through_a_rebuild` | They rebuilt while drives hung. | `nodes_whose_drives_hang_count_as_absent`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. | |
+| `a_rebuild_is_complete_once_a_lost_volume_is_deleted_and_its_nodes_are_revoked`<br>`a_deletion_is_confirmed_by_a_second_rack_or_once_the_lost_nodes_are_revoked`<br>`a_deletion_that_an_earlier_use_could_outweigh_is_confirmed_once_the_lost_nodes_are_revoked` | They had a deletion confirmed without its log, before its nodes were revoked. | `a_volume_whose_nodes_are_revoked_can_be_detached_and_deleted`. | |
+| `a_new_snapshot_is_not_answered_with_a_deleted_one_that_a_forced_rebuild_brought_back`<br>`a_deletion_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild`<br>`a_stale_tombstone_erases_no_snapshot_that_came_back_and_is_exported`<br>`a_volume_that_came_back_and_was_used_stays_deleted_the_second_time`<br>`a_backups_deletion_erases_no_volume_that_is_in_use_out_of_an_incomplete_rebuilds_sight`<br>`a_deletion_erases_no_volume_in_use_whose_nodes_answered_a_rebuild_from_empty_folders`<br>`no_stale_deletion_erases_a_snapshot_that_came_back_and_has_been_used_in_any_way`<br>`no_stale_deletion_erases_what_is_in_use_under_a_grant_from_before_it`<br>`a_repeated_deletion_is_not_confirmed_by_a_catalog_that_was_rebuilt_from_one_node`<br>`a_snapshot_that_came_back_and_was_cloned_loses_no_disk_in_a_rebuild_that_misses_the_cloned_one` | They needed a deletion that only the catalog or a tombstone had. | `no_kind_of_deletion_is_confirmed_or_done_until_the_volumes_log_has_it`: such a call leaves nothing that erases, through a loss and a restore, and a confirmed one outlasts an expulsion. | |
+| `a_volume_that_came_back_heals_on_the_node_that_had_deleted_it_and_is_not_erased_later`<br>`a_stale_tombstone_erases_nothing_though_its_node_has_heard_of_the_later_era`<br>`a_stale_tombstone_is_cleared_though_its_node_answered_the_rebuild_from_an_empty_folder`<br>`a_rebuild_erases_no_volume_in_use_on_a_tombstone_that_the_one_before_had_missed` | Likewise. Only version 18 can leave such tombstones. | `volumes_that_the_last_release_brought_back_heal_and_outlast_their_tombstones`, from its real binary, and `a_tombstone_of_version_18_counts_unless…`. | |
+| `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node`<br>`a_deletion_after_an_incomplete_rebuild_counts_when_its_nodes_return`<br>`a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it`<br>`a_deletion_counts_against_a_use_after_an_earlier_rebuild_that_shares_no_node` | They needed two rebuilds from different nodes. The last was marked as W62. | `a_backup_is_not_rebuilt_without_the_nodes_that_have_gone_on`. | |
+| `a_deletion_outlasts_the_removal_of_all_nodes_that_heard_of_it`<br>`a_deletion_outlasts_a_lost_catalog_and_then_the_removal_of_all_nodes_that_heard_of_it` | A removed node is now expelled, and no rebuild reads it. The second was marked as W62. | `deletions_outlast_a_lost_catalog_and_the_removal_of_all_nodes_that_heard_of_them`, whose stale node is still a member. | |
+| `a_rebuild_from_a_backup_erases_no_snapshot_on_the_word_of_replicas_from_before_a_salvage`<br>`a_rebuild_of_an_empty_catalog_serves_no_history_that_some_node_knows_to_be_over`<br>`a_rebuild_of_an_empty_catalog_serves_no_history_that_only_absent_nodes_know_to_be_over`<br>`a_rebuild_is_incomplete_if_only_a_host_shows_that_an_absent_node_has_a_later_history`<br>`a_node_that_brings_a_salvage_back_calls_for_another_rebuild`<br>`a_host_that_returns_with_a_later_attachment_keeps_it_and_calls_for_another_rebuild`<br>`a_snapshots_export_that_its_host_has_yet_to_close_makes_no_rebuild_incomplete`<br>`a_salvage_after_a_rebuild_outranks_one_that_the_rebuild_has_missed`<br>`a_rebuild_that_a_later_attachment_would_condemn_is_not_called_complete`<br>`a_host_that_returns_with_a_later_attachment_is_heeded_though_the_absent_node_is_removed` | They rebuilt without the nodes that knew of a salvage, or used exports as its witnesses. The third was marked as L37. | Such a rebuild is refused. `a_volume_that_a_salvage_has_replaced_gets_neither…`, `a_majority_from_before_a_salvage_of_version_18_confirms_nothing`, and `salvage::a_rebuilt_catalog_…`. | |
+| `deletions_that_their_own_nodes_missed_outlast_the_catalog` | It expected 204 with all of a volume's nodes down. | `deletions_wait_for_their_own_nodes_and_then_outlast_the_catalog`: 503 first, and the same lists at the end. | |
+| `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | The refusal has other words. | Only those have changed. | |
+| `a_salvage_after_a_rebuild_lists_the_snapshots_of_its_copy_but_for_those_deleted_since` | It needed an incomplete rebuild that missed snapshots. | `disks_that_return_with_later_facts_than_the_rebuild_saw_call_for_another`. | |
+| `members_that_are_away_from_a_rebuild_fit_in_when_they_return`<br>`a_rebuilt_catalog_is_a_witness_against_an_old_disk_and_shuts_out_the_revoked` | n3 was away for the rebuild. | It is back for it. The first is now `hosts_that_are_away…`. The checks are the same. | |
+| `a_rebuild_without_a_majority_must_be_accepted_and_is_made_whole_when_the_nodes_return` | It accepted an incomplete one. | `…is_refused_and_is_whole_when_the_nodes_return`, without that step. | |
+| `a_move_that_is_under_way_at_the_loss_is_finished`<br>`a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits` | A node was away for the rebuild. | It is expelled. In the first it then joins anew, where it was resumed. | |
+| `a_rebuild_that_all_have_answered_does_not_ask_for_absent_nodes` | It checked the words of H61's refusal. | H61's own test, without its mark. Two other tests only lose `--accept-incomplete`. | |
+| `a_leftover_that_is_its_volumes_last_copy_is_not_written_off`<br>`a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_backup` | They undrained a removed node. | The leftover comes from a repair after the grace time. In the second, the node joins anew. | |
+| `a_last_copy_is_not_written_off_on_a_node_that_missed_a_rebuild_and_has_been_up_since`<br>`…and_has_no_drive_mounted`<br>`…that_was_removed_before_a_rebuild` | No node can miss a rebuild, and a removed one can't ask for a write-off. | `…that_has_shown_it_to_a_rebuild`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. The third demands that the node stay unready. | |
+| Fifteen tests of `plan::rebuild` | They were of blind spots, votes on the roster, ranks by use, and salvages that no copy showed. | Eleven tests of attendance, standing and names. The roster has its own. | |
