@@ -19,7 +19,7 @@ use baton_proto::{Generation, Label, Party, Record, ShardId, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
-use crate::catalog::rows::{Unfinished, Volume, VolumeName, Work};
+use crate::catalog::rows::{Unconfirmed, Unfinished, Volume, VolumeName, Work};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Targets};
@@ -52,8 +52,18 @@ impl Deletions<'_> {
 
     /// What a call must finish that finds nothing to delete, since it may be a repeat.
     pub async fn unfinished(&self, kind: &str, name: &str) -> Result<Vec<Unfinished>> {
-        v18::check_nothing_is_left_out(*self).await?;
+        self.check_absence_is_sure().await?;
         Ok(self.catalog.all(&Work::Deletion.on(&format!("{kind}/{name}/")).key()).await?)
+    }
+
+    /// Comes before a call is confirmed because there is nothing to delete. A rebuild may have read that
+    /// deletion at the end of a log, where it may yet be dropped.
+    pub async fn check_absence_is_sure(&self) -> Result<()> {
+        v18::check_nothing_is_left_out(*self).await?;
+        let rows = self.catalog.page::<Unconfirmed>(Unconfirmed::prefix(true), None, 1).await?;
+        let Some(row) = rows.first() else { return Ok(()) };
+        let volume = self.catalog.volume(row.id).await?;
+        Err(Failure::NoTarget(volume.map_or_else(|| row.id.to_string(), |it| it.name)))
     }
 
     pub async fn strike_off(&self, work: &Unfinished) -> Result<()> {

@@ -483,7 +483,7 @@ fn a_move_that_is_under_way_at_the_loss_is_finished() {
     let mode = || api.get(&format!("nodes/{old}")).ok::<Node>().mode;
     wait_until("it was admitted", || api.get(&format!("nodes/{old}")).body["up"] == true);
     assert_eq!(mode(), NodeMode::Removing);
-    crate::rebuilds::join_anew(&cluster, "n2");
+    crate::roster::join_anew(&cluster, "n2");
     wait_until("the node was removed", || mode() == NodeMode::Removed);
     assert_eq!((is_on(old), is_on(new)), (false, true));
     load.stop().assert_on(disk);

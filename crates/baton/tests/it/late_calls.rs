@@ -418,7 +418,7 @@ fn a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_b
 
     // The rebuild has recovered the first removal too.
     api.post(&format!("nodes/{old}/undrain"), Value::Null).refused(409, "expelled");
-    crate::rebuilds::join_anew(&cluster, old);
+    crate::roster::join_anew(&cluster, old);
     cluster.baton(&format!("node remove {new} --timeout 60")).ok();
     assert_eq!((is_on(old), is_on(new)), (true, false));
 }

@@ -552,14 +552,3 @@ fn disks_that_return_with_later_facts_than_the_rebuild_saw_call_for_another() {
     swap();
     assert_eq!((report.snapshots, rebuild(api, &[]).snapshots), (0, 1));
 }
-
-pub fn join_anew(cluster: &TestCluster, name: &str) {
-    _ = cluster.process(name).kill();
-    crate::replaced_machines::join_again_in_place(cluster, name);
-    cluster.process(name).empty_data().unwrap();
-    cluster.revive(name);
-    wait_until("it was back", || {
-        let node = cluster.api.get(&format!("nodes/{name}")).ok::<Node>();
-        node.up && node.mode == NodeMode::Active
-    });
-}

@@ -66,7 +66,7 @@ impl Controller {
     pub async fn detach(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
-            return Ok(());
+            return self.deletions().check_absence_is_sure().await;
         };
         self.check_not_migrating(&attachment).await?;
         check_meant(intent, &attachment)?;

@@ -79,7 +79,7 @@ tables! {
     Presence: "controllers", |row| row.controller.clone();
     Leader: "leader", |_| String::new();
     Era: "era", |_| String::new();
-    Unconfirmed: "unconfirmed", |row| row.id.to_string();
+    Unconfirmed: "unconfirmed", |row| format!("{}{}", Unconfirmed::prefix(row.up_to.is_some()), row.id);
     Rebuilt: "rebuilt", |_| String::new();
     Format: "format", |_| String::new();
 }
@@ -812,6 +812,12 @@ pub struct Unconfirmed {
     pub id: VolumeId,
     /// The catalog is right if this entry was committed. `None` if too few logs were left to tell.
     pub up_to: Option<baton_proto::Stamp>,
+}
+
+impl Unconfirmed {
+    pub fn prefix(has_entry: bool) -> &'static str {
+        if has_entry { "logged/" } else { "stranded/" }
+    }
 }
 
 /// The last rebuild. Only one of version 18 goes without any node, or brings a volume back.

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 
 use crate::catalog::Row;
-use crate::catalog::rows::Unconfirmed;
+use crate::catalog::rows::{Deed, Unconfirmed};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -27,7 +27,9 @@ pub async fn confirm_volumes(controller: &Controller) {
 async fn confirm(controller: &Controller, key: String) -> Result<()> {
     let mut transaction = controller.catalog.transaction();
     let Some(row) = transaction.get::<Unconfirmed>(&key).await? else { return Ok(()) };
-    if let Some(volume) = controller.catalog.volume(row.id).await? {
+    // An operator who salvages a volume gives up what its best copy lacks.
+    let volume = controller.catalog.volume(row.id).await?;
+    if let Some(volume) = volume.filter(|it| !matches!(it.last_deed, Some(Deed::Salvage(..)))) {
         let state = controller.targets.describe(&volume).await?.description.state;
         if row.up_to.is_none_or(|entry| state.epoch_at(entry.index) != Some(entry.epoch)) {
             // Unless it has been rebuilt again meanwhile.

@@ -66,6 +66,7 @@ impl Exports<'_> {
 
     /// Needs no answer from the host: once the pins have ended, it can read nothing.
     pub async fn close(&self, name: &str, host: &str, intent: &Intent) -> Result<()> {
+        let mut has_closed_any = false;
         loop {
             let mut transaction = self.0.catalog.transaction();
             let snapshot = transaction.get::<Snapshot>(name).await?;
@@ -78,7 +79,14 @@ impl Exports<'_> {
                 let named = intent.named().generation;
                 export.host == host && named.is_none_or(|it| it == export.generation.0)
             };
-            let Some(index) = snapshot.exports.iter().position(is_meant) else { return Ok(()) };
+            let Some(index) = snapshot.exports.iter().position(is_meant) else {
+                return if has_closed_any {
+                    Ok(())
+                } else {
+                    self.0.deletions.check_absence_is_sure().await
+                };
+            };
+            has_closed_any = true;
             // The logs come first, so that a repeat finds the export until they all have this.
             let unpin = Record::Unpin(snapshot.exports[index].generation);
             let volumes = self.0.volumes_of(&snapshot).await?;

@@ -87,6 +87,7 @@ pub(super) fn gather(
         let is_attached = match sockets.exports(part.holder, id) {
             _ if volume.standing.is_sure() && !volume.is_salvaged => true,
             Some(is_exported) => is_exported,
+            None if volume.is_salvaged => volume.standing == Standing::Served,
             None => volume.standing != Standing::Ended,
         };
         if is_attached {
