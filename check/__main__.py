@@ -68,6 +68,7 @@ def enter_namespace():
     """Starts again in namespaces of its own, where filters and mounts can touch nothing else."""
     if IN_NAMESPACE not in os.environ:
         os.environ[IN_NAMESPACE] = "1"
+        os.environ["LIBVIRT_DEFAULT_URI"] = "qemu:///system?socket=/nonexistent"  # For the agents.
         os.environ["PATH"] += ":/usr/sbin:/sbin"
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)

@@ -70,6 +70,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
+- [Asking libvirt](asking-libvirt.md): how an agent learns that a guest has left, and how long that pauses its writes.
+- [Clients that leave](clients-that-leave.md): their last writes go first, unless those are held.
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.

@@ -1,5 +1,7 @@
 # T31: over a slow ssh, a guest's writes waited for the whole of post-copy
 
+**Status:** replaced by [asking libvirt](asking-libvirt.md).
+
 ## How it showed
 
 A tester made each connection to libvirt take 2.2 s. The guest's writes waited for 33 s.

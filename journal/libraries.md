@@ -12,6 +12,7 @@ run in the simulator, so nothing that they use may start a thread or read a cloc
 | Connections, certificates, metrics ports | `mio`, `rustls`, `ring`, `rcgen`, `httparse` | [connections](connections.md) |
 | The store | `io-uring`, `crossbeam-channel`, `postcard`, `roaring`, `lru`, `proptest` | [pure-log](pure-log.md) |
 | The host agent | `slab`, `uzers` | [host-process](host-process.md) |
+| Asking libvirt | `roxmltree`, `url` | [asking-libvirt](asking-libvirt.md) |
 | The catalog and the API | `redb`, `prost`, `reqwest`, `axum`, `axum-server`, `utoipa`, `subtle` | [catalog](catalog.md) |
 | The command line | `clap`, `clap_complete`, `comfy-table`, `indicatif`, `jiff`, `parse-size` | [operating](operating.md) |
 | Processes and memory | `rustix`, `procfs`, `signal-hook`, `mimalloc` | [local-cluster](local-cluster.md) |

@@ -954,3 +954,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | `a_leftover_that_is_its_volumes_last_copy_is_not_written_off`<br>`a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_backup` | They undrained a removed node. | The leftover comes from a repair after the grace time. In the second, the node joins anew. | |
 | `a_last_copy_is_not_written_off_on_a_node_that_missed_a_rebuild_and_has_been_up_since`<br>`…and_has_no_drive_mounted`<br>`…that_was_removed_before_a_rebuild` | No node can miss a rebuild, and a removed one can't ask for a write-off. | `…that_has_shown_it_to_a_rebuild`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. The third demands that the node stay unready. | |
 | Fifteen tests of `plan::rebuild` | They were of blind spots, votes on the roster, ranks by use, and salvages that no copy showed. | Eleven tests of attendance, standing and names. The roster has its own. | |
+## Held writes, at the host
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| Five of `Migrations` in `test_cinder.py` | A busy VM wrote at its destination with no word from libvirt, which is now held. | A stand-in for libvirt reports the migration once the source has paused. Their assertions are the same. | |
+| `a_guest_that_might_have_gone_by_post_copy_writes_with_no_controller` | It was T29's known bug. | The source's agent can find its libvirt. Times and assertions are the same. | |
+| The benchmark and the independent check | Every move relied on writes not being held. | Most say `hold_writes: false`, and are judged as before. For held moves the check demands that no write passes the hold, and excuses the wait for `switch`, or for an idle VM's source. The benchmark excuses nothing new. | |

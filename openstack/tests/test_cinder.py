@@ -6,6 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.cloud import CAPACITY_GIB, Cloud, Refused, wait_until
+from tests.libvirt import DESTROYED, MIGRATED
 from tests.load import Disk, count_on, writes
 
 GIB = 1 << 30
@@ -139,6 +140,10 @@ class Migrations(unittest.TestCase):
     def pause(self):
         return [disk.pause() for disk in self.disks]
 
+    def leave(self) -> None:
+        self.pause()
+        cloud.libvirt.end([it.uri for it in self.source], MIGRATED)
+
     def resume(self, attachments):
         for disk, attachment in zip(self.disks, attachments, strict=True):
             disk.run(attachment.uri)
@@ -152,7 +157,7 @@ class Migrations(unittest.TestCase):
 
     def test_the_first_write_to_one_disk_fences_the_source_from_all(self):
         destination = self.arrive("h2")
-        self.pause()
+        self.leave()
         self.assertTrue(writes(destination[1].uri))
         self.assertFalse(any(writes(it.uri) for it in self.source))
         self.resume(destination)
@@ -162,7 +167,7 @@ class Migrations(unittest.TestCase):
 
     def test_a_write_may_come_before_the_other_disks_arrive(self):
         destination = self.arrive("h2", self.volumes[:1])
-        self.pause()
+        self.leave()
         self.assertTrue(writes(destination[0].uri))
         self.assertFalse(any(writes(it.uri) for it in self.source))
         destination += self.arrive("h2", self.volumes[1:])
@@ -191,9 +196,30 @@ class Migrations(unittest.TestCase):
                 attachment.delete()
         self.assert_settled_on("h1", self.source)
 
+    def test_a_vm_that_runs_at_both_ends_loses_nothing(self) -> None:
+        destination = self.arrive("h2")
+        self.disks[2].wait_for_writes()
+        with ThreadPoolExecutor() as threads:
+            stale = threads.submit(writes, destination[1].uri, 0)
+            self.assertRaises(TimeoutError, stale.result, 2)
+            for attachment in destination:
+                attachment.delete()
+            self.assertFalse(stale.result())
+        self.assert_settled_on("h1", self.source)
+
+    def test_a_source_that_went_on_and_then_ended_is_not_taken_for_one_that_moved(self) -> None:
+        volume, vm = cloud.volume(), str(uuid.uuid4())
+        source = cloud.attach(volume, "h1", vm)
+        cloud.attach_destination(volume, "h2", vm)
+        self.assertTrue(writes(source.uri))
+        cloud.libvirt.end([source.uri], DESTROYED)
+        self.assertRaises(Refused, source.delete)
+        self.assertEqual(in_baton(volume)["owner"], "h1")
+        self.assert_settled_on("h1", self.source)
+
     def test_after_a_rollback_that_came_too_late_the_source_needs_new_attachments(self):
         destination = self.arrive("h2")
-        self.pause()
+        self.leave()
         self.resume(destination)
         self.pause()
         for attachment in destination:
@@ -210,7 +236,7 @@ class Migrations(unittest.TestCase):
         leftover = leave_behind(self.volumes[2], self.vm, "h3")
         destination = self.arrive("h2")
         self.assertFalse(writes(leftover))
-        self.pause()
+        self.leave()
         self.resume(destination)
         for attachment in self.source:
             attachment.delete()
@@ -251,7 +277,7 @@ class Migrations(unittest.TestCase):
         cloud.kill("c1")
         with ThreadPoolExecutor() as threads:
             rest = threads.submit(self.arrive, "h2", self.volumes[1:])
-            self.pause()
+            self.leave()
             cloud.revive("c1")
             destination += rest.result()
         self.resume(destination)

@@ -2,8 +2,8 @@
 //!
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
 //! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
-//! most of the time: one does all that touches a file (`archive`), one serves metrics, and one may
-//! look after the kernel's block devices (`devices`).
+//! most of the time: one does all that touches a file (`archive`), one serves metrics, one talks to
+//! `libvirt`, and one may look after the kernel's block devices (`devices`).
 
 mod archive;
 mod client;
@@ -12,6 +12,7 @@ mod devices;
 mod exports;
 mod frontend;
 mod latency;
+mod libvirt;
 mod metrics;
 mod monitor;
 pub mod nbd;

@@ -42,6 +42,7 @@ pub struct Metrics {
     window_bytes: Gauge,
     attachments: Gauge,
     clients: Gauge,
+    pub libvirt_connected: Gauge,
 }
 
 impl Metrics {
@@ -69,17 +70,28 @@ impl Metrics {
             registry.register(name, help, counter.clone());
             counter
         });
-        let [window_bytes, attachments, clients] = [
+        let [window_bytes, attachments, clients, libvirt_connected] = [
             ("window_bytes", "What is held for requests that have no answer yet"),
             ("attachments", "Attachments and snapshots exported"),
             ("clients", "NBD connections"),
+            ("libvirt_connected", "Whether libvirt can be asked if a guest has left"),
         ]
         .map(|(name, help)| {
             let gauge = Gauge::default();
             registry.register(name, help, gauge.clone());
             gauge
         });
-        Self { reads, writes, zeros, errors, tallies, window_bytes, attachments, clients }
+        Self {
+            reads,
+            writes,
+            zeros,
+            errors,
+            tallies,
+            window_bytes,
+            attachments,
+            clients,
+            libvirt_connected,
+        }
     }
 
     pub fn observe(&self, request: &Request, error: Option<Errno>, latency: Duration) {

@@ -8,15 +8,16 @@ use std::time::Duration;
 use baton_core::agent::{self, Agent};
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, NEVER, Place, Poller};
-use baton_proto::admin::AdminMessage;
+use baton_proto::admin::{AdminMessage, Command, Done, Whereabouts};
 use baton_proto::{HostId, Link, Message, Party, Time};
 use mio::{Events, Token, Waker};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::archive::Archive;
 use crate::devices::Devices;
-use crate::exports::Exports;
+use crate::exports::{Caller, Exports};
 use crate::frontend::Frontend;
+use crate::libvirt::{self, Libvirt, News};
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::sockets::Sockets;
@@ -27,6 +28,15 @@ const WAKER: Token = Token(0);
 const EVENTS_PER_TURN: usize = 256;
 /// How often the list of nodes is brought up to date while the agent searches for a volume.
 const CENSUS_INTERVAL: Duration = Duration::from_millis(150);
+/// How long a controller's question waits for libvirt.
+const LIBVIRT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Who wants to know where a guest is.
+#[derive(Clone, Copy, PartialEq)]
+enum Asker {
+    Agent(agent::Question),
+    Controller(Caller),
+}
 
 pub struct Server {
     poll: Poller,
@@ -35,6 +45,7 @@ pub struct Server {
     agent: Agent,
     frontend: Frontend,
     exports: Exports,
+    libvirt: Libvirt<Asker>,
     metrics: Metrics,
     monitor: Monitor,
     census_at: Time,
@@ -76,6 +87,10 @@ impl Server {
         let devices = config.devices.then(|| Devices::start(sockets.clone(), wake.clone()));
         let devices = devices.transpose().map_err(Error::Devices)?;
 
+        let addresses = libvirt::addresses(|key| std::env::var(key).ok());
+        let is_connected = metrics.libvirt_connected.clone();
+        let libvirt = Libvirt::start(addresses, sockets.clone(), is_connected, wake.clone())?;
+
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         let path = config.data.join("exports");
         let exports = Archive::open(&path, sockets, directory.clone(), wake.clone())
@@ -101,6 +116,7 @@ impl Server {
             agent,
             frontend,
             exports,
+            libvirt,
             metrics,
             monitor,
             census_at,
@@ -121,6 +137,7 @@ impl Server {
         }
         self.frontend.receive(now, &mut self.agent);
         self.agent.set_version(self.version.spoken());
+        self.hear_libvirt(now);
         self.agent.set_informed(self.endpoint.is_informed());
         if self.agent.is_searching() && self.census_at <= now {
             self.census_at = now + CENSUS_INTERVAL;
@@ -130,8 +147,18 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
-                agent::Event::HoldLifted(generation) => self.agent.release(now, generation),
-                agent::Event::AskHypervisor { .. } | agent::Event::HeldLong(_) => {}
+                agent::Event::HoldLifted(generation) => {
+                    self.frontend.release(now, generation, &mut self.agent)
+                }
+                agent::Event::AskHypervisor { generation, question } => {
+                    self.libvirt.ask(Asker::Agent(question), generation, None)
+                }
+                agent::Event::HeldLong(generation) => warn!(
+                    %generation,
+                    attachment = self.agent.exported(generation).map(|it| it.attachment),
+                    "writes are held, since the source has not let go: if the guest is to run here, \
+                     use `baton migration switch` or `finish`, and otherwise `abort`"
+                ),
                 agent::Event::Marked { id } => self.exports.note_marked(id),
                 agent::Event::ExportChanged(generation) => {
                     self.exports.note_changed(generation, &self.agent)
@@ -144,12 +171,28 @@ impl Server {
         Ok(())
     }
 
+    fn hear_libvirt(&mut self, now: Time) {
+        while let Some(news) = self.libvirt.poll_news(now, |it| self.frontend.written_at(it)) {
+            match news {
+                News::Prompt(generation) => self.agent.prompt(now, generation),
+                News::Answer(Asker::Agent(question), whereabouts) => {
+                    self.agent.handle_answer(now, question, whereabouts == Whereabouts::Left);
+                }
+                News::Answer(Asker::Controller((controller, tag)), whereabouts) => {
+                    let result = Ok(Done::Whereabouts(whereabouts));
+                    self.endpoint
+                        .send(controller, Message::Admin(AdminMessage::Done { tag, result }));
+                }
+            }
+        }
+    }
+
     fn wait(&mut self) -> io::Result<()> {
         let deadline = match self.frontend.can_receive(&self.agent) {
             true => Time(0),
             false => self.endpoint.poll_timeout().min(self.agent.poll_timeout().unwrap_or(NEVER)),
         };
-        let deadline = deadline.min(self.frontend.poll_timeout());
+        let deadline = deadline.min(self.frontend.poll_timeout()).min(self.libvirt.poll_timeout());
         // After a pause, news of clients that have gone must come before their input is read.
         self.poll.wait(&mut self.events, deadline)?;
         for event in &self.events {
@@ -177,6 +220,13 @@ impl Server {
             Event::Link(party, link) => self.agent.handle_link(now, party, link),
             Event::Sample(..) => {}
             Event::Message(controller @ Party::Control(_), message) => match message {
+                Message::Admin(AdminMessage::Command {
+                    tag,
+                    command: Command::Whereabouts { generation },
+                }) => {
+                    let asker = Asker::Controller((controller, tag));
+                    self.libvirt.ask(asker, generation, Some(now + LIBVIRT_PATIENCE));
+                }
                 Message::Admin(AdminMessage::Command { tag, command }) => {
                     let (agent, frontend) = (&mut self.agent, &mut self.frontend);
                     self.exports.handle_command(now, (controller, tag), command, agent, frontend);

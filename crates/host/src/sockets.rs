@@ -47,6 +47,25 @@ impl Sockets {
         self.folder.join("devices")
     }
 
+    /// The link to one volume's block device.
+    pub fn link(&self, generation: Generation, volume: &str) -> PathBuf {
+        self.links().join(format!("{generation}.{volume}"))
+    }
+
+    /// The generation whose socket or link this is, by whatever path its folder is reached.
+    pub fn generation_at(&self, path: &Path) -> Option<Generation> {
+        let name = path.file_name()?.to_str()?;
+        let (number, volume) = name.strip_prefix('g')?.split_once('.')?;
+        let generation = Generation(number.parse().ok()?);
+        let folder = |path: &Path| path.parent()?.canonicalize().ok();
+        let theirs = folder(path)?;
+        let is_it = |ours: &PathBuf| ours.ends_with(name) && folder(ours).as_ref() == Some(&theirs);
+        [self.path(generation), self.link(generation, volume)]
+            .iter()
+            .any(is_it)
+            .then_some(generation)
+    }
+
     pub fn bind(&self, generation: Generation) -> io::Result<UnixListener> {
         self.unlink(generation);
         let listener = UnixListener::bind(self.path(generation))?;

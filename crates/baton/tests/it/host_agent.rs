@@ -55,6 +55,35 @@ fn writes_before_an_orderly_disconnect_land_and_never_on_top_of_later_ones() {
     assert!(staying.read(0, 24 * 4096).unwrap() == expected);
 }
 
+/// L60.
+#[test]
+fn a_held_write_ends_with_its_client() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let mut source = Client::connect(uri).unwrap();
+    cluster.baton("migration begin move --attachment vm --to h2 --hold-writes").ok();
+    source.write(0, &[1; 4096]).unwrap();
+    let uri = &cluster.api.get("migrations/move").ok::<Migration>().exports["disk"];
+    let [killed, mut left, mut leaving, unnoticed, mut living] = [0, 1, 2, 3, 4].map(|block| {
+        let mut client = Client::connect(uri).unwrap();
+        client.send_write(block * 4096, &[2; 4096]).unwrap();
+        client
+    });
+    left.send_disconnect().unwrap();
+    drop((killed, left));
+    leaving.send_disconnect().unwrap();
+    assert!(leaving.receive().unwrap().1.is_err());
+
+    // The agent learns of this hang-up and of the switch together.
+    cluster.process("h2").pause().unwrap();
+    drop(unnoticed);
+    source.write(0, &[3; 4 * 4096]).unwrap();
+    cluster.api.step("move", "switch").ok::<Migration>();
+    cluster.process("h2").resume().unwrap();
+    living.receive().unwrap().1.unwrap();
+    assert!(living.read(0, 5 * 4096).unwrap() == [&[3; 4 * 4096][..], &[2; 4096]].concat());
+}
+
 /// Moves a VM from h1 to h2, short of the switch. Returns its exports there, a disk that is not its
 /// lead, and two nodes which that disk's majority needs and the lead's does not.
 fn begin_with_disks_apart(cluster: &TestCluster) -> (Exports, String, Vec<String>) {

@@ -67,7 +67,11 @@ impl Stage {
         };
         let local = blocking(move || {
             let scratch = Scratch::new(dir, keep)?;
-            let cluster = Cluster::start(scratch.path(), &shape, &Program::current()?)?;
+            // Its VMs are scripted, so its many agents have nothing to ask this machine's libvirt.
+            let env =
+                vec![("LIBVIRT_DEFAULT_URI".into(), "qemu:///system?socket=/nonexistent".into())];
+            let cluster =
+                Cluster::start(scratch.path(), &shape, &Program { env, ..Program::current()? })?;
             Ok::<_, Error>(Arc::new(Local { cluster, scratch }))
         });
         let local = local.await?;

@@ -42,7 +42,7 @@ fn screen_answer(result: Result<Done, CommandError>) -> Result<Done, CommandErro
         is_path(&it.socket) && is_path(&it.attachment) && it.volumes.len() <= DISKS_MAX
     };
     let fits = match &done {
-        Done::Ok => true,
+        Done::Ok | Done::Whereabouts(_) => true,
         Done::Generations(all) => all.len() <= EXPORTS_MAX,
         Done::Exported { socket: path } | Done::Device { path } => is_path(path),
         Done::HeldExports(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_export),

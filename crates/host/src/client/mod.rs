@@ -180,8 +180,13 @@ impl Client {
         self.is_gone
     }
 
+    /// Whether it is known to have sent all that it will.
+    pub fn has_disconnected(&self) -> bool {
+        self.is_leaving || self.is_gone
+    }
+
     /// Looks ahead through all that it has sent, and takes none of it.
-    fn has_disconnect_unread(&self) -> bool {
+    pub fn has_disconnect_unread(&self) -> bool {
         let mut queued = vec![0; rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize];
         let length = recv(&self.stream, &mut queued[..], RecvFlags::PEEK).map_or(0, |it| it.0);
         let input = [&self.unread, &queued[..length]].concat();

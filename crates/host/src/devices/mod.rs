@@ -189,6 +189,6 @@ impl Keeper {
     }
 
     fn link(&self, (generation, volume): &Disk) -> PathBuf {
-        self.sockets.links().join(format!("{generation}.{volume}"))
+        self.sockets.link(*generation, volume)
     }
 }

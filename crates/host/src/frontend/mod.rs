@@ -47,6 +47,8 @@ struct Door {
     /// Its clients, and some that have been closed since the last one came.
     clients: Vec<Token>,
     held: Held,
+    /// When a client last sent a write or a trim.
+    written_at: Time,
 }
 
 /// A request that the agent has yet to answer.
@@ -71,6 +73,9 @@ struct Requests {
     /// Devices' requests that wait for room, and when they are next tried.
     held: Vec<u64>,
     retry_at: Option<Time>,
+    /// A destination's writes that wait for the source to let go. They end with their client, since
+    /// the source may have gone on and written newer data.
+    unreleased: Vec<u64>,
 }
 
 pub struct Frontend {
@@ -134,8 +139,11 @@ impl Frontend {
             door.disks = disks;
         } else {
             let token = self.next_token();
-            let (clients, held) = Default::default();
-            self.doors.insert(generation, Door { token, listener: None, disks, clients, held });
+            let (clients, held, written_at) = Default::default();
+            self.doors.insert(
+                generation,
+                Door { token, listener: None, disks, clients, held, written_at },
+            );
         }
     }
 
@@ -213,8 +221,36 @@ impl Frontend {
         with_input.retain(|&token| self.receive_from(token, now, agent));
         self.with_input = with_input;
         self.watch_crowds(now);
+        self.cancel_orphans(now, agent);
         for (id, errno) in std::mem::take(&mut self.requests.refused) {
             self.reply(now, id, Err(errno));
+        }
+    }
+
+    /// The generation's hold is lifted. Lets the writes go of those clients that are still there.
+    pub fn release(&mut self, now: Time, generation: Generation, agent: &mut Agent) {
+        let has_left = |it: &Client| it.has_hung_up() || it.has_disconnect_unread();
+        self.clients.retain(|_, it| it.generation != generation || !has_left(it));
+        self.cancel_orphans(now, agent);
+        agent.release(now, generation);
+    }
+
+    pub fn written_at(&self, generation: Generation) -> Time {
+        self.doors.get(&generation).map_or(Time(0), |door| door.written_at)
+    }
+
+    fn cancel_orphans(&mut self, now: Time, agent: &mut Agent) {
+        for id in std::mem::take(&mut self.requests.unreleased) {
+            let pending = self.requests.pending.get(&id);
+            let Some(pending) = pending.filter(|it| agent.is_held(it.key.generation)) else {
+                continue;
+            };
+            let is_orphan = self.clients.get(&pending.client).is_none_or(Client::has_disconnected);
+            if is_orphan && agent.cancel(pending.key, id) {
+                self.reply(now, id, Err(Errno::Perm));
+            } else {
+                self.requests.unreleased.push(id);
+            }
         }
     }
 
@@ -286,10 +322,12 @@ impl Frontend {
         let mut client = self.clients.remove(&token).expect("it may proceed");
         let (generation, is_device, is_gone) =
             (client.generation, client.is_device, client.is_gone());
-        let rivals = Rivals::of(token, is_gone, &self.doors[&generation].clients, &self.clients);
-        let requests = &mut self.requests;
-        let mut intake = ToAgent { agent, requests, rivals, now, generation, token, is_device };
-        match client.receive(&mut self.scratch, &self.doors[&generation].disks, &mut intake) {
+        let door = self.doors.get_mut(&generation).expect("a door's clients go with it");
+        let rivals = Rivals::of(token, is_gone, &door.clients, &self.clients);
+        let (requests, written_at) = (&mut self.requests, &mut door.written_at);
+        let mut intake =
+            ToAgent { agent, requests, rivals, written_at, now, generation, token, is_device };
+        match client.receive(&mut self.scratch, &door.disks, &mut intake) {
             Ok(()) => {
                 self.with_output.push(token);
                 return self.clients.entry(token).or_insert(client).has_input();
@@ -398,6 +436,7 @@ struct ToAgent<'a> {
     agent: &'a mut Agent,
     requests: &'a mut Requests,
     rivals: Rivals<'a>,
+    written_at: &'a mut Time,
     now: Time,
     generation: Generation,
     token: Token,
@@ -418,6 +457,10 @@ impl Intake for ToAgent<'_> {
         let again = self.is_device.then(|| data.clone());
         let pending = Pending { client: self.token, key, request, received_at, is_from_vm, again };
         self.requests.pending.insert(id, pending);
+        if request.command.changes_data() {
+            *self.written_at = self.now;
+            self.requests.unreleased.extend(self.agent.is_held(self.generation).then_some(id));
+        }
         match terms.io(&request, data) {
             Ok(io) => self.agent.submit(self.now, id, key, io),
             Err(errno) => self.requests.refused.push((id, errno)),

@@ -49,6 +49,7 @@ impl Host {
         frontend.open(&export);
         let mut agent = Agent::new(0, Time(0));
         agent.export(Time(0), export).unwrap();
+        agent.turn(Time(0));
         Self { poll, frontend, agent, _folder: folder }
     }
 

@@ -1,0 +1,102 @@
+//! Migrations as Nova makes them: default settings, and a destination that starts by itself.
+
+use std::sync::atomic::Ordering;
+use std::{fs, thread};
+
+use baton_api::{Attachment, Migration, MigrationState, socket_of};
+use baton_nbd_client::Client;
+
+use super::mishaps::{Relay, privileged, state};
+use super::{Hypervisor, Scene};
+use crate::guest::VM;
+use crate::harness::{Ran, wait_until};
+
+/// Begins the migration, and leaves the rest to libvirt. `edit` may change the destination's XML.
+fn migrate(
+    scene: &Scene,
+    id: &str,
+    [from, to]: [&Hypervisor; 2],
+    options: &str,
+    edit: impl FnOnce(String) -> String,
+) -> Ran {
+    let old = scene.cluster.api.get(&format!("attachments/{VM}")).ok::<Attachment>().exports;
+    scene.cluster.baton(&format!("migration begin {id} --attachment {VM} --to {}", to.host)).ok();
+    let new = migration(scene, id).exports;
+    let [old, new] = [&old, &new].map(|it| socket_of(&it["root"]).unwrap());
+    let xml = from.virsh(&format!("dumpxml --migratable {VM}")).ok().replace(old, new);
+    let [file, channel] = ["xml", "incoming"].map(|it| scene.guest.path(&format!("{id}.{it}")));
+    fs::write(&file, edit(xml)).unwrap();
+    from.virsh(&format!(
+        "migrate {VM} {} --live --p2p --persistent --undefinesource --xml {file} \
+         --persistent-xml {file} --migrateuri unix://{channel} {options}",
+        to.uri
+    ))
+}
+
+fn migration(scene: &Scene, id: &str) -> Migration {
+    scene.cluster.api.get(&format!("migrations/{id}")).ok()
+}
+
+/// L33.
+#[test]
+fn a_guest_that_runs_at_both_ends_loses_nothing_and_runs_on() {
+    let (scene, h1, h2) = Scene::watched();
+    let (relay, h2_afar) = Relay::before(&scene, &h2);
+    relay.drops_finish.store(true, Ordering::SeqCst);
+    // The stale copy may trip over what it reads, and must not say so on the true one's console.
+    let apart = |xml: String| xml.replace(&scene.console.0, &scene.guest.path("stale"));
+    let ran = migrate(&scene, "first", [&h1, &h2_afar], "", apart);
+    assert!(ran.code != Some(0) && !relay.drops_finish.load(Ordering::SeqCst), "{ran:?}");
+    assert!(state(&h2).starts_with("running"), "it does not run twice");
+    scene.console.wait_for_more_records();
+    assert_eq!(migration(&scene, "first").state, MigrationState::Open);
+    h2.virsh(&format!("destroy {VM}"));
+    scene.cluster.api.step("first", "abort").ok::<Migration>();
+    scene.console.wait_for_more_records();
+
+    migrate(&scene, "second", [&h1, &h2], "", |xml| xml).ok();
+    scene.console.wait_for_more_records();
+    assert_eq!(migration(&scene, "second").state, MigrationState::Switched);
+    scene.cluster.api.step("second", "finish").ok::<Migration>();
+    scene.assert_nothing_lost(&h2, &[MigrationState::Aborted, MigrationState::Finished]);
+}
+
+/// T29.
+#[test]
+fn a_guest_writes_during_post_copy_with_no_controller() {
+    let (scene, h1, h2) = Scene::watched();
+    let h2 = privileged(&scene, h2);
+    thread::scope(|scope| {
+        let options = "--postcopy --bandwidth 1 --postcopy-bandwidth 1";
+        let virsh = scope.spawn(|| migrate(&scene, "move", [&h1, &h2], options, |xml| xml));
+        h1.wait_until_copying();
+        scene.cluster.process("c1").kill().unwrap();
+        h1.virsh(&format!("migrate-postcopy {VM}")).ok();
+        wait_until("the guest ran on h2", || state(&h2).starts_with("running"));
+        scene.console.wait_for_more_records();
+        assert_eq!(state(&h2), "running (post-copy)");
+        h1.virsh(&format!("migrate-setspeed {VM} 1000 --postcopy")).ok();
+        virsh.join().unwrap().ok();
+    });
+    scene.cluster.revive("c1");
+    scene.cluster.api.step("move", "finish").ok::<Migration>();
+    scene.assert_nothing_lost(&h2, &[MigrationState::Finished]);
+}
+
+#[test]
+fn the_end_of_a_guest_that_never_left_finishes_no_migration() {
+    let (scene, h1, _h2) = Scene::watched();
+    let baton = |words: &str| scene.cluster.baton(words);
+    baton("volume create plugged --size 64M").ok();
+    let source = baton("attachment connect nova plugged old --host h1").ok();
+    // The agent must learn of a disk that comes later, too.
+    let (disk, file) =
+        (baton("attachment show nova --only libvirt").ok(), scene.guest.path("disk.xml"));
+    fs::write(&file, disk.replace("vda", "sda").replace("virtio", "usb")).unwrap();
+    h1.virsh(&format!("attach-device {VM} {file}")).ok();
+    baton("attachment connect nova plugged new --host h2").ok();
+    Client::connect(source.trim()).unwrap().write(0, &[1; 4096]).unwrap();
+    h1.virsh(&format!("destroy {VM}")).ok();
+    baton("attachment disconnect plugged old").failed(4, "has not migrated");
+    assert_eq!(scene.cluster.api.volume("plugged").owner.as_deref(), Some("h1"));
+}

@@ -1,0 +1,198 @@
+//! A scripted daemon, for the orders of events that a real one can't be made to show.
+
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Instant;
+
+use super::rpc::{string, words};
+use super::*;
+
+const GENERATION: Generation = Generation(7);
+const RUNNING: [u32; 2] = [1, 1];
+const IN_POST_COPY: [u32; 2] = [3, 12];
+const STARTED: [u32; 2] = [2, 0];
+const POST_COPY_BEGAN: [u32; 2] = [3, 7];
+const DESTROYED: [u32; 2] = [5, 1];
+const MIGRATED: [u32; 2] = [5, 3];
+
+/// It has one domain, with no definition.
+#[derive(Default)]
+struct Daemon {
+    client: Option<UnixStream>,
+    state: Option<[u32; 2]>,
+    disk: String,
+    /// Events that follow the next answer.
+    late: Vec<[u32; 2]>,
+}
+
+impl Daemon {
+    fn domain() -> Vec<u8> {
+        [string("vm"), words(&[9; 5])].concat()
+    }
+
+    fn send(&mut self, [procedure, kind, status]: [u32; 3], body: &[u8]) {
+        let header = words(&[28 + body.len() as u32, 0x2000_8086, 1, procedure, kind, 0, status]);
+        self.client.as_ref().unwrap().write_all(&[&header, body].concat()).unwrap();
+    }
+
+    fn tell(&mut self, event: [u32; 2]) {
+        self.send([318, 2, 0], &[words(&[0]), Self::domain(), words(&event)].concat());
+    }
+
+    fn answer(&mut self, procedure: u32) {
+        let (status, body) = match (procedure, self.state) {
+            (273, _) => (0, [words(&[1]), Self::domain()].concat()),
+            (14 | 212, None) => (1, words(&[42, 10, 0])),
+            (14, _) => (0, string(&format!("<domain id='1'><disk>{}</disk></domain>", self.disk))),
+            (212, Some(state)) => (0, words(&state)),
+            _ => (0, words(&[0])),
+        };
+        self.send([procedure, 1, status], &body);
+        std::mem::take(&mut self.late).into_iter().for_each(|event| self.tell(event));
+    }
+}
+
+struct Scene {
+    libvirt: Libvirt<()>,
+    daemon: Arc<Mutex<Daemon>>,
+    written_at: Time,
+    _folder: tempfile::TempDir,
+}
+
+impl Scene {
+    fn start() -> Self {
+        Self::with_disk(|it| {
+            format!("<source><host socket='{}'/></source>", it.path(GENERATION).display())
+        })
+    }
+
+    fn with_disk(disk: impl Fn(&Sockets) -> String) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let sockets = Sockets::prepare(folder.path(), "c", None).unwrap();
+        sockets.bind(GENERATION).unwrap();
+        std::fs::create_dir(sockets.links()).unwrap();
+        let address = Address { socket: folder.path().join("libvirt"), name: "qemu:///system" };
+        let listener = UnixListener::bind(&address.socket).unwrap();
+        let daemon = Daemon { state: Some(RUNNING), disk: disk(&sockets), ..Daemon::default() };
+        let daemon = Arc::new(Mutex::new(daemon));
+        let shared = daemon.clone();
+        thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                shared.lock().unwrap().client = client.try_clone().ok();
+                let mut call = [0; 256];
+                while client.read(&mut call).is_ok_and(|length| length > 0) {
+                    shared
+                        .lock()
+                        .unwrap()
+                        .answer(u32::from_be_bytes(call[12..16].try_into().unwrap()));
+                }
+            }
+        });
+        let libvirt = Libvirt::start(vec![address], sockets, Gauge::default(), || {}).unwrap();
+        let mut scene = Self { libvirt, daemon, written_at: Time(0), _folder: folder };
+        assert_ne!(scene.ask(), Whereabouts::Left);
+        scene
+    }
+
+    fn change(&self, state: Option<[u32; 2]>, events: &[[u32; 2]]) {
+        let mut daemon = self.daemon.lock().unwrap();
+        daemon.state = state;
+        events.iter().for_each(|event| daemon.tell(*event));
+    }
+
+    fn news(&mut self) -> News<()> {
+        let began = Instant::now();
+        loop {
+            if let Some(news) = self.libvirt.poll_news(baton_net::now(), |_| self.written_at) {
+                return news;
+            }
+            assert!(began.elapsed() < Duration::from_secs(60), "there is no news");
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn ask(&mut self) -> Whereabouts {
+        self.libvirt.ask((), GENERATION, None);
+        loop {
+            if let News::Answer((), whereabouts) = self.news() {
+                return whereabouts;
+            }
+        }
+    }
+
+    fn migrate(&mut self) {
+        self.change(None, &[MIGRATED]);
+        assert_eq!(self.news(), News::Prompt(GENERATION));
+        assert_eq!(self.ask(), Whereabouts::Left);
+    }
+}
+
+#[test]
+fn a_domain_that_is_forgotten_has_left_only_if_its_last_event_says_so() {
+    let mut scene = Scene::start();
+    scene.change(None, &[]);
+    assert_ne!(scene.ask(), Whereabouts::Left);
+    scene.migrate();
+    scene.daemon.lock().unwrap().late = vec![STARTED, DESTROYED];
+    assert_eq!(scene.ask(), Whereabouts::Stayed);
+}
+
+#[test]
+fn an_event_counts_for_nothing_if_the_guest_runs_when_libvirt_is_asked() {
+    for event in [MIGRATED, POST_COPY_BEGAN] {
+        let mut scene = Scene::start();
+        scene.change(Some(RUNNING), &[event]);
+        assert_eq!(scene.news(), News::Prompt(GENERATION));
+        assert_eq!(scene.ask(), Whereabouts::Stayed);
+    }
+}
+
+#[test]
+fn post_copy_is_told_only_once_qemu_has_had_time_for_its_last_writes() {
+    let mut scene = Scene::start();
+    scene.change(Some(IN_POST_COPY), &[POST_COPY_BEGAN]);
+    assert_eq!(scene.news(), News::Prompt(GENERATION));
+    let asked_at = baton_net::now();
+    assert_eq!(scene.ask(), Whereabouts::Left);
+    assert!(baton_net::now() - asked_at >= DRAIN_TIME);
+}
+
+#[test]
+fn a_migration_says_nothing_of_whoever_has_written_to_the_disks_since() {
+    let mut scene = Scene::start();
+    scene.migrate();
+    scene.written_at = baton_net::now();
+    assert_eq!(scene.ask(), Whereabouts::Unknown);
+}
+
+#[test]
+fn events_from_before_a_break_in_the_connection_are_forgotten() {
+    let mut scene = Scene::start();
+    scene.migrate();
+    scene.daemon.lock().unwrap().client.take().unwrap().shutdown(std::net::Shutdown::Both).unwrap();
+    assert_eq!([scene.ask(), scene.ask()], [Whereabouts::Unknown; 2]);
+}
+
+#[test]
+fn a_domain_is_matched_by_its_block_device_and_never_by_another_agents_disk() {
+    let device = |it: &Sockets| format!("<source dev='{}/g7.volume-1'/>", it.links().display());
+    Scene::with_disk(device).migrate();
+    for foreign in ["/dev/g7.volume-1", "/tmp/g7.00000000.sock"] {
+        assert_eq!(
+            Scene::with_disk(|_| format!("<source dev='{foreign}'/>")).ask(),
+            Whereabouts::Unknown
+        );
+    }
+}
+
+#[test]
+fn a_daemon_that_hangs_keeps_no_question_beyond_its_deadline() {
+    let mut scene = Scene::start();
+    let daemon = scene.daemon.clone();
+    let _hang = daemon.lock().unwrap();
+    (0..5000).for_each(|_| scene.libvirt.ask((), GENERATION, None));
+    scene.libvirt.ask((), GENERATION, Some(baton_net::now()));
+    assert_eq!(scene.news(), News::Answer((), Whereabouts::Unknown));
+}
