@@ -16,7 +16,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volumes have blocks that no replica can read."
-          advice: "`baton status` names them. Salvage from a copy that is set aside, or restore a backup."
+          advice: "`baton status` names them. Salvage from a remnant, or restore a backup."
 
       - alert: BatonGuestsGetErrors
         expr: sum by (instance, errno) (increase(baton_host_errors_total{errno=~"EIO|ENOSPC"}[5m])) > 0
@@ -70,7 +70,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} volumes have a copy from before a salvage, which may hold writes that they lack."
+          summary: "{{ $value }} volumes have a remnant, which takes space and may hold writes that no volume has."
           advice: "See `baton volume copies`. Salvage from one, or `baton volume discard` them."
 
       - alert: BatonControllerDown

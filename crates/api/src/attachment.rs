@@ -135,7 +135,7 @@ words! {
         Switched = "switched",
         Finished = "finished",
         Aborted = "aborted",
-        /// It is over, and both hosts are fenced. Every disk was salvaged while it was open, so
+        /// It is over, and the VM is detached. Every disk was salvaged while it was open, so
         /// nothing says any more whether it had switched.
         Unknown = "unknown",
     }

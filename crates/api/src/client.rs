@@ -234,6 +234,18 @@ impl Client {
         self.post(&copies_path(volume, "discard")?, which).await
     }
 
+    pub async fn export_remnant(
+        &self,
+        volume: &str,
+        new: &NewRemnantExport,
+    ) -> Result<RemnantExport, Error> {
+        self.post(&path!("volumes/{}/exports", volume), new).await
+    }
+
+    pub async fn unexport_remnant(&self, volume: &str, host: &str) -> Result<(), Error> {
+        self.delete(&path!("volumes/{}/exports/{}", volume, host)).await
+    }
+
     pub async fn plan_volume_write_off(
         &self,
         volume: &str,

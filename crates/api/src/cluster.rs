@@ -251,7 +251,7 @@ pub struct Status {
     /// Volumes with blocks that no replica can read.
     #[serde(default)]
     pub unreadable: Sample,
-    /// Volumes with a copy from before a salvage, which is kept until it is discarded.
+    /// Volumes with a remnant, which is kept until it is discarded.
     #[serde(default)]
     pub set_aside: Sample,
     /// Volumes with a replica that is moving to another node.

@@ -26,7 +26,7 @@ pub struct Volume {
     pub name: String,
     /// The number that logs and hosts know it by. It is never reused.
     pub id: u64,
-    /// Drawn afresh whenever it is attached, detached, reverted, salvaged or given limits, and by a
+    /// Drawn afresh whenever it is attached, detached, reverted, renamed or given limits, and by a
     /// rebuild of the catalog.
     pub revision: u64,
     pub size_bytes: u64,
@@ -56,6 +56,9 @@ pub struct Volume {
     /// As a clone or after a revert, it is still copying from a snapshot. It is usable meanwhile.
     #[serde(default)]
     pub filling: bool,
+    /// The name that it had until a salvage gave that to another volume.
+    #[serde(default)]
+    pub former_name: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -118,7 +121,7 @@ pub struct Route {
     pub epoch: u64,
 }
 
-/// Go on from one copy: a replica whose fellows are gone for good, or a copy that is set aside.
+/// Make a new volume from one copy: a replica whose fellows are gone, or a remnant.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Salvage {
@@ -126,6 +129,9 @@ pub struct Salvage {
     pub node: Option<String>,
     /// Take the copy with this `id`.
     pub copy: Option<u64>,
+    /// A copy of the volume with this name, which is the volume itself or one that it has replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub of: Option<String>,
     /// Must be true: acknowledged writes that the copy lacks are lost.
     #[serde(default)]
     pub accept_data_loss: bool,
@@ -176,17 +182,42 @@ pub struct CopyFilter {
     pub node: Option<String>,
     /// A copy's `id`.
     pub copy: Option<u64>,
+    /// A copy of the volume with this name, which is the volume itself or one that it has replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub of: Option<String>,
+}
+
+impl Salvage {
+    pub fn filter(&self) -> CopyFilter {
+        CopyFilter { node: self.node.clone(), copy: self.copy, of: self.of.clone() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewRemnantExport {
+    pub host: String,
+    /// It may be left out for a salvaged volume that waits for a second node, and for the old one.
+    #[serde(default)]
+    pub from: CopyFilter,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RemnantExport {
+    /// A read-only NBD URI.
+    pub export: String,
+    pub size_bytes: u64,
+    pub from: VolumeCopy,
 }
 
 /// What a salvage would do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SalvagePlan {
-    /// The copy that it would go on from. Null if this salvage has been carried out already.
+    /// The copy that it would take. Null if this salvage has been carried out already.
     pub from: Option<VolumeCopy>,
     /// What would be lost, a sentence each.
     pub losses: Vec<String>,
-    /// The silent nodes and the host that could go on without the salvaged copy, and serve its VM. Stop
-    /// that host, or the nodes, first. Empty if there is no such danger.
+    /// Always empty: whatever runs on does so with the old volume, and need not be stopped.
     #[serde(default)]
     pub may_run_on: Vec<String>,
     /// The volume's.
@@ -203,21 +234,26 @@ pub struct Copies {
     pub revision: u64,
 }
 
-/// A replica, or a former one that was set aside because the volume was salvaged from another.
+/// A replica, or a remnant: a former replica that has been frozen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeCopy {
+    /// The present name of the volume that it is a copy of.
+    #[serde(default)]
+    pub volume: String,
     pub id: u64,
     pub node: String,
     pub shard: u16,
+    /// It is a remnant.
     pub set_aside: bool,
+    /// What has yet to be copied from that remnant, or has no other copy.
+    #[serde(default)]
+    pub needed_by: Option<String>,
     /// It has yet to be sent some of the volume's data, or has changes from beyond its log.
     pub part_built: bool,
     /// Its disk came back old, and has yet to be read and checked.
     #[serde(default)]
     pub verifying: bool,
-    /// The salvage with which its history began, or 0.
-    pub history: u16,
-    /// The last entry of its log. Within one history, a copy with a higher one has later writes.
+    /// The last entry of its log. Of one volume, a copy with a higher one has later writes.
     pub last_entry: u64,
     pub used_bytes: u64,
     /// At most this much of it can't be read.

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::path::{self, Path, PathBuf};
 
-use baton_api::{Client, Code, Meant, Volume};
+use baton_api::{Client, Code, CopyFilter, Meant, NewRemnantExport, RemnantExport, Volume};
 use baton_proto::limits::BLOCK_BYTES;
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -44,6 +44,8 @@ pub struct Export {
     /// [default: qcow2 if the image's name ends in .qcow2, and otherwise raw]
     #[arg(long)]
     format: Option<Format>,
+    #[command(flatten)]
+    remnant: crate::volume::Which,
 }
 
 impl Import {
@@ -105,7 +107,7 @@ impl Export {
         let bar = out.progress(format!("exporting {}", self.name), volume.size_bytes, BYTES);
         let mut interruptions = Interruptions::catch()?;
         let draft = Draft::create(&image)?;
-        let copy = async |uri: &str| {
+        let mut copy = async |uri: &str| {
             let options = ["-t", "writeback", "-f", "raw", "-O", format.name()];
             let target = draft.target()?;
             let copy_and_check = async {
@@ -114,10 +116,42 @@ impl Export {
             };
             interruptions.cut_short(copy_and_check).await
         };
-        while_attached(api, &unique("unfinished-export"), &volume, &self.host, copy).await?;
+        match open_remnant(api, &volume, &self.host, self.remnant.into()).await? {
+            Some(uri) => {
+                let copied =
+                    async { copy(check_in_reach(&uri, &self.host).map(|()| &uri)?).await }.await;
+                copied.and(
+                    api.unexport_remnant(&volume.name, &self.host).await.map_err(Error::from),
+                )?;
+            }
+            None => {
+                while_attached(api, &unique("unfinished-export"), &volume, &self.host, copy).await?
+            }
+        }
         draft.publish()?;
         out.done(format!("{} is exported to {}", self.name, self.image.display()))
     }
+}
+
+/// The URI of the remnant that is named, or of one that stands in for a volume which has no target.
+async fn open_remnant(
+    api: &Client,
+    volume: &Volume,
+    host: &str,
+    from: CopyFilter,
+) -> Result<Option<String>, Error> {
+    let is_unfounded = volume.replicas.is_empty();
+    let stands_in = volume.target.is_none() && (volume.former_name.is_some() || is_unfounded);
+    if !stands_in && from == CopyFilter::default() {
+        return Ok(None);
+    }
+    let new = NewRemnantExport { host: host.to_owned(), from };
+    let RemnantExport { export, from, .. } = api.export_remnant(&volume.name, &new).await?;
+    eprintln!(
+        "Reading the remnant of {} on {}, which ends at entry {}.",
+        from.volume, from.node, from.last_entry
+    );
+    Ok(Some(export))
 }
 
 fn unique(name: &str) -> String {

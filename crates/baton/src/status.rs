@@ -48,7 +48,7 @@ fn describe(status: &Status) -> String {
     let troubled = [
         ("unavailable", &status.unavailable),
         ("unreadable", &status.unreadable),
-        ("set aside", &status.set_aside),
+        ("with remnants", &status.set_aside),
         ("degraded", &status.degraded),
         ("stranded", &status.stranded),
         ("rebuilding", &status.rebuilding),

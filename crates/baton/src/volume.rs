@@ -79,6 +79,9 @@ enum Verb {
     /// Create a volume from a raw or qcow2 image, or from a chain of backups
     Import(image::Import),
     /// Write a volume that is not attached to a raw or qcow2 image
+    ///
+    /// With --node, --copy or --of it reads a remnant, which needs no other node. So it does for a salvaged
+    /// volume that waits for a second node, and for the old volume while that has no majority.
     Export(image::Export),
     /// Report a failed path, as a host agent does, and learn the volume's target
     Republish {
@@ -89,11 +92,11 @@ enum Verb {
         #[arg(long)]
         epoch: u64,
     },
-    /// Go on from one copy: the last replica, or one that is set aside
+    /// Give a volume's name to a new one, made from its last replica or from a remnant
     ///
-    /// It takes the best copy, and first says what would be lost. Acknowledged writes that the copy
-    /// lacks are lost, and the volume is left with no owner. The other replicas are set aside when
-    /// they return. If either of them can be brought back now, do that instead.
+    /// It freezes the best copy as a remnant, and first says what that lacks. The new volume has no
+    /// owner, and needs a second node before it takes writes. The old one is kept as NAME.vID, with its
+    /// attachment and snapshots. If another replica can be brought back now, do that instead.
     Salvage {
         name: String,
         #[command(flatten)]
@@ -104,8 +107,8 @@ enum Verb {
         /// Confirm as well that the copy may be part-built, so that some blocks can't be read
         #[arg(long)]
         accept_part_built: bool,
-        /// Confirm that you have stopped the volume's host, or its other nodes, if none of them answers
-        #[arg(long)]
+        /// Has no effect: nothing needs to be stopped
+        #[arg(long, hide = true)]
         others_are_stopped: bool,
     },
     /// Give up the old replicas that a move has kept, since the new ones lack some blocks
@@ -121,9 +124,9 @@ enum Verb {
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// List what the nodes hold of a volume: its replicas, and copies that are set aside
+    /// List what the nodes hold of a volume: its replicas, and its remnants
     Copies { name: String },
-    /// Erase a volume's copies that were set aside after a salvage
+    /// Erase the remnants that nothing needs, or the one that is named with --copy
     Discard {
         name: String,
         #[command(flatten)]
@@ -132,18 +135,21 @@ enum Verb {
 }
 
 #[derive(clap::Args)]
-struct Which {
+pub struct Which {
     /// Only a copy on this node
     #[arg(long)]
     node: Option<String>,
     /// Only this copy, as `baton volume copies` numbers them
     #[arg(long, value_name = "ID")]
     copy: Option<u64>,
+    /// Only a copy of this volume, which a salvage has replaced
+    #[arg(long, value_name = "VOLUME")]
+    of: Option<String>,
 }
 
 impl From<Which> for CopyFilter {
-    fn from(Which { node, copy }: Which) -> Self {
-        Self { node, copy }
+    fn from(Which { node, copy, of }: Which) -> Self {
+        Self { node, copy, of }
     }
 }
 
@@ -199,20 +205,16 @@ impl Verb {
                 let route = api.republish(&name, &host, epoch).await?;
                 out.show(&route, |it| format!("{} serves {name}, in epoch {}", it.target, it.epoch))
             }
-            Self::Salvage {
-                name,
-                which,
-                accept_data_loss,
-                accept_part_built,
-                others_are_stopped,
-            } => {
-                let CopyFilter { mut node, mut copy } = which.into();
-                let plan =
-                    api.plan_salvage(&name, &CopyFilter { node: node.clone(), copy }).await?;
+            Self::Salvage { name, which, accept_data_loss, accept_part_built, .. } => {
+                let filter = which.into();
+                let plan = api.plan_salvage(&name, &filter).await?;
+                let CopyFilter { mut node, mut copy, mut of } = filter;
                 plan.losses.iter().for_each(|loss| eprintln!("{loss}."));
                 match plan.from {
                     // It must be the very copy that was described.
-                    Some(from) => (node, copy) = (Some(from.node), Some(from.id)),
+                    Some(from) => {
+                        (node, copy, of) = (Some(from.node), Some(from.id), Some(from.volume))
+                    }
                     None => eprintln!("{name} has been salvaged from there already."),
                 }
                 if !accept_data_loss {
@@ -221,13 +223,7 @@ impl Verb {
                          ahead, repeat this with --accept-data-loss"
                     )));
                 }
-                if !plan.may_run_on.is_empty() && !others_are_stopped {
-                    return Err(Error::Usage(format!(
-                        "{name} could then have two owners. Switch off that host, or those nodes, \
-                         and repeat this with --others-are-stopped"
-                    )));
-                }
-                let salvage = Salvage { node, copy, accept_data_loss, accept_part_built };
+                let salvage = Salvage { node, copy, of, accept_data_loss, accept_part_built };
                 let api = api.meaning(Meant::revision(plan.revision));
                 out.show(&api.salvage(&name, &salvage).await?, describe)
             }
@@ -269,23 +265,26 @@ fn list_copies(Copies { copies, silent, .. }: &Copies) -> String {
     }
 }
 
+/// For what only a target knows.
+fn if_known(volume: &Volume, fact: String) -> String {
+    if volume.target.is_some() { fact } else { "unknown".into() }
+}
+
 fn describe(volume: &Volume) -> String {
     let Volume { health, generation, epoch, limits, .. } = volume;
     let reason = volume.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let bandwidth = limits.bytes_per_s.map(|bytes| format!("{}/s", size::show(bytes)));
     let filling = if volume.filling { ", which it is still copying" } else { "" };
     let from = volume.from.as_ref().map(|it| format!("{}/{}{filling}", it.snapshot, it.volume));
+    let owner = volume.owner.as_ref().map(|it| format!("{it}, generation {generation}"));
     let facts = fields([
         ("name", format!("{} (v{})", volume.name, volume.id)),
         ("size", size::show(volume.size_bytes)),
-        ("used", size::show(volume.used_bytes)),
+        ("used", if_known(volume, size::show(volume.used_bytes))),
         ("health", format!("{health}{reason}")),
         ("cloned from", or_dash(from)),
         ("attachment", or_dash(volume.attachment.as_ref())),
-        (
-            "owner",
-            or_dash(volume.owner.as_ref().map(|it| format!("{it}, generation {generation}"))),
-        ),
+        ("owner", if_known(volume, or_dash(owner))),
         ("target", or_dash(volume.target.as_ref().map(|it| format!("{it}, epoch {epoch}")))),
         ("iops limit", or_dash(limits.iops)),
         ("bandwidth limit", or_dash(bandwidth)),
@@ -300,10 +299,10 @@ impl Row for Volume {
         vec![
             self.name.clone(),
             size::show(self.size_bytes),
-            size::show(self.used_bytes),
+            if_known(self, size::show(self.used_bytes)),
             self.health.to_string(),
             or_dash(self.attachment.as_ref()),
-            or_dash(self.owner.as_ref()),
+            if_known(self, or_dash(self.owner.as_ref())),
             or_dash(self.target.as_ref()),
         ]
     }
@@ -318,19 +317,29 @@ impl Row for Replica {
 }
 
 impl Row for VolumeCopy {
-    const HEADER: &[&str] =
-        &["COPY", "NODE", "SHARD", "ROLE", "HISTORY", "LAST ENTRY", "USED", "CONDITION"];
+    const HEADER: &[&str] = &[
+        "VOLUME",
+        "COPY",
+        "NODE",
+        "SHARD",
+        "ROLE",
+        "LAST ENTRY",
+        "USED",
+        "NEEDED BY",
+        "CONDITION",
+    ];
 
     fn cells(&self) -> Vec<String> {
         let unreadable = size::show(self.unbuilt_bytes());
         vec![
+            self.volume.clone(),
             self.id.to_string(),
             self.node.clone(),
             self.shard.to_string(),
-            if self.set_aside { "set aside" } else { "replica" }.into(),
-            self.history.to_string(),
+            if self.set_aside { "remnant" } else { "replica" }.into(),
             self.last_entry.to_string(),
             size::show(self.used_bytes),
+            or_dash(self.needed_by.as_ref()),
             match self.unbuilt_bytes() {
                 0 if self.verifying => "being verified".into(),
                 0 => "whole".into(),

@@ -8,6 +8,7 @@ use baton_daemon::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
+use crate::calls::Salvages;
 use crate::catalog::{Catalog, Counter};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result};
@@ -15,6 +16,7 @@ use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::recovery::{Continuity, Rebuilder};
+use crate::remnants::Remnants;
 use crate::room::{Promises, Room};
 use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::{Stuck, Unheld};
@@ -100,6 +102,15 @@ impl Controller {
         Room { catalog, links, targets, fleet, upkeep, version: self.versions.in_force(), promises }
     }
 
+    pub fn remnants(&self) -> Remnants<'_> {
+        let Self { catalog, links, fleet, versions, .. } = self;
+        Remnants { catalog, links, fleet, versions }
+    }
+
+    pub fn salvages(&self) -> Salvages<'_> {
+        Salvages(self)
+    }
+
     pub fn snapshots(&self) -> Snapshots<'_> {
         let Self { catalog, generations, links, targets, fleet, registrar, .. } = self;
         let (deletions, metrics) = (self.deletions(), &self.metrics.snapshots);
@@ -112,6 +123,7 @@ impl Controller {
             registrar,
             deletions,
             room: self.room(),
+            remnants: self.remnants(),
             metrics,
         })
     }

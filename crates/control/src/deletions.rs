@@ -79,6 +79,12 @@ impl Deletions<'_> {
 
     /// Commits a record that ends something, unless the volume itself has ended.
     pub async fn commit(&self, volume: &Volume, record: Record) -> Result<()> {
+        // A dormant volume is told of these if it is ever served again.
+        let can_wait =
+            matches!(record, Record::Withdraw(_) | Record::Release(_) | Record::Unpin(_));
+        if can_wait && self.targets.is_dormant(volume).await {
+            return Ok(());
+        }
         let commit = self.targets.commit(volume, record.clone());
         let Some(keepers) = self.unless_ended(volume, commit).await? else { return Ok(()) };
         let deletion = match record {
@@ -88,6 +94,11 @@ impl Deletions<'_> {
             }
             _ => return Ok(()),
         };
+        self.note(deletion, &keepers).await
+    }
+
+    /// Leaves a tombstone beside the remnants on these shards.
+    pub async fn note(&self, deletion: Deletion, keepers: &[ShardId]) -> Result<()> {
         let command = deletion.command(self.catalog.era().await?);
         let notes: Vec<_> = keepers.iter().map(|&it| self.command(it, command.clone())).collect();
         try_join_all(notes).await.map(drop)
@@ -130,6 +141,9 @@ impl Deletions<'_> {
         volume: &Volume,
         request: impl Future<Output = Result<T>>,
     ) -> Result<Option<Vec<ShardId>>> {
+        if volume.is_unplaced() {
+            return Ok(Some(Vec::new()));
+        }
         let ended = async {
             sleep(HEAD_START).await;
             match self.keepers_if_ended(volume).await {

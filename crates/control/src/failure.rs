@@ -84,7 +84,7 @@ pub enum Failure {
     AlreadySwitched(String),
     #[error(
         "it can't be told whether migration {0} had switched, since all of its disks were salvaged. \
-         Both hosts are fenced: resume neither guest, detach it, and boot the VM afresh"
+         Resume neither guest, and boot the VM afresh"
     )]
     Untellable(String),
     #[error("the attachment is on {0} already: name another host")]
@@ -108,7 +108,7 @@ pub enum Failure {
     #[error("{0} presents no block devices: set `devices = true` in its agent's configuration")]
     NoDevices(String),
     #[error(
-        "volume {0} has a majority, and needs no salvage, unless from a copy that is set aside: name its node"
+        "volume {0} has a majority, and needs no salvage, unless from a remnant: name its node"
     )]
     HasMajority(String),
     #[error(
@@ -125,12 +125,35 @@ pub enum Failure {
          back another replica, or set accept_part_built (--accept-part-built)"
     )]
     PartBuilt(String, u64),
+    #[error(
+        "a salvage needs version {}: upgrade every member, revoke those that are lost, and run \
+         `baton upgrade finalise`. Or roll back, and salvage with the earlier release",
+        Version::REMNANTS
+    )]
+    SalvageUnfinalised,
+    #[error(
+        "volume {0} has been salvaged, and needs a second node before it takes writes: start or add \
+         one that has room, in another rack. `baton volume export {0}` works meanwhile"
+    )]
+    NoSecondNode(String),
+    #[error(
+        "volume {0} has been replaced, and has no majority: bring its other nodes back, or remove or \
+         revoke those that are lost"
+    )]
+    Dormant(String),
+    #[error(
+        "no such remnant of volume {0} is in reach: GET /v1/volumes/{0}/copies lists those that are, \
+         and a salvage makes one"
+    )]
+    NoRemnant(String),
+    #[error("volume {0} is still copying from that remnant: wait for that, or delete the volume")]
+    RemnantInUse(String),
     #[error("volume {0} has nothing to write off: {1}")]
     NoStake(String, &'static str),
     #[error("{0}. To go ahead, set accept_data_loss (--accept-data-loss)")]
     WriteOffNotAccepted(String),
     #[error(
-        "volume {0} has no majority, so its copies that are set aside may be its last: salvage it \
+        "volume {0} has no majority, so its remnants may be its last copies: salvage it \
          from one, or name the copy to discard"
     )]
     LastCopies(String),
@@ -202,7 +225,7 @@ pub enum Failure {
     #[error("{0} is not an earlier snapshot of the volumes of {1}: name another, or leave it out")]
     NotEarlier(String, String),
     #[error(
-        "volume {1} no longer has snapshot {0}, after a salvage or a restore of the catalog: delete it"
+        "no copy of volume {1} that is in reach has snapshot {0}: bring its other nodes back, or delete it"
     )]
     SnapshotLost(String, String),
     #[error(
@@ -322,10 +345,7 @@ pub enum Failure {
     MayBeLeftOut,
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
-    #[error(
-        "attachment {0} has lost its volumes to another call, or to a salvage; try again, or \
-         detach it"
-    )]
+    #[error("attachment {0} has lost its volumes to another call; try again, or detach it")]
     Fenced(String),
     #[error(
         "controller {0} has missed a replacement of the authority: call another, and have this one \
@@ -356,6 +376,8 @@ impl Failure {
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
             HungUp | Overtaken(..) | Unconfirmed | Unrecorded(_) => Code::Unavailable,
+            SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
+            NoSecondNode(_) | Dormant(_) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,

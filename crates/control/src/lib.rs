@@ -24,6 +24,7 @@ mod metrics;
 mod paging;
 mod process;
 mod recovery;
+mod remnants;
 mod room;
 mod snapshots;
 mod tls;

@@ -100,10 +100,7 @@ impl Metrics {
                 "volumes_unreadable",
                 "Volumes with blocks that no replica can read",
             ),
-            volumes_set_aside: gauge(
-                "volumes_set_aside",
-                "Volumes with a copy from before a salvage",
-            ),
+            volumes_set_aside: gauge("volumes_set_aside", "Volumes with a remnant"),
         }
     }
 

@@ -12,7 +12,7 @@ use baton_proto::peer::{Body, Envelope, Health, PeerMessage, Space};
 use baton_proto::{
     Blocks, BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply,
 };
-use baton_proto::{Extent, Generation, HostId, Record, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Extent, Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -69,8 +69,6 @@ pub enum Held {
     Logged(VolumeId, Stamp),
     /// The answer to a command.
     Done(ControlId, AdminMessage),
-    /// A salvage, with the hosts that had the volume before it.
-    Salvaged(VolumeId, BTreeSet<HostId>),
 }
 
 pub struct Context<S: ?Sized = dyn Store> {

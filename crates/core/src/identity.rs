@@ -22,7 +22,6 @@ use baton_proto::planted::Bug;
 use baton_proto::{BootId, DiskId, Mark, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::shard::is_reserved;
 use crate::store::Store;
 
 /// How many runs are kept once the catalog and a peer have vouched for the disk. Only then are the
@@ -121,7 +120,7 @@ impl Identity {
         if !is_current && !fresh && !Bug::RebootIsTrusted.is_planted() {
             notes.rebooted_in = notes.runs.last().expect("one has just begun").run;
             notes.is_trusted = false;
-            notes.in_doubt = store.volumes().into_iter().filter(|&id| !is_reserved(id)).collect();
+            notes.in_doubt = store.volumes().into_iter().filter(|&id| !id.is_remnant()).collect();
         }
         let is_behind_bookmark = bookmark.is_some_and(|it| !notes.bears(it.mark))
             && !Bug::BookmarkIsIgnored.is_planted();
@@ -215,7 +214,7 @@ impl Identity {
     }
 
     /// No witness condemns the disk until the next reboot. One that could has the writes that were
-    /// given up, and so is set aside itself: the volume can't lose both.
+    /// given up, and so becomes a remnant itself: the volume can't lose both.
     pub fn set_trusted(&mut self, is_trusted: bool) {
         (self.notes.is_trusted, self.is_unsaved) = (is_trusted, true);
     }
@@ -239,7 +238,7 @@ impl Identity {
     }
 
     /// Whether a replica that is not in doubt may vote and answer, given the disks of its volume's
-    /// other voters. Its disk needs no witness. But they bring the news of a salvage, so it waits for
+    /// other voters. Its disk needs no witness. But they bring the news that its history is over, so it waits for
     /// a moment for all of those, or for one of them and the catalog. The sender of a message,
     /// `caller`, counts as one of them: it may have become a voter while we were away.
     pub fn is_vouched_for(
@@ -248,11 +247,9 @@ impl Identity {
         caller: Option<DiskId>,
     ) -> bool {
         let vouched = |disk| self.vouchers.contains(&Witness::Peer(disk));
-        // A lone voter waits out the moment, since it can't tell who else may have become one.
-        let is_alone = peers.clone().next().is_none();
         self.fresh
             || self.is_done_waiting
-            || (!is_alone && peers.clone().all(vouched))
+            || peers.clone().map(vouched).min() == Some(true)
             || (self.vouchers.contains(&Witness::Catalog) && peers.chain(caller).any(vouched))
     }
 

@@ -23,7 +23,7 @@ pub const LASTING: Duration = Duration::from_secs(1);
 /// a quarter of this.
 pub const FETCH_TIME: Duration = Duration::from_secs(2);
 /// What has waited this long is given up on. An entry or a read loses its claim on the shard's memory,
-/// a follower is no longer current, and an order to salvage is refused.
+/// and a follower is no longer current.
 pub const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// How long an event counts as recent: a shard's sickness, a late heartbeat, or a volume's last request.
 pub const RECENT: Duration = Duration::from_secs(10);

@@ -38,8 +38,6 @@ pub struct Exports {
     devices: Option<Devices<Caller>>,
     saved: Revision,
     waiting: Vec<Waiting>,
-    /// News of a salvage is answered once a restart would not forget it.
-    shunning: Vec<(Caller, Revision)>,
     /// The exports that commands have made, until one of their disks is open.
     untried: BTreeMap<Generation, Untried>,
     /// Those that were restored, and that no controller has sent since.
@@ -58,7 +56,6 @@ impl Exports {
             devices,
             saved: 0,
             waiting: Vec::new(),
-            shunning: Vec::new(),
             untried: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             marking: BTreeMap::new(),
@@ -115,15 +112,6 @@ impl Exports {
                 Ok(Done::Ok)
             }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
-            Command::Shun(news) => {
-                agent.handle_salvaged(now, news);
-                let has_it = |it: &Export| it.volumes.iter().any(|volume| volume.id == news.volume);
-                let exports = agent.generations().filter_map(|it| agent.exported(it));
-                match exports.filter(has_it).map(|it| self.archive.save(it)).max() {
-                    Some(revision) => return self.shunning.push((caller, revision)),
-                    None => Ok(Done::Ok),
-                }
-            }
             Command::HeldExports => {
                 let held = |export: Export| HeldExport {
                     attachment: match export.snapshot {
@@ -177,7 +165,6 @@ impl Exports {
     /// The controller's connection has closed, and it will ask again.
     pub fn forget(&mut self, controller: Party) {
         self.waiting.retain(|waiting| waiting.caller.0 != controller);
-        self.shunning.retain(|(caller, _)| caller.0 != controller);
         self.marking.retain(|_, caller| caller.0 != controller);
     }
 
@@ -242,10 +229,6 @@ impl Exports {
 
     fn handle_saved(&mut self, revision: Revision, result: io::Result<()>) {
         self.saved = revision;
-        let answer =
-            result.as_ref().map(|()| Done::Ok).map_err(|it| CommandError::Failed(it.to_string()));
-        let shunned = self.shunning.extract_if(.., |(_, its)| *its <= revision);
-        self.answers.extend(shunned.map(|(caller, _)| (caller, answer.clone())));
         let Err(error) = result else { return };
         error!(%error, "can't set up the exports");
         let error = CommandError::Failed(format!("the host can't set up its exports: {error}"));

@@ -1,5 +1,5 @@
-//! What a member has learnt from the controllers about the others: where shards listen, the
-//! roster, and which volumes have been salvaged. It is kept on disk, so that a member can
+//! What a member has learnt from the controllers about the others: where shards listen, and the
+//! roster. It is kept on disk, so that a member can
 //! restart while no controller runs.
 
 mod rosters;
@@ -12,11 +12,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
+use baton_proto::VolumeId;
 use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection};
 use baton_proto::admin::{CommandError, Done, Revocation, SignedRevocations};
 use baton_proto::roster::{Roster, RosterCommand, SignedRoster};
 use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
-use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -27,8 +27,6 @@ use self::rosters::Rosters;
 const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Far more nodes than any cluster has, so that a hostile one can't fill a host's memory.
 const RUMOURS_MAX: usize = 1 << 14;
-/// Keeps an answer well within a frame.
-const SALVAGES_AT_ONCE: usize = 4096;
 
 /// Begins the file, since version 18.
 const MAGIC: &[u8] = b"BatonDir";
@@ -54,7 +52,7 @@ struct Contents {
     signed: Vec<SignedRevocations>,
     /// Only a node is given one.
     catalog_mark: Option<CatalogMark>,
-    /// Each volume's latest salvage, for a rebuild of the catalog. Only a node is told of them.
+    /// Unused. Version 18 has it in the file.
     salvages: BTreeMap<VolumeId, u16>,
     /// In the file it follows the rest, unless it is empty, as it is in version 18.
     #[serde(skip)]
@@ -318,24 +316,6 @@ impl Directory {
             contents.revoked.contains(member) && !contents.unsaved_revoked.contains(member);
         self.save_soon(contents);
         is_saved
-    }
-
-    pub fn note_salvages(&self, news: &[Salvaged]) {
-        let mut contents = self.contents();
-        for &Salvaged { volume, count } in news {
-            if contents.salvages.get(&volume).is_none_or(|&known| known < count) {
-                contents.salvages.insert(volume, count);
-                contents.note_change();
-            }
-        }
-        self.save_soon(contents);
-    }
-
-    /// Of the first few volumes after this one.
-    pub fn salvages(&self, after: VolumeId) -> Vec<Salvaged> {
-        let contents = self.contents();
-        let later = contents.salvages.range(after..).filter(|(volume, _)| **volume > after);
-        later.take(SALVAGES_AT_ONCE).map(|(&volume, &count)| Salvaged { volume, count }).collect()
     }
 
     pub fn catalog_mark(&self) -> Option<CatalogMark> {

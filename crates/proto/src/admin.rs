@@ -12,7 +12,7 @@ use crate::peer::Health;
 use crate::roster::{Register, RosterCommand, SignedRoster};
 use crate::{
     BootId, Build, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId,
-    Salvage, Salvaged, ShardId, Since, SnapshotId, State, Time, VolumeCopy, VolumeId,
+    Salvaged, ShardId, Since, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -45,12 +45,12 @@ pub enum AdminMessage {
     /// From a shard, every second.
     Report(Box<Report>),
     /// The answer to a report that has no mark: the highest that the catalog remembers for that
-    /// disk, for the shard to check its disk against. One that names lone voters is answered too.
+    /// disk, for the shard to check its disk against.
     Witness {
         boot: BootId,
         disk: DiskId,
         mark: Option<Mark>,
-        /// The version of the placement of each of [`Report::alone`], or 0 if the catalog has none.
+        /// Unused.
         placed: Vec<(VolumeId, u64)>,
     },
     Command {
@@ -63,7 +63,7 @@ pub enum AdminMessage {
     },
     /// From a host agent, every second in which it has answered its VMs.
     Latencies(Latencies),
-    /// From a controller to a shard. It adds to what the shard knows.
+    /// From a controller to a shard: the [histories](crate::v18) that are over.
     Salvaged(Vec<Salvaged>),
     /// From a node, as its first shard, every second for as long as it waits for approval.
     WantsWriteOff(WriteOff),
@@ -137,7 +137,7 @@ pub struct Recollection {
     pub replaced: Vec<(Identity, u128)>,
 }
 
-/// A shard's replica of a volume, or a copy that it has set aside.
+/// A shard's replica of a volume, or a remnant.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldCopy {
     pub volume: VolumeId,
@@ -200,7 +200,7 @@ pub struct WriteOff {
     /// For the operator.
     pub what: String,
     /// From a node that has yet to start, and so can't be asked: all the volumes that it holds. `None`
-    /// if a drive that may return has the rest of a log, or if it has a copy that is set aside.
+    /// if a drive that may return has the rest of a log, or if it has a remnant.
     pub held: Option<Vec<Held>>,
     /// That lacks what was in a log that seems to have been destroyed.
     pub is_list_partial: bool,
@@ -273,8 +273,7 @@ pub struct Report {
     /// Replicas here that may have lost writes in a reboot, and whose volumes wait for a member
     /// that is away and could tell.
     pub in_doubt: Sample,
-    /// Replicas here that are in doubt, know of no other voter, and have yet to hear from the catalog
-    /// whether their volumes have moved.
+    /// Unused.
     pub alone: Sample,
     /// Data kept from a former identity of this disk, which no member uses now.
     pub quarantined: Sample,
@@ -466,18 +465,16 @@ pub enum Command {
     /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.
-    /// `salvages` says whose placement that is: a replica of an earlier history is set aside, and
+    /// `salvages` says whose placement that is: a replica of an earlier history is frozen, and
     /// one of a later history stays. Only from [`DELETED`] on does every copy go.
     Remove { volume: VolumeId, salvages: u16, as_of: u64 },
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
-    /// To a shard: go on from one copy alone, with no owner. Acknowledged writes may be lost.
-    /// It names the shard's latest report, and is refused once that is stale: the other replicas
-    /// may be back by then.
-    Salvage { volume: VolumeId, report: Moment, salvage: Salvage },
+    /// Unused.
+    Salvage { volume: VolumeId, report: Moment, salvage: crate::v18::Salvage },
     /// To a shard: describe what it holds of the volume.
     Copies { volume: VolumeId },
-    /// To a shard: erase a copy that is set aside. A replica is never erased by this.
+    /// To a shard: erase a remnant. A replica is never erased by this.
     Discard { volume: VolumeId, copy: ReplicaId },
     /// To a host: serve this attachment, or take in new sizes, disks and limits. It is answered
     /// once the exports would survive a restart and their sessions are open.
@@ -505,7 +502,7 @@ pub enum Command {
     ForgetDeletion { deletion: Deletion, up_to: ReplicaId },
     /// To a shard: the highest mark that it has seen on each other disk.
     Marks,
-    /// To a node, as any of its shards: a page of the salvages that it knows, after this volume's.
+    /// Unused.
     Salvaged { after: VolumeId },
     /// To a host: all of its exports.
     HeldExports,
@@ -514,7 +511,7 @@ pub enum Command {
     /// To a shard, in this run alone: let the volumes that it reports as in doubt go on, without the
     /// members that they wait for. It is answered with the first few.
     TrustDisk { boot: BootId },
-    /// To a host: let no earlier history of the volume serve it.
+    /// Unused.
     Shun(crate::Salvaged),
     /// To a node, as any of its shards: whether it has this revocation on its disk.
     HasRevoked(Identity),
@@ -661,7 +658,7 @@ pub enum Deletion {
 }
 
 impl Deletion {
-    /// Ids are below 2^48. A store uses the ranges just above that for copies that are set aside.
+    /// Ids are below 2^48. A store uses the ranges just above that for remnants.
     const NAMES: u64 = 0xfffe << 48;
     const SNAPSHOTS: u64 = 0xffff << 48;
 

@@ -22,7 +22,7 @@ pub enum PeerMessage {
         origin: Party,
         reply: Reply,
     },
-    /// Sent first on each connection, and in answer to a replica whose history is over.
+    /// Sent first on each connection, and in answer to a replica whose [history](crate::v18) is over.
     Salvaged(Vec<Salvaged>),
     /// From a replica that is being filled, to one of its origin's.
     Borrow {
@@ -34,8 +34,7 @@ pub enum PeerMessage {
     Lent {
         loan: Loan,
         blocks: Vec<Content>,
-        /// No replica will ever have those that are damaged. Otherwise some drive fails to read them,
-        /// or a salvage that may be undone has given them up.
+        /// No replica will ever have those that are damaged. Otherwise some drive fails to read them.
         is_final: bool,
     },
     /// The answer to a loan is on the borrower's disk, or was of no use. That returns its credit.

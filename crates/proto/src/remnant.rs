@@ -92,6 +92,12 @@ pub fn name_with_id(name: &str, id: VolumeId) -> String {
     with_suffix(name, &format!(".{id}"))
 }
 
+/// Whether the volume gets one of these names by giving up the other. If that is taken, it gets
+/// underscores added.
+pub fn is_renaming(id: VolumeId, [a, b]: [&str; 2]) -> bool {
+    [(a, b), (b, a)].iter().any(|(old, new)| name_with_id(old, id) == new.trim_end_matches('_'))
+}
+
 /// The name is cut short if there is no room for both.
 pub fn with_suffix(name: &str, suffix: &str) -> String {
     format!("{name:.0$}{suffix}", NAME_BYTES_MAX.saturating_sub(suffix.len()))

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{PINS_MAX, SNAPSHOTS_MAX};
 use crate::planted::Bug;
 use crate::trims::Trims;
-use crate::{Blocks, Stamp, VolumeId};
+use crate::{Blocks, Record, Stamp, VolumeId};
 use crate::{Epoch, Generation, Grant, HostId, Index, Outcome, Placement, SnapshotId};
 
 /// How many of the latest snapshots and pins to end are remembered one by one.
@@ -154,6 +154,10 @@ impl Snapshots {
         })
     }
 
+    pub fn has_ended(&self, pin: Generation) -> bool {
+        self.ended.contains(pin.0)
+    }
+
     pub fn pin_of(&self, Grant { generation, host }: Grant) -> Option<&Pin> {
         self.pins
             .iter()
@@ -225,17 +229,39 @@ impl Snapshots {
     }
 
     pub(crate) fn delete(&mut self, id: SnapshotId, index: Index) -> Outcome {
-        self.ended.insert(id.0);
-        self.kept.iter_mut().for_each(|snapshot| snapshot.is_deleted |= snapshot.id == id);
+        self.mark_deleted(id);
         self.drop_needless(index)
     }
 
-    /// Ends a snapshot and its pins, if another entry has taken it than the one that was committed.
-    pub(crate) fn drop_impostor(&mut self, id: SnapshotId, committed: Stamp, index: Index) {
-        if self.get_kept(id).is_some_and(|it| it.entry() != committed) {
-            self.pins.retain(|pin| pin.snapshot != id && pin.since != Some(id));
-            self.delete(id, index);
+    /// A remnant keeps every snapshot that it has, and its head can be pinned too.
+    pub(crate) fn amend(&mut self, record: &Record) -> Option<Outcome> {
+        match *record {
+            Record::Pin(pin) if self.pins.contains(&pin) => return Some(Outcome::Repeated),
+            Record::Pin(Pin { generation, reader: Reader::Host(_), .. })
+                if self.ended.contains(generation.0) =>
+            {
+                return Some(Outcome::Fenced);
+            }
+            Record::Pin(_) if self.pins.len() >= PINS_MAX => return Some(Outcome::TooMany),
+            Record::Pin(pin) => self.pins.push(pin),
+            Record::Unpin(generation) => self.end_pin(generation),
+            Record::DeleteSnapshot(snapshot) | Record::DeleteClonedSnapshot { snapshot, .. } => {
+                self.mark_deleted(snapshot)
+            }
+            Record::Relocate(ref placement) => return Some(self.relocate(placement)),
+            _ => return None,
         }
+        Some(Outcome::Applied)
+    }
+
+    fn mark_deleted(&mut self, id: SnapshotId) {
+        self.ended.insert(id.0);
+        self.kept.iter_mut().for_each(|snapshot| snapshot.is_deleted |= snapshot.id == id);
+    }
+
+    fn end_pin(&mut self, generation: Generation) {
+        self.ended.insert(generation.0);
+        self.pins.retain(|it| it.generation != generation);
     }
 
     pub(crate) fn pin(&mut self, pin: Pin) -> Outcome {
@@ -257,8 +283,7 @@ impl Snapshots {
     }
 
     pub(crate) fn unpin(&mut self, generation: Generation, index: Index) -> Outcome {
-        self.ended.insert(generation.0);
-        self.pins.retain(|pin| pin.generation != generation);
+        self.end_pin(generation);
         self.drop_needless(index)
     }
 

@@ -4,19 +4,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::planted::Bug;
+use crate::v18::Ancestor;
 use crate::{
-    Ancestor, Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member,
-    MemberRole, Outcome, Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId,
-    Snapshot, SnapshotId, Snapshots, Stamp, VolumeId, Writer,
+    Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member, MemberRole,
+    Outcome, Ownership, Placement, RackId, Record, ReplicaId, ShardId, Snapshot, SnapshotId,
+    Snapshots, Stamp, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered even if no member needs them.
 const EPOCHS_KEPT: usize = 16;
 /// A state must fit in a frame, however long a member has been away.
 const EPOCHS_MAX: usize = 1 << 15;
-/// How far a salvage moves the epoch and the index on: more than a lost history can have reached.
-pub(crate) const EPOCH_LEAP: u64 = 1_000_000;
-const INDEX_LEAP: Index = 1 << 36;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -35,10 +33,10 @@ pub struct State {
     /// A run of each founder's shard from before the volume was first used. A founder that has not
     /// rebooted since can't have had its replica and lost it. Replicas may name different runs.
     pub founded_in: [BootId; REPLICAS],
-    /// The index at which the volume was last salvaged, or 0. A copy of the data from before that
-    /// may hold writes that were given up, so no replica may catch up from it.
+    /// The index at which its [history](crate::v18) began. No copy from before that is a part of it.
     pub salvaged_at: Index,
-    pub salvaged_from: Option<Box<Ancestor>>,
+    /// Unused.
+    salvaged_from: Option<Box<Ancestor>>,
     /// The first entry of each recent epoch, oldest first. A member that returns needs all those
     /// since it left, to tell which of its entries were committed.
     epochs: Vec<Stamp>,
@@ -48,6 +46,12 @@ pub struct State {
 pub enum Access<'a> {
     Volume,
     Snapshot { snapshot: &'a Snapshot, since: Option<&'a Snapshot> },
+}
+
+impl<'a> Access<'a> {
+    pub fn snapshot(self) -> Option<&'a Snapshot> {
+        if let Self::Snapshot { snapshot, .. } = self { Some(snapshot) } else { None }
+    }
 }
 
 impl State {
@@ -83,57 +87,6 @@ impl State {
         at: Placement,
     ) -> Self {
         Self { snapshots: Snapshots::of_clone((source, at), snapshot, index), ..self }
-    }
-
-    /// The state of a volume that goes on from one replica alone, with no owner.
-    ///
-    /// The lost members may have got further than this one, and may yet return. So the epoch, the
-    /// index and the member's id each leap far past anything that those can have reached. One of
-    /// them may have been salvaged itself, so there is a leap for each salvage that this one lacks.
-    pub fn salvaged(&self, order: &Salvage, epoch: Epoch, disk: DiskId, from: Ancestor) -> Self {
-        let leaps = u64::from(order.count.saturating_sub(self.salvages()).max(1));
-        let mut ownership = Ownership::default();
-        ownership.withdraw(self.ownership.highest.max(order.highest));
-        let applied = Stamp {
-            epoch: Epoch(epoch.0 + EPOCH_LEAP * leaps),
-            index: self.applied.index + INDEX_LEAP * leaps,
-        };
-        let (id, shard) = (self.last_member.after_salvages(leaps), from.shard);
-        let rack = self.members.iter().find(|it| it.shard == shard).map(|it| it.rack);
-        let (rack, role) = (rack.unwrap_or_default(), MemberRole::Voter);
-        let mut snapshots = self.snapshots.clone();
-        for &(id, committed) in &order.snapshots {
-            snapshots.drop_impostor(id, committed, applied.index);
-        }
-        // One is refused if its snapshot is lost, and then nothing can be done.
-        order.pins.iter().for_each(|&pin| _ = snapshots.pin(pin));
-        let is_later = order.placement.version > self.placement.version;
-        Self {
-            applied,
-            size_blocks: self.size_blocks.max(order.size_blocks),
-            ownership,
-            snapshots,
-            labels: self.labels.clone(),
-            placement: if is_later { &order.placement } else { &self.placement }.clone(),
-            written_off: None,
-            members: vec![Member { id, shard, rack, disk, role }],
-            last_member: id,
-            founded_in: Default::default(),
-            salvaged_at: applied.index,
-            salvaged_from: Some(Box::new(from)),
-            epochs: vec![applied],
-        }
-    }
-
-    /// The number of the salvage with which this history began, or 0.
-    pub fn salvages(&self) -> u16 {
-        self.last_member.salvages()
-    }
-
-    /// The last applied entry of each recent epoch.
-    pub fn epoch_ends(&self) -> Vec<Stamp> {
-        let ends = self.epochs.windows(2).map(|two| Stamp { index: two[1].index - 1, ..two[0] });
-        ends.chain([self.applied]).collect()
     }
 
     /// Applies the next committed entry. The blocks of a write change only if it is `Applied`.
@@ -231,6 +184,27 @@ impl State {
         outcome
     }
 
+    /// Applies a record to a remnant, outside any log. No block is ever changed or freed by that.
+    /// `None` if it is not a record that a remnant takes.
+    pub fn amend(&mut self, record: &Record) -> Option<Outcome> {
+        let outcome = match record {
+            Record::Label(label) => self.labels.add(label),
+            Record::Withdraw(generation) => self.ownership.withdraw(*generation),
+            Record::Release(generation) => self.ownership.release(*generation),
+            record => self.snapshots.amend(record)?,
+        };
+        self.labels.prune(&self.ownership, &self.snapshots);
+        Some(outcome)
+    }
+
+    /// What this id names in the remnant that was that member.
+    pub fn view_of_remnant(&self, copy: ReplicaId, id: SnapshotId) -> Option<Access<'_>> {
+        match id == SnapshotId::head_of(copy) {
+            true => Some(Access::Volume),
+            false => Some(Access::Snapshot { snapshot: self.snapshots.get_kept(id)?, since: None }),
+        }
+    }
+
     /// Whether an operator has given up whatever is outside the present placement.
     pub fn are_leftovers_written_off(&self) -> bool {
         self.written_off == Some(self.placement.version)
@@ -247,8 +221,7 @@ impl State {
         }
         let pin = self.snapshots.pin_of(grant)?;
         let snapshot = self.snapshots.get_kept(pin.snapshot)?;
-        // A salvage applies entries that were never committed. So this history's copy of an earlier
-        // snapshot may differ from the one that a backup was made of.
+        // A snapshot from an earlier history may differ from the one that a backup was made of.
         let since = pin.since.and_then(|id| self.snapshots.get_kept(id));
         let since = since.filter(|since| since.index > self.salvaged_at);
         Some(Access::Snapshot { snapshot, since })

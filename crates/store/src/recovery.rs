@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
-use baton_core::shard::is_reserved;
 use baton_proto::admin::Held;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Position, UnknownVersion, Version};
@@ -196,7 +195,7 @@ impl<D: Device> Replayed<D> {
                 return None;
             }
             for (volume, copy) in shard.index.volumes() {
-                if is_reserved(volume) {
+                if volume.is_remnant() {
                     return None;
                 }
                 let (state, last) = (&copy.replica().state, copy.replica().unapplied.back());

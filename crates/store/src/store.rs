@@ -378,7 +378,7 @@ impl<Q: Queue> Fills for ShardStore<Q> {
         &mut self,
         ticket: Ticket,
         volume: VolumeId,
-        id: SnapshotId,
+        id: Option<SnapshotId>,
         extent: Extent,
     ) {
         self.jobs.start(&mut self.engine, key(volume, extent), Task::GatherSnapshot(ticket, id));

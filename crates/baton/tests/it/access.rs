@@ -138,7 +138,7 @@ fn a_host_touches_no_volume_that_is_not_its_own() {
         match intruder.ask(&volume, op.clone()) {
             // Not `Committed`, even as fenced: that would have taken a turn in the volume's log.
             Answer::Refused(Refusal::Denied | Refusal::Fenced) => {}
-            // A later salvage might have granted that generation, so it is sent elsewhere (W12).
+            // That generation may yet be offered, so it is told to ask again.
             Answer::Route { .. }
                 if matches!(op, Op::Commit(Record::Claim(it) | Record::Open { grant: it, .. })
                     if it.generation == next) => {}

@@ -643,7 +643,7 @@ fn a_copy_that_a_salvage_has_passed_over_is_written_off_only_on_an_operators_wor
     cluster.process("n2").empty_data().unwrap();
     cluster.revive("n2");
 
-    // The later writes are on n1 alone: first before it has heard of the salvage, and then after.
+    // The later writes are on n1 alone: first before it has a replica of the new volume, and then after.
     for _ in 0..2 {
         wait_until("n1 was down", || !n1(&cluster).up);
         swap_plug(&logs);
@@ -661,7 +661,7 @@ fn a_copy_that_a_salvage_has_passed_over_is_written_off_only_on_an_operators_wor
     tenants.wait_healthy();
     tenants.assert_intact();
 
-    // With nothing set aside, the leader decides again.
+    // With no remnant left, the leader decides again.
     cluster.baton("volume discard v0").ok();
     fail_first_drive(&cluster, "n1");
     tenants.write(1);

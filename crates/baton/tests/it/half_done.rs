@@ -266,7 +266,9 @@ fn a_rebuild_does_not_call_a_migration_aborted_whose_only_disk_was_salvaged() {
     kill(&cluster, &["n2", "n3"]);
     cluster.revive("c1");
     api.post("volumes/root/salvage", json!({ "accept_data_loss": true })).ok::<Volume>();
-    cluster.baton("catalog rebuild --force --accept-incomplete").ok();
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).empty_data().unwrap());
+    revive(&cluster, &["n2", "n3"]);
+    cluster.baton("catalog rebuild --force").ok();
     assert_eq!(api.get("migrations/m").body["state"], "unknown");
     api.step("m", "finish").refused(409, "can't be told");
     assert_eq!(api.delete("attachments/vm").status, 204);
@@ -331,38 +333,17 @@ fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
 }
 
 /// For a test that has a network of its own.
-fn cluster_that_can_be_cut() -> TestCluster {
+pub fn cluster_that_can_be_cut() -> TestCluster {
     run("ip link set lo up").ok();
     run("nft add table ip cut").ok();
     run("nft add chain ip cut in { type filter hook input priority 0 ; }").ok();
     TestCluster::start()
 }
 
-fn cut(cluster: &TestCluster, a: &str, b: &str) {
+pub fn cut(cluster: &TestCluster, a: &str, b: &str) {
     let [a, b] = [a, b].map(|name| cluster.process(name).entry().address);
     run(&format!("nft add rule ip cut in ip saddr {a} ip daddr {b} drop")).ok();
     run(&format!("nft add rule ip cut in ip saddr {b} ip daddr {a} drop")).ok();
-}
-
-#[test]
-fn a_host_that_only_the_controller_can_tell_of_a_salvage_writes_no_more_to_the_earlier_history() {
-    let name = "a_host_that_only_the_controller_can_tell_of_a_salvage_writes_no_more_to_the_earlier_history";
-    if has_run_isolated(&format!("half_done::{name}")) {
-        return;
-    }
-    let cluster = cluster_that_can_be_cut();
-    let api = &cluster.api;
-    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
-    api.wait_healthy("disk");
-    for (a, b) in [("n1", "n3"), ("n2", "n3"), ("h1", "n3"), ("n1", "c1"), ("n2", "c1")] {
-        cut(&cluster, a, b);
-    }
-    disk.write(0, &[1; 4096]).unwrap();
-    cluster.baton("volume salvage disk --node n3 --accept-data-loss --others-are-stopped").ok();
-
-    let write = thread::spawn(move || disk.write(0, &[2; 4096]).is_ok());
-    let is_acknowledged = comes_true(|| write.is_finished()) && write.join().unwrap();
-    assert!(!is_acknowledged, "the two old replicas took a write");
 }
 
 #[test]

@@ -6,19 +6,17 @@ use std::process::Stdio;
 use std::thread;
 
 use baton_api::{CatalogState, Node, Status};
-use baton_local::{Role, Shape};
+use baton_local::Role;
 use baton_nbd_client::Client;
 use baton_net::{Credentials, Directory};
 use baton_proto::admin::Done;
 use baton_proto::roster::RosterCommand;
 use serde_json::{Value, json};
 
-use crate::control_edges::{kill, nodes_of, revive};
+use crate::control_edges::{kill, revive};
 use crate::etcd::{Etcd, cluster_on};
 use crate::half_done::lose_catalog;
-use crate::harness::{
-    BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, post, wait_until,
-};
+use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
 
 /// The new machine.
 pub struct Successor {
@@ -391,34 +389,6 @@ fn a_successor_is_certified_though_the_old_machine_has_connected_since_its_join(
     assert!(!has_shown_another_key(&cluster));
 }
 
-/// Paused processes can't be told from ones that are cut off.
-fn salvage_after_replacing(name: &str) {
-    let cluster = TestCluster::start();
-    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
-    Client::connect(uri).unwrap().write(0, &[1; 4096]).unwrap();
-    cluster.api.wait_healthy("disk");
-    let new = Successor::join(&cluster, name);
-    ["n1", "n2", "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
-    let _running = new.start();
-    wait_until("a key was shut out", || log(&cluster, "c1").contains("shut out a key"));
-    if new.role == Role::Node {
-        wait_for_node_at(&cluster, &new.address);
-    }
-    let refusal = cluster.baton("volume salvage disk --node n3 --accept-data-loss");
-    assert!(refusal.stderr.contains("running: node n1, node n2, host h1."), "{refusal:?}");
-    refusal.failed(2, "--others-are-stopped");
-}
-
-#[test]
-fn a_salvage_does_not_take_a_nodes_successor_for_the_machine_that_may_be_running_on() {
-    salvage_after_replacing("n1");
-}
-
-#[test]
-fn a_salvage_does_not_take_a_hosts_successor_for_the_machine_that_may_be_running_on() {
-    salvage_after_replacing("h1");
-}
-
 #[test]
 fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_light() {
     let cluster = TestCluster::start();
@@ -436,30 +406,4 @@ fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_l
     let load = Load::start(uri);
     load.wait_for_writes(50);
     load.stop().assert_on(uri);
-}
-
-#[test]
-fn a_salvage_takes_no_successor_for_a_node_that_the_volume_is_moving_from() {
-    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
-    let api = &cluster.api;
-    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
-    (0..256).for_each(|at| disk.write(at << 20, &vec![1; 1 << 20]).unwrap());
-    api.wait_healthy("disk");
-    let [stays, cut_off, leaves] = <[String; 3]>::try_from(nodes_of(api, "disk")).unwrap();
-    let spare = ["n1", "n2", "n3", "n4"]
-        .into_iter()
-        .find(|it| ![&stays, &cut_off, &leaves].map(String::as_str).contains(it));
-    let spare = cluster.process(spare.unwrap());
-    post(&spare.url("/faults/disk-delay?ms=900"));
-    api.post(&format!("nodes/{leaves}/remove"), Value::Null).ok::<Node>();
-    wait_until("the move had begun", || api.volume("disk").replicas.len() > 3);
-    let new = Successor::join(&cluster, &leaves);
-    [&cut_off, &leaves, "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
-    let _running = new.start();
-    wait_until("its successor was up", || {
-        let node = api.get(&format!("nodes/{leaves}")).ok::<Node>();
-        node.up && node.address.starts_with(&format!("{}:", new.address))
-    });
-    let salvage = format!("volume salvage disk --node {stays} --accept-data-loss");
-    cluster.baton(&salvage).failed(2, "--others-are-stopped");
 }

@@ -1,4 +1,4 @@
-//! Going on from one replica, and what becomes of the others.
+//! Making a new volume from one copy, and what becomes of the old one.
 
 use std::thread;
 
@@ -7,9 +7,14 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
+use crate::control_edges::{first_byte, visiting, write};
 use crate::drives::retire_shards;
 use crate::failure_domains::delay_disk;
-use crate::harness::{GIB, MIB, TestCluster, noise, wait_until};
+use crate::half_done::{cluster_that_can_be_cut, cut, lose_catalog, rebuild};
+use crate::harness::{GIB, MIB, TestCluster, noise, run, temporary_folder, wait_until};
+use crate::salvaged_snapshots::wait_until_level;
+use crate::tight_pools::{configure, repeat};
+use crate::wrong_mtu::has_run_isolated;
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 const FILLED: u64 = 256 * MIB;
@@ -22,6 +27,25 @@ fn connect(cluster: &TestCluster, volume: &str) -> Client {
 fn reconnect(cluster: &TestCluster, volume: &str) -> Client {
     assert_eq!(cluster.api.delete(&format!("attachments/{volume}")).status, 204);
     connect(cluster, volume)
+}
+
+/// What the volume will be called once it has been salvaged.
+pub fn name_once_replaced(cluster: &TestCluster, volume: &str) -> String {
+    format!("{volume}.v{}", cluster.api.volume(volume).id)
+}
+
+/// The first bytes of what `volume export` writes.
+fn exported(cluster: &TestCluster, volume: &str, bytes: usize) -> Vec<u8> {
+    let folder = temporary_folder();
+    let (image, mut head) = (folder.path().join("image"), vec![0; bytes]);
+    cluster.baton(&format!("volume export {volume} {} --host h2", image.display())).ok();
+    std::io::Read::read_exact(&mut std::fs::File::open(image).unwrap(), &mut head).unwrap();
+    head
+}
+
+#[track_caller]
+fn assert_waits(answer: crate::harness::Answer, mentions: &str) {
+    assert!(answer.status == 503 && answer.body.to_string().contains(mentions), "{answer:?}");
 }
 
 fn mebibytes() -> impl Iterator<Item = u64> {
@@ -65,7 +89,7 @@ fn status(cluster: &TestCluster) -> Value {
     cluster.api.get("status").ok()
 }
 
-fn set_aside_on(cluster: &TestCluster, volume: &str) -> Vec<String> {
+fn remnants_on(cluster: &TestCluster, volume: &str) -> Vec<String> {
     let copies: Value = cluster.api.get(&format!("volumes/{volume}/copies")).ok();
     let copies = copies["copies"].as_array().unwrap().iter().filter(|it| it["set_aside"] == true);
     copies.map(|copy| copy["node"].as_str().unwrap().to_owned()).collect()
@@ -87,6 +111,7 @@ fn a_part_built_replica_needs_its_own_flag_and_the_whole_ones_that_return_are_ke
     let cluster = TestCluster::start();
     let api = &cluster.api;
     fill(&cluster, "disk");
+    let old = name_once_replaced(&cluster, "disk");
     let wiped = others(&api.volume("disk").target.unwrap())[0];
     kill(&cluster, &[wiped]);
     cluster.process(wiped).empty_data().unwrap();
@@ -112,23 +137,27 @@ fn a_part_built_replica_needs_its_own_flag_and_the_whole_ones_that_return_are_ke
     wait_until_all_are_current(&cluster, "disk");
     assert!(count_unreadable(&mut reconnect(&cluster, "disk")) > 0);
     assert_eq!(api.volume("disk").health, VolumeHealth::Degraded);
-    wait_until("status listed the volume", || {
+    let damaged = name_once_replaced(&cluster, "disk");
+    wait_until("status listed both volumes", || {
         let status = status(&cluster);
-        ["unreadable", "set_aside"].iter().all(|list| status[list]["first"] == json!(["disk"]))
+        (&status["unreadable"]["first"], &status["set_aside"]["first"])
+            == (&json!(["disk"]), &json!([old]))
     });
     assert!(cluster.baton("status").ok().contains("unreadable"));
 
     // The whole copies outlast a restart, and one of them brings everything back.
     kill(&cluster, &NODES);
     NODES.iter().for_each(|node| cluster.revive(node));
-    wait_until("both were set aside", || set_aside_on(&cluster, "disk") == others(wiped));
-    for _repeat in 0..2 {
+    let ids = [(); 2].map(|()| {
         salvage(json!({ "node": others(wiped)[0], "accept_data_loss": true })).ok::<Value>();
         api.wait_healthy("disk");
-    }
+        api.volume("disk").id
+    });
+    assert_eq!(ids[0], ids[1], "a repeat has made another volume");
     assert_eq!(count_unreadable(&mut reconnect(&cluster, "disk")), 0);
+    api.delete(&format!("volumes/{damaged}")).ok::<Value>();
     cluster.baton("volume discard disk").ok();
-    assert!(set_aside_on(&cluster, "disk").is_empty());
+    assert!(remnants_on(&cluster, "disk").is_empty());
     wait_until("all was well", || api.get("status").ok::<Status>().health == Severity::Ok);
     assert_eq!(count_unreadable(&mut connect(&cluster, "disk")), 0);
 }
@@ -161,67 +190,14 @@ fn salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node() {
     kill(&cluster, &others(&whole.node));
 
     let body = json!({ "node": whole.node, "accept_data_loss": true });
-    let salvaged: Volume = api.post(&format!("volumes/{volume}/salvage"), body).ok();
-    assert_eq!(salvaged.replicas[0].shard, whole.shard);
+    api.post(&format!("volumes/{volume}/salvage"), body).ok::<Volume>();
+    let copies = api.get(&format!("volumes/{volume}/copies")).ok::<Copies>().copies;
+    assert_eq!(copies[0].shard, whole.shard);
     delay_disk(&cluster, &whole.node, 0);
-    let mut disk = reconnect(&cluster, volume);
     others(&whole.node).iter().for_each(|node| cluster.revive(node));
     wait_until_all_are_current(&cluster, volume);
-    assert_eq!(count_unreadable(&mut disk), 0);
+    assert_eq!(count_unreadable(&mut reconnect(&cluster, volume)), 0);
     api.wait_healthy(volume);
-}
-
-#[test]
-fn two_that_return_with_later_writes_serve_nobody_and_are_kept_until_the_volume_is_deleted() {
-    let cluster = TestCluster::start();
-    let api = &cluster.api;
-    let mut old_owner = connect(&cluster, "disk");
-    old_owner.write(0, &[1; 4096]).unwrap();
-    api.wait_healthy("disk");
-    kill(&cluster, &["n3"]);
-    old_owner.write(0, &[2; 4096]).unwrap();
-    kill(&cluster, &["n1", "n2"]);
-    cluster.revive("n3");
-    api.post("volumes/disk/salvage", json!({ "node": "n3" })).refused(400, "n1, n2");
-    api.post("volumes/disk/salvage", json!({ "accept_data_loss": true })).ok::<Value>();
-
-    // They are a majority of the old members, and only the controller can tell them.
-    kill(&cluster, &["n3"]);
-    ["n1", "n2"].iter().for_each(|node| cluster.revive(node));
-    wait_until("both were set aside", || set_aside_on(&cluster, "disk") == ["n1", "n2"]);
-    assert_eq!(api.volume("disk").health, VolumeHealth::Unavailable);
-    cluster.revive("n3");
-    assert!(old_owner.read(0, 4096).is_err());
-    api.wait_healthy("disk");
-    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [1; 4096]);
-
-    cluster.baton("volume discard disk --node n1").ok();
-    assert_eq!(set_aside_on(&cluster, "disk"), ["n2"]);
-    kill(&cluster, &["n2"]);
-    assert_eq!(api.delete("attachments/disk").status, 204);
-    assert_eq!(api.delete("volumes/disk").status, 204);
-    cluster.revive("n2");
-    wait_until("n2 held nothing", || {
-        let node = api.get("nodes/n2").body;
-        node["up"] == true && node["used_bytes"] == 0
-    });
-}
-
-#[test]
-fn copies_that_have_nothing_more_than_the_salvaged_one_go_by_themselves_once_it_has_healed() {
-    let cluster = TestCluster::start();
-    let api = &cluster.api;
-    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
-    api.wait_healthy("disk");
-    let survivor = api.volume("disk").target.unwrap();
-    others(&survivor).iter().for_each(|node| cluster.process(node).pause().unwrap());
-    let body = json!({ "node": survivor, "accept_data_loss": true });
-    api.post("volumes/disk/salvage", body).ok::<Value>();
-    others(&survivor).iter().for_each(|node| cluster.process(node).resume().unwrap());
-
-    api.wait_healthy("disk");
-    wait_until("they were gone", || set_aside_on(&cluster, "disk").is_empty());
-    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [1; 4096]);
 }
 
 /// Four nodes, of which n1 and n4 share a rack. Returns the one of those that has the volume, and
@@ -246,7 +222,6 @@ fn a_node_is_not_removed_while_it_has_the_only_copy_of_a_write() {
     cluster.baton("volume salvage disk --accept-data-loss").ok();
     [old, "n2"].iter().for_each(|node| cluster.revive(node));
     api.wait_healthy("disk");
-    assert_eq!(set_aside_on(&cluster, "disk"), [old]);
 
     let mode = || api.get(&format!("nodes/{old}")).body["mode"].clone();
     let is_held_up = || status(&cluster)["problems"].to_string().contains("can't be removed yet");
@@ -261,15 +236,17 @@ fn a_node_is_not_removed_while_it_has_the_only_copy_of_a_write() {
     let said = cluster.baton(&format!("node remove {old} --timeout 1"));
     assert!(said.code != Some(0) && said.stderr.contains("baton volume discard"), "{said:?}");
 
-    // That copy is then the volume's only replica, on a node where none is placed.
     cluster.baton(&format!("volume salvage disk --node {old} --accept-data-loss")).ok();
+    api.wait_healthy("disk");
+    assert_eq!(mode(), "removing");
+    cluster.baton("volume discard disk").ok();
     cluster.baton(&format!("node remove {old} --timeout 60")).ok();
     kill(&cluster, &[old, "n2"]);
     assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [2; 4096]);
 }
 
 #[test]
-fn a_new_controller_finds_a_volume_that_was_salvaged_on_a_node_where_it_is_not_placed() {
+fn a_new_controller_founds_a_volume_that_was_salvaged_from_a_node_where_none_is_placed() {
     let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
     let api = &cluster.api;
     connect(&cluster, "disk").write(0, &[7; 4096]).unwrap();
@@ -284,43 +261,203 @@ fn a_new_controller_finds_a_volume_that_was_salvaged_on_a_node_where_it_is_not_p
 
     kill(&cluster, &["c1"]);
     cluster.revive("c1");
-    wait_until("it was found", || api.volume("disk").target.as_deref() == Some(old));
+    for node in ["n3", new] {
+        cluster.process(node).empty_data().unwrap();
+        cluster.revive(node);
+    }
+    wait_until("it was founded", || api.volume("disk").target.is_some());
     assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [7; 4096]);
 }
 
-/// Paused processes can't be told from ones that are cut off.
+/// W13.
 #[test]
-fn a_salvage_asks_for_more_if_the_old_host_and_a_majority_may_be_running_on() {
-    let cluster = TestCluster::start();
-    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
-    cluster.api.wait_healthy("disk");
-    let command = "volume salvage disk --node n3 --accept-data-loss";
-    ["n1", "n2"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
-    let said = cluster.baton("volume salvage disk --node n3");
-    assert!(said.stderr.contains("No answer from n1, n2"), "{said:?}");
-    assert!(!said.stderr.contains("cut off"), "its host can be told: {said:?}");
+fn a_majority_that_is_cut_off_with_its_vm_goes_on_under_another_name_and_keeps_its_writes() {
+    let name =
+        "a_majority_that_is_cut_off_with_its_vm_goes_on_under_another_name_and_keeps_its_writes";
+    if has_run_isolated(&format!("salvage::{name}")) {
+        return;
+    }
+    let cluster = cluster_that_can_be_cut();
+    let api = &cluster.api;
+    let uri = &api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    write(uri, 1);
+    wait_until_level(api, "disk");
+    let old = name_once_replaced(&cluster, "disk");
+    for theirs in ["n1", "n2", "h1"] {
+        ["n3", "c1", "h2"].into_iter().for_each(|ours| cut(&cluster, theirs, ours));
+    }
+    api.post("volumes/disk/salvage", json!({ "node": "n3", "accept_data_loss": true }))
+        .ok::<Volume>();
+    write(uri, 2);
 
-    cluster.process("h1").pause().unwrap();
-    let refusal = cluster.baton(command);
-    assert!(refusal.stderr.contains("running: node n1, node n2, host h1."), "{refusal:?}");
-    refusal.failed(2, "--others-are-stopped");
-    cluster.api.post("volumes/disk/salvage", json!({ "node": "n3" })).refused(400, "host h1");
-
-    kill(&cluster, &["n1", "n2", "h1"]);
-    cluster.baton(&format!("{command} --others-are-stopped")).ok();
+    run("nft flush chain ip cut in").ok();
+    ["disk", &old].into_iter().for_each(|volume| api.wait_healthy(volume));
+    let new = &api.vm("other", "h2", &["disk"], GIB).exports["disk"];
+    assert_eq!([uri, new].map(|it| first_byte(it)), [2, 1]);
+    write(new, 3);
+    // The VM's URI outlasts an export under the new name, and its agent's restart.
+    cluster.baton(&format!("volume limit {old} --iops 5000")).ok();
+    write(uri, 4);
+    kill(&cluster, &["h1"]);
+    cluster.revive("h1");
+    assert_eq!([uri, new].map(|it| first_byte(it)), [4, 3]);
+    assert_eq!([&old, "disk"].map(|it| api.volume(it).owner.unwrap()), ["h1", "h2"]);
 }
 
 #[test]
-fn a_second_salvage_asks_for_more_if_the_only_voter_may_be_running_on_with_its_host() {
+fn a_vm_that_was_detached_while_the_old_volume_was_away_is_fenced_when_that_returns() {
     let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let mut old_owner = connect(&cluster, "disk");
+    old_owner.write(0, &[1; 4096]).unwrap();
+    wait_until_level(api, "disk");
+    let old = name_once_replaced(&cluster, "disk");
+    kill(&cluster, &["n3"]);
+    old_owner.write(0, &[2; 4096]).unwrap();
+    cluster.baton("volume grow disk --size 2G").ok();
+    kill(&cluster, &["n1", "n2"]);
+    cluster.revive("n3");
+    api.post("volumes/disk/salvage", json!({ "node": "n3" })).refused(400, "n1, n2");
+    api.post("volumes/disk/salvage", json!({ "accept_data_loss": true })).ok::<Value>();
+    assert_eq!(api.delete("attachments/disk").status, 204);
+
+    ["n1", "n2"].iter().for_each(|node| cluster.revive(node));
+    ["disk", &old].into_iter().for_each(|volume| api.wait_healthy(volume));
+    wait_until("it had no owner", || api.volume(&old).owner.is_none());
+    assert!(old_owner.read(0, 4096).is_err());
+    assert_eq!(["disk", &old].map(|volume| visiting(api, volume, first_byte)), [1, 2]);
+    assert_eq!(api.volume("disk").size_bytes, 2 * GIB);
+
+    assert_eq!(remnants_on(&cluster, "disk"), ["n3"]);
+    kill(&cluster, &["n3"]);
+    ["disk", &old]
+        .iter()
+        .for_each(|it| assert_eq!(api.delete(&format!("volumes/{it}")).status, 204));
+    cluster.revive("n3");
+    wait_until("n3 held nothing", || {
+        let node = api.get("nodes/n3").body;
+        node["up"] == true && node["used_bytes"] == 0
+    });
+}
+
+#[test]
+fn the_last_node_exports_a_salvaged_volume_which_takes_writes_once_there_is_a_second() {
+    let cluster = TestCluster::start();
+    let (api, data) = (&cluster.api, noise(1, 3 * MIB as usize));
+    connect(&cluster, "disk").write(0, &data).unwrap();
+    wait_until_level(api, "disk");
+    let old = name_once_replaced(&cluster, "disk");
+    kill(&cluster, &["n1", "n2"]);
+    assert!(cluster.baton("volume salvage disk --accept-data-loss").ok().contains("second node"));
+    let vm = json!({ "name": "new", "host": "h2", "volumes": ["disk"] }).to_string();
+    assert_waits(api.send("POST", "attachments", &vm), "needs a second node");
+    assert!(["disk", &old].iter().all(|volume| exported(&cluster, volume, data.len()) == data));
+    let copy = api.get("volumes/disk/copies").ok::<Copies>().copies[0].id;
+    cluster.baton(&format!("volume discard disk --copy {copy}")).failed(4, "still copying");
+
+    api.delete("attachments/disk").ok::<Value>();
+    assert_waits(api.send("DELETE", &format!("volumes/{old}"), ""), "revoke those that are lost");
+    cluster.process("n1").empty_data().unwrap();
+    cluster.revive("n1");
+    let mut disk = connect(&cluster, "disk");
+    disk.write(FILLED, &[1; 4096]).unwrap();
+    assert!(disk.read(0, data.len() as u32).unwrap() == data);
+    api.delete(&format!("volumes/{old}")).ok::<Value>();
+    cluster.revive("n2");
+    wait_until("all was well", || api.get("status").ok::<Status>().health == Severity::Ok);
+    assert!(remnants_on(&cluster, "disk").is_empty());
+}
+
+#[test]
+fn an_orchestrator_that_knows_only_the_name_disconnects_the_old_volume_and_connects_the_new() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let connect = |name: &str| {
+        let body = json!({ "name": name, "attachment": "vm", "host": "h1" });
+        api.post("volumes/disk/connections", body).ok::<baton_api::Connected>().export
+    };
+    crate::control_edges::create(api, "disk");
+    write(&connect("first"), 1);
+    wait_until_level(api, "disk");
+    kill(&cluster, &["n1", "n2"]);
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    assert_eq!(api.delete("volumes/disk/connections/first").status, 204);
+    assert_eq!(api.get("attachments/vm").status, 404);
+    cluster.revive("n1");
+    assert_eq!(first_byte(&connect("second")), 1);
+}
+
+/// L37. The old volume's log still has the name, and its replicas are a majority again.
+#[test]
+fn a_rebuilt_catalog_gives_the_name_to_the_salvaged_volume() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let api = &cluster.api;
     connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
-    cluster.api.wait_healthy("disk");
+    wait_until_level(api, "disk");
+    let (old, nodes) =
+        (name_once_replaced(&cluster, "disk"), crate::control_edges::nodes_of(api, "disk"));
+    kill(&cluster, &[&nodes[0], &nodes[1]]);
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    let mut disk = reconnect(&cluster, "disk");
+    disk.write(0, &[2; 4096]).unwrap();
+
+    lose_catalog(&cluster);
+    nodes[..2].iter().for_each(|node| cluster.process(node).start().unwrap());
+    rebuild(&cluster);
+    assert_eq!(api.get("attachments/disk").body["volumes"], json!(["disk"]));
+    assert_eq!(disk.read(0, 4096).unwrap(), [2; 4096]);
+    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [2; 4096]);
+    api.wait_healthy(&old);
+    assert_eq!(visiting(api, &old, first_byte), 1);
+}
+
+/// L37. Only the remnant knows of the salvage.
+#[test]
+fn a_rebuilt_catalog_has_a_salvaged_volume_that_was_still_waiting_for_its_second_node() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
+    wait_until_level(api, "disk");
+    let old = name_once_replaced(&cluster, "disk");
+    kill(&cluster, &["n1", "n2"]);
+    let new: Volume = api.post("volumes/disk/salvage", json!({ "accept_data_loss": true })).ok();
+
+    lose_catalog(&cluster);
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).start().unwrap());
+    rebuild(&cluster);
+    assert_eq!(api.volume("disk").id, new.id);
+    assert_eq!(api.volume(&old).attachment.as_deref(), Some("disk"));
+    assert_eq!(visiting(api, "disk", first_byte), 1);
+}
+
+/// H71. n1 is full, so it has neither filled from the snapshot nor stored a write after the revert.
+#[test]
+fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() {
+    let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
+        configure(cluster.process("n1"), |config| config.capacity = Some(256 * MIB));
+    });
+    let api = &cluster.api;
+    connect(&cluster, "disk").write(0, &vec![1; 2 * MIB as usize]).unwrap();
+    api.snapshot("first", &["disk"]);
+    connect(&cluster, "disk").write(0, &vec![2; 2 * MIB as usize]).unwrap();
+    wait_until_level(api, "disk");
+    let mut ballast = connect(&cluster, "ballast");
+    mebibytes().for_each(|at| ballast.write(at, &noise(at, MIB as usize)).unwrap());
+    api.delete("attachments/disk").ok::<Value>();
+    cluster.baton("volume revert disk --to first").ok();
+    visiting(api, "disk", |uri| write(uri, 3));
+    api.snapshot("second", &["disk"]);
+    wait_until("n1 lacked that write", || {
+        let copies = api.get("volumes/disk/copies").ok::<Copies>().copies;
+        copies[0].unreadable_bytes > 0 && copies[0].last_entry == copies[1].last_entry
+    });
+
     kill(&cluster, &["n2", "n3"]);
-    cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
-    reconnect(&cluster, "disk").write(0, &[2; 4096]).unwrap();
-    ["n1", "h1"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
-    ["n2", "n3"].into_iter().for_each(|name| cluster.revive(name));
-    let refusal = cluster.baton("volume salvage disk --node n2 --accept-data-loss");
-    assert!(refusal.stderr.contains("running: node n1, host h1."), "{refusal:?}");
-    refusal.failed(2, "--others-are-stopped");
+    cluster.baton("volume salvage disk --accept-data-loss --accept-part-built").ok();
+    for node in ["n2", "n3"] {
+        cluster.process(node).empty_data().unwrap();
+        cluster.revive(node);
+    }
+    let mut disk = connect(&cluster, "disk");
+    repeat(1, move || disk.read(0, 4096).is_err() && disk.read(FILLED, 4096).is_ok());
 }

@@ -39,7 +39,7 @@ pub fn assert_changed(answer: Answer) {
     assert_eq!((answer.status, &answer.body["code"]), (409, &json!("changed")), "{answer:?}");
 }
 
-/// Leaves `disk` with two copies set aside, each with a write that it lacks.
+/// Leaves `disk` with a remnant, beside an old volume that has a write which it lacks.
 fn salvage_from_a_stale_copy(cluster: &TestCluster) {
     let api = &cluster.api;
     create(api, "disk");
@@ -51,10 +51,10 @@ fn salvage_from_a_stale_copy(cluster: &TestCluster) {
     cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
     revive(cluster, &["n2", "n3"]);
     api.wait_healthy("disk");
-    wait_until("both were set aside", || set_aside(api) == 2);
+    assert_eq!(remnants(api), 1);
 }
 
-fn set_aside(api: &Api) -> usize {
+fn remnants(api: &Api) -> usize {
     let Copies { copies, .. } = api.get("volumes/disk/copies").ok();
     copies.iter().filter(|copy| copy.set_aside).count()
 }
@@ -91,7 +91,7 @@ fn a_controller_that_wakes_carries_out_no_call_whose_caller_has_hung_up() {
         ("snapshot's deletion", is_gone("snapshots/deleted")),
         ("detach", is_gone("attachments/detached")),
         ("limit", api.volume("limited").limits != Limits::default()),
-        ("discard", set_aside(api) != 2),
+        ("discard", remnants(api) != 1),
         ("finish", api.get("migrations/m").body["state"] != "open"),
     ];
     done.retain(|(_, is_done)| *is_done);
@@ -181,7 +181,7 @@ fn a_discard_or_a_salvage_that_was_asked_for_before_a_salvage_is_refused_after_i
     cluster.baton("volume salvage disk --node n2 --accept-data-loss").ok();
     salvage("n2").ok::<Volume>();
     assert_changed(api.post(&format!("volumes/disk/discard?if_revision={seen}"), json!({})));
-    assert!(set_aside(api) > 0);
+    assert!(remnants(api) > 0);
 }
 
 #[test]

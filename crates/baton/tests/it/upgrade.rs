@@ -2,6 +2,7 @@
 
 mod deletions;
 mod estate;
+mod histories;
 mod holds;
 mod members;
 

@@ -271,6 +271,10 @@ fn a_volume_can_be_salvaged_from_a_replica_that_was_on_its_way_out() {
     ["n3", new].iter().for_each(|name| cluster.process(name).kill().unwrap());
 
     cluster.baton(&format!("volume salvage v0 --node {old} --accept-data-loss")).ok();
+    for node in ["n3", new] {
+        cluster.process(node).empty_data().unwrap();
+        cluster.revive(node);
+    }
     assert_eq!(api.delete("attachments/v0").status, 204);
     assert_eq!(Client::connect(&attach(&cluster, "v0")).unwrap().read(0, 4096).unwrap(), [7; 4096]);
 }

@@ -212,6 +212,9 @@ fn salvage_goes_on_from_one_replica_only_when_told_to_accept_the_loss() {
     cluster.baton(&format!("volume salvage disk --node {survivor}")).failed(2, "loses");
     cluster.baton(&format!("volume salvage disk --node {survivor} --accept-data-loss")).ok();
     cluster.baton("attachment delete vm").ok();
+    let second = if survivor == "n1" { "n2" } else { "n1" };
+    cluster.process(second).empty_data().unwrap();
+    cluster.revive(second);
     let uri = &cluster.api.vm("vm", "h2", &["disk"], GIB).exports["disk"];
     written.assert_on(uri);
     Client::connect(uri).unwrap().write(0, &[1; 4096]).unwrap();

@@ -104,7 +104,12 @@ impl Controller {
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         check_not_connected(&attachment)?;
         self.check_not_migrating(&attachment).await?;
-        if attachment.disks.iter().any(|disk| disk.name == volume) {
+        // A disk from before a salvage has another name than its caller knows.
+        let has = |name: &&str| attachment.disks.iter().any(|disk| disk.name == *name);
+        let earlier = self.salvages().attached_before(volume).await?;
+        let names = [volume].into_iter().chain(earlier.iter().map(String::as_str));
+        let volume = Vec::from_iter(names).into_iter().find(has).unwrap_or(volume);
+        if has(&volume) {
             check_meant(intent, &attachment)?;
         }
         // So that this call never leaves an attachment with no disks.
@@ -225,7 +230,7 @@ impl Controller {
                 Some(attachment) => {
                     return Err(Failure::Attached { volume: volume.name, attachment });
                 }
-                None if volume.founders.is_some() => return Err(Failure::Unfounded(volume.name)),
+                None if volume.founders.is_some() => return Err(volume.unfounded()),
                 None => volumes.push(volume),
             }
         }

@@ -70,7 +70,15 @@ impl Controller {
         Ok(api::Connected { export: api::uri(volume, &socket), device })
     }
 
+    /// A connection from before a salvage is of the old volume, whose new name its caller doesn't know.
     pub async fn disconnect(&self, volume: &str, name: &str) -> Result<()> {
+        for old in self.salvages().attached_before(volume).await? {
+            self.end_connection(&old, name).await?;
+        }
+        self.end_connection(volume, name).await
+    }
+
+    async fn end_connection(&self, volume: &str, name: &str) -> Result<()> {
         let row = self.catalog.get::<Volume>(volume).await?;
         let Some(vm) = row.and_then(|row| row.attachment) else { return Ok(()) };
         let mut transaction = self.catalog.transaction();

@@ -107,7 +107,7 @@ impl Controller {
         let mut sources = Vec::from_iter(doubted.listed().iter().copied());
         let (mut seen, mut names) = (BTreeSet::from_iter(sources.clone()), Vec::new());
         while let Some(source) = sources.pop() {
-            for pin in self.snapshots().pins_of_clones(source).await? {
+            for pin in self.snapshots().holds().pins_of_clones(source).await? {
                 if let Reader::Clone(clone) = pin.reader
                     && seen.insert(clone)
                 {

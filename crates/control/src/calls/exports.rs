@@ -215,13 +215,17 @@ impl Controller {
         let mut are_deleted = true;
         for id in export.volumes.iter().take(DISKS_MAX) {
             let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
-            if name.as_ref().is_some_and(|name| name.deleted) {
+            if id.is_remnant() || name.as_ref().is_some_and(|name| name.deleted) {
                 continue;
             }
-            are_deleted = false;
+            let were_deleted = std::mem::take(&mut are_deleted);
             let Some(VolumeName { name, .. }) = name else { continue };
             let volume: Volume = self.catalog.get(&name).await?.ok_or(CONTENDED)?;
-            let Ok(described) = self.targets.describe(&volume).await else { continue };
+            let Ok(described) = self.targets.describe(&volume).await else {
+                // A dormant volume is detached in the catalog alone.
+                are_deleted = were_deleted && volume.is_replaced() && volume.attachment.is_none();
+                continue;
+            };
             let state = described.description.state;
             // A volume can be deleted before its grant's release, and a salvage ends all grants.
             let salvaged = self.fleet.roster().salvages.get(id).copied().unwrap_or(0);

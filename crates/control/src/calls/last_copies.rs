@@ -45,7 +45,7 @@ impl Controller {
         let Description { state, are_copies_whole, is_fill_stalled, .. } = &description;
         let refuse = |why| Failure::NoStake(volume.name.clone(), why);
         let plan = |what: &str, version: u64, loss| api::WriteOffPlan {
-            stake: format!("{}.{}.{what}.{version}", volume.id, state.salvages()),
+            stake: format!("{}.{what}.{version}", volume.id),
             loss,
         };
         if fill {

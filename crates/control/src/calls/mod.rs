@@ -24,6 +24,7 @@ use baton_api::{Page, Paging};
 
 pub use self::catch_up::catch_up;
 pub use self::nodes::Stake;
+pub use self::salvage::Salvages;
 use crate::catalog::Row;
 use crate::controller::Controller;
 use crate::failure::{Result, known};

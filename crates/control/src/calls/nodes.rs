@@ -136,7 +136,7 @@ impl Controller {
                      {volumes}"
                 ),
                 format!(
-                    "If `baton volume copies` shows that copy as set aside, salvage from it or \
+                    "If `baton volume copies` shows that copy as a remnant, salvage from it or \
                      `baton volume discard` it. Any other goes once its volume is healthy. \
                      To give them up: `baton cert revoke node {name}`."
                 ),

@@ -243,23 +243,24 @@ impl Controller {
             problems.push(critical(
                 format!("{count} volumes have no majority, and their I/O is held: {names}"),
                 "Bring their nodes back. If two of a volume's three are gone for good, \
-                 `baton volume salvage` goes on from the third, and may lose acknowledged writes.",
+                 `baton volume salvage` makes a new one from the third, which may lack acknowledged \
+                 writes, and needs a second node in another rack.",
             ));
         }
         if unreadable.count > 0 {
             let (count, names) = (unreadable.count, list(&unreadable.first));
             problems.push(critical(
                 format!("{count} volumes have unreadable blocks, with no good copy: {names}"),
-                "If drives are failing, bring them back. If `baton volume copies` shows a whole copy \
-                 that is set aside, salvage from that. Otherwise write or trim those blocks again, as \
+                "If drives are failing, bring them back. If `baton volume copies` shows a whole \
+                 remnant, salvage from that. Otherwise write or trim those blocks again, as \
                  by restoring a backup. Until then no old replica is erased, but by `baton volume write-off`.",
             ));
         }
         if set_aside.count > 0 {
             let (count, names) = (set_aside.count, list(&set_aside.first));
             problems.push(warning(
-                format!("{count} volumes have a copy set aside, from before a salvage: {names}"),
-                "It takes space, and may have writes that the volume lacks. `baton volume copies` \
+                format!("{count} volumes have a remnant, a copy that is set aside: {names}"),
+                "It takes space, and may have writes that no volume has. `baton volume copies` \
                  lists them. Go back to one with `baton volume salvage`, or `baton volume discard` them.",
             ));
         }

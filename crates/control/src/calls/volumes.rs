@@ -138,9 +138,9 @@ impl Controller {
     }
 
     async fn found(&self, mut transaction: Transaction, mut volume: Volume) -> Result<api::Volume> {
-        let Some(founders) = volume.founders.take() else {
+        if volume.founders.is_none() {
             return Ok(self.show_volume(volume).await);
-        };
+        }
         let unfilled = match &volume.source {
             Some(source) => match self.snapshots().clones().pin(&volume, source).await? {
                 Ok(extents) => extents,
@@ -148,6 +148,10 @@ impl Controller {
             },
             None => Extents::default(),
         };
+        if volume.is_unplaced() {
+            self.salvages().place(&mut transaction, &mut volume).await?;
+        }
+        let founders = volume.founders.take().expect("it has yet to be founded");
         let answers = self.create_replicas(&volume, founders, unfilled).await;
         if answers.iter().filter(|&answer| *answer == Some(Err(CommandError::WrongDisk))).count()
             > 1
@@ -226,6 +230,10 @@ impl Controller {
     }
 
     async fn show_volume(&self, volume: Volume) -> api::Volume {
+        if self.targets.is_dormant(&volume).await {
+            let reason = Some(Failure::Dormant(volume.name.clone()).to_string());
+            return api::Volume { reason, ..self.volume_without_target(volume) };
+        }
         match self.targets.describe(&volume).await {
             Ok(described) => self.volume_as_described(volume, &described),
             Err(_) => self.volume_without_target(volume),
@@ -248,7 +256,9 @@ impl Controller {
         let replicas: Vec<_> = description.replicas.iter().map(replica).collect();
         let current = replicas.iter().filter(|r| r.state == ReplicaState::Current).count();
         let unreadable_bytes = extent_bytes(description.unreadable_extents);
-        let is_filling = description.state.snapshots.origin().is_some();
+        let origin = description.state.snapshots.origin();
+        let (is_filling, source) = (origin.is_some(), origin.and_then(|it| it.source.as_ref()));
+        let fills_from_remnant = source.is_some_and(|(_, placement)| placement.remnant().is_some());
         let reason = match unreadable_bytes >> 20 {
             0 if description.is_fill_stalled => {
                 Some("it can't get the rest of the snapshot that it fills from".into())
@@ -256,6 +266,9 @@ impl Controller {
             0 if current >= REPLICAS && !description.are_copies_whole && !is_filling => {
                 Some("its replicas lack blocks that none in reach can give them".into())
             }
+            0 if current >= REPLICAS && fills_from_remnant => Some(
+                "it is still copying from a remnant, which has the only copy of the rest".into(),
+            ),
             0 => (current < REPLICAS).then(|| {
                 let remedy =
                     self.remedy(description).map(|it| format!(": {it}")).unwrap_or_default();
@@ -280,6 +293,12 @@ impl Controller {
     }
 
     fn volume_without_target(&self, volume: Volume) -> api::Volume {
+        if volume.is_unplaced() {
+            return api::Volume {
+                reason: Some(volume.unfounded().to_string()),
+                ..as_catalogued(volume)
+            };
+        }
         let roster = self.fleet.roster();
         let is_up = |shard| self.links.is_responsive(Party::Shard(shard));
         let replicas = volume.placement.shards.map(|shard| api::Replica {
@@ -329,7 +348,7 @@ impl Controller {
         let mut transaction = self.catalog.transaction();
         let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
         if volume.founders.is_some() {
-            return Err(Failure::Unfounded(volume.name));
+            return Err(volume.unfounded());
         }
         let mut limited = volume.limits;
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
@@ -415,7 +434,7 @@ impl Controller {
         if let Some(attachment) = volume.attachment.clone() {
             let row: Attachment = transaction.get(&attachment).await?.ok_or(CONTENDED)?;
             // A migration can't end without its volumes, and one with no copy can't be salvaged.
-            if row.migration.is_some() && self.is_lost_for_good(&volume).await? {
+            if row.migration.is_some() && self.salvages().is_lost_for_good(&volume).await? {
                 super::migrations::drop_disk(&mut transaction, row, &volume).await?;
             } else if let Some(disk) = row.disks.iter().find(|disk| disk.id == volume.id) {
                 if disk.stage != DiskStage::Leaving {
@@ -576,6 +595,7 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         limits: api::Limits { iops: volume.limits.iops, bytes_per_s: volume.limits.bytes_per_s },
         filling: volume.source.is_some(),
         from: volume.from,
+        former_name: volume.lineage.0.former_name,
     }
 }
 

@@ -35,12 +35,6 @@ impl Counter {
         Self { catalog, name, block: Mutex::new(0..0) }
     }
 
-    /// Since the catalog's last rebuild.
-    pub async fn may_have_given(&self, number: u64) -> Result<bool, CatalogError> {
-        let taken = self.catalog.get::<Taken>(self.name).await?.map_or(0, |taken| taken.up_to);
-        Ok(self.catalog.era().await? < number && number <= taken)
-    }
-
     /// A new number above `floor`, which may have come from another controller's later block.
     pub async fn next_above(&self, floor: u64) -> Result<u64, CatalogError> {
         let floor = floor.max(self.catalog.era().await?);

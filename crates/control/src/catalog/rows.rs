@@ -12,7 +12,7 @@ use baton_proto::roster::{Enrolment, Header, NodeEntry};
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId, ReplicaId,
 };
-use baton_proto::{Lineage, Pin, Reader, SnapshotLabel, VolumeLabel};
+use baton_proto::{CopyId, Lineage, Pin, Reader, SnapshotLabel, Stamp, VolumeLabel};
 use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +71,7 @@ tables! {
     ReplacedKey: "replaced-keys", |row| format!("{}/{}", member_key(&row.member), row.key);
     Invitation: "invitations", |row| row.name.clone();
     Salvaged: "salvaged", |row| row.volume.to_string();
-    Superseded: "superseded", |row| format!("{}/{}", row.node, row.id);
+    RemnantOn: "superseded", |row| format!("{}/{}", row.node, row.id);
     Left: "left", |row| format!("{}/{}", row.node, row.id);
     Erased: "erased", |row| row.snapshot.to_string();
     RosterVersion: "roster", |_| String::new();
@@ -97,8 +97,7 @@ pub struct Volume {
     /// A larger size, which the log may or may not have yet.
     pub growing_to: Option<u64>,
     pub placement: Placement,
-    /// Other shards that its target may be on, until a move ends: those of earlier placements, and
-    /// those that it was salvaged on.
+    /// Other shards that its target may be on, until a move ends: those of earlier placements.
     #[serde(default)]
     pub leaving: BTreeSet<ShardId>,
     /// Kept until the volume has a target, since every copy of `Create` must say the same.
@@ -112,7 +111,7 @@ pub struct Volume {
     /// not write a row for each volume.
     pub highest: Generation,
     pub owner_changes: u64,
-    /// How many have been ordered, whether or not they were carried out.
+    /// How many [histories](baton_proto::v18) were ordered for it.
     #[serde(default)]
     pub salvages: u16,
     /// The last of those, until it is known to be complete, or never to be carried out.
@@ -168,6 +167,21 @@ pub struct Source {
 }
 
 impl Source {
+    /// All of a remnant, which ends with that entry.
+    pub fn of_remnant(
+        CopyId { volume, shard, copy }: CopyId,
+        last: Stamp,
+        pin: Generation,
+    ) -> Self {
+        let (placement, snapshot) = (Placement::of_remnant(shard), SnapshotId::head_of(copy));
+        Self { volume, placement, snapshot, index: last.index, epoch: Some(last.epoch), pin }
+    }
+
+    /// Whether this is the entry that took its snapshot.
+    pub fn is(&self, entry: Stamp) -> bool {
+        entry.index == self.index && self.epoch.is_none_or(|epoch| epoch == entry.epoch)
+    }
+
     pub fn hold_for(&self, clone: VolumeId) -> Hold {
         Hold { volume: self.volume, number: self.pin.0, pin: Some(self.pin_for(clone)) }
     }
@@ -228,6 +242,48 @@ impl Volume {
         (self.revision, self.last_deed) = (unique_number(), deed);
     }
 
+    /// A salvage has given its name to another.
+    pub fn is_replaced(&self) -> bool {
+        self.lineage.0.former_name.is_some()
+    }
+
+    pub fn name_once_replaced(&self) -> String {
+        let mut label = self.label(0);
+        label.give_up_name(self.id);
+        label.name
+    }
+
+    /// A salvage has made it, and it waits for a second node. Meanwhile its placement is its remnant's.
+    pub fn is_unplaced(&self) -> bool {
+        self.placement.remnant().is_some()
+    }
+
+    /// Why it can't be used while it has [`founders`](Self::founders).
+    pub fn unfounded(&self) -> Failure {
+        match self.lineage.0.source {
+            Some(_) => Failure::NoSecondNode(self.name.clone()),
+            None => Failure::Unfounded(self.name.clone()),
+        }
+    }
+
+    /// A clone of a remnant, with this volume's size and limits. It has yet to be given an id.
+    pub fn unplaced_clone(&self, source: Source) -> Self {
+        let placement = source.placement.clone();
+        Self {
+            growing_to: None,
+            founders: Some(placement.shards.map(|shard| (shard, RackId(0), DiskId(0)))),
+            placement,
+            leaving: BTreeSet::new(),
+            attachment: None,
+            owner_changes: 0,
+            salvages: 0,
+            salvaging: None,
+            has_had_snapshots: false,
+            source: Some(source),
+            ..self.clone()
+        }
+    }
+
     pub fn label(&self, version: u64) -> VolumeLabel {
         VolumeLabel {
             version,
@@ -255,18 +311,24 @@ pub struct Move {
     pub to: Vec<ShardId>,
 }
 
-/// A node that may hold a copy of a volume from before a salvage. A node that is down knows nothing
-/// of the salvage, and one that can't read its index knows nothing of the copy.
+/// A node that may hold a remnant of a volume. One that is down, or can't read its index, reports none.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub struct Superseded {
+#[serde(rename = "Superseded")]
+pub struct RemnantOn {
     pub node: NodeId,
     pub id: VolumeId,
-    /// The volume's count, with that salvage.
+    /// A replica of an earlier [history](baton_proto::v18) than this will be one too.
     pub salvages: u16,
 }
 
+impl RemnantOn {
+    pub fn new(node: NodeId, id: VolumeId) -> Self {
+        Self { node, id, salvages: 0 }
+    }
+}
+
 /// A node that may hold a copy of a volume which is not placed there: one that a move has left
-/// behind, or that the volume was salvaged on. That may come to be the last copy.
+/// behind, or one of a dormant volume. That may come to be the last copy.
 #[derive(Serialize, Deserialize)]
 pub struct Left {
     pub node: NodeId,
@@ -445,6 +507,9 @@ pub struct SnapshotExport {
     pub is_compared: Vec<bool>,
     /// Once the host serves it.
     pub socket: Option<String>,
+    /// Those that stand in for its volumes, each with its id in its store.
+    #[serde(default)]
+    pub remnants: baton_proto::Since<19, Vec<(CopyId, VolumeId)>>,
 }
 
 impl Snapshot {
@@ -463,6 +528,10 @@ impl Snapshot {
 impl SnapshotExport {
     pub fn grant(&self) -> Grant {
         Grant { generation: self.generation, host: HostId::named(&self.host) }
+    }
+
+    pub fn remnant_of(&self, volume: VolumeId) -> Option<(CopyId, VolumeId)> {
+        self.remnants.0.iter().copied().find(|(copy, _)| copy.volume == volume)
     }
 
     pub fn since_id(&self) -> Option<SnapshotId> {
@@ -491,9 +560,6 @@ impl Hold {
     pub fn new(volume: VolumeId, number: u64) -> Self {
         Self { volume, number, pin: None }
     }
-
-    /// For whatever snapshots a volume has that a rebuild of version 18 could not ask.
-    pub const UNKNOWN: u64 = 0;
 }
 
 /// A snapshot or a pin that is over, and the record that has yet to tell its volumes so.
@@ -527,7 +593,7 @@ pub enum Work {
     Release,
     /// A nameless volume may have lost its last hold.
     Erasure,
-    /// A volume, named by its id, has had a salvage ordered.
+    /// A volume, named by its id, has been replaced in a salvage.
     Salvage,
     /// A volume has a size that it is growing to.
     Growth,

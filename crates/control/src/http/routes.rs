@@ -40,6 +40,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(salvage, plan_salvage))
             .routes(routes!(copies))
             .routes(routes!(discard))
+            .routes(routes!(export_remnant))
+            .routes(routes!(unexport_remnant))
             .routes(routes!(plan_volume_write_off, write_off_volume))
             .routes(routes!(history))
             .routes(routes!(revert))
@@ -162,14 +164,15 @@ async fn republish(
     repeat(|| control.republish(&name, &body)).await.map(Json)
 }
 
-/// Lists what the nodes hold of a volume: its replicas, and copies that are set aside.
+/// Lists what the nodes hold of a volume: its replicas, and the remnants of it and of those that it replaced.
 #[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
     responses((status = OK, body = Copies)))]
 async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copies>> {
-    repeat(|| control.copies(&name)).await.map(Json)
+    let salvages = control.salvages();
+    repeat(|| salvages.copies(&name)).await.map(Json)
 }
 
-/// Erases copies that are set aside, on the nodes that are up. It never erases a replica.
+/// Erases remnants, on the nodes that are up. It never erases a replica.
 #[utoipa::path(post, path = "/v1/volumes/{name}/discard", params(("name" = String, Path), Meant),
     request_body = CopyFilter, responses((status = OK, body = Copies)))]
 async fn discard(
@@ -179,7 +182,31 @@ async fn discard(
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
     let intent = intent.taking(OF_VOLUME)?;
-    repeat(|| control.discard(&name, &body, &intent)).await.map(Json)
+    let salvages = control.salvages();
+    repeat(|| salvages.discard(&name, &body, &intent)).await.map(Json)
+}
+
+/// Serves a remnant read-only on a host. It needs no other node than the remnant's.
+#[utoipa::path(post, path = "/v1/volumes/{name}/exports", params(("name" = String, Path)),
+    request_body = NewRemnantExport, responses((status = OK, body = RemnantExport)))]
+async fn export_remnant(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<NewRemnantExport>,
+) -> Result<Json<RemnantExport>> {
+    let salvages = control.salvages();
+    repeat(|| salvages.export(&name, &body)).await.map(Json)
+}
+
+/// Closes those exports on a host, even a dead one.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/exports/{host}",
+    params(("name" = String, Path), ("host" = String, Path)), responses((status = NO_CONTENT)))]
+async fn unexport_remnant(
+    State(control): Control,
+    Names([name, host]): Names<2>,
+) -> Result<StatusCode> {
+    let salvages = control.salvages();
+    repeat(|| salvages.unexport(&name, &host)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Says what a write-off of this volume would give up. It changes nothing.
@@ -212,10 +239,11 @@ async fn plan_salvage(
     Label(name): Label,
     Filtered(filter): Filtered,
 ) -> Result<Json<SalvagePlan>> {
-    repeat(|| control.plan_salvage(&name, &filter)).await.map(Json)
+    let salvages = control.salvages();
+    repeat(|| salvages.plan(&name, &filter)).await.map(Json)
 }
 
-/// Goes on from one copy, with no owner. Acknowledged writes may be lost.
+/// Gives the name to a new volume, made from one copy. It may lack acknowledged writes.
 #[utoipa::path(post, path = "/v1/volumes/{name}/salvage", params(("name" = String, Path), Meant),
     request_body = Salvage, responses((status = OK, body = Volume)))]
 async fn salvage(
@@ -225,7 +253,8 @@ async fn salvage(
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
     let intent = intent.taking(OF_VOLUME)?;
-    repeat(|| control.salvage(&name, &body, &intent)).await.map(Json)
+    let salvages = control.salvages();
+    repeat(|| salvages.salvage(&name, &body, &intent)).await.map(Json)
 }
 
 /// Gives a volume's latest owners, targets and moves, with the reason for each.
@@ -719,7 +748,10 @@ async fn rebuild_catalog(
     State(control): Control,
     Options(options): Options<RebuildOptions>,
 ) -> Result<Json<Rebuild>> {
-    repeat(|| control.rebuilder.rebuild(options.clone())).await.map(Json)
+    let report = repeat(|| control.rebuilder.rebuild(options.clone())).await?;
+    // The reconciler does whatever this can't do yet.
+    drop(control.salvages().recover().await);
+    Ok(Json(report))
 }
 
 /// Has the catalog count as old. Calls and repairs are then held until it is rebuilt.

@@ -215,6 +215,18 @@ impl Links {
         answer.ok()??
     }
 
+    /// `None` if the shard does not answer.
+    pub async fn copies_on(
+        &self,
+        shard: ShardId,
+        volume: VolumeId,
+    ) -> Option<Vec<baton_proto::VolumeCopy>> {
+        match self.command_if_alive(Party::Shard(shard), Command::Copies { volume }).await? {
+            Ok(Done::Copies(copies)) => Some(copies),
+            _ => None,
+        }
+    }
+
     async fn while_responsive<T>(&self, member: Party, call: impl Future<Output = T>) -> Option<T> {
         let silence = async {
             while self.is_responsive(member) {

@@ -10,12 +10,11 @@ use std::time::Instant;
 use baton_proto::admin::{AdminMessage, Report};
 use baton_proto::gateway::Gossip;
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party, ShardId, VolumeId};
+use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party, ShardId};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::joins::{HostAdmission, NodeAdmission, NodeJoins};
 use super::{Machine, Notice, history};
-use crate::catalog::rows::{Volume, VolumeName};
 use crate::controller::Controller;
 
 /// How many hosts have their exports compared with the catalog at a time. After a restart thousands
@@ -156,47 +155,23 @@ impl Reception {
     }
 
     /// Remembers the report's mark. One without is from a shard that has just started, which is told
-    /// how far its disk was last known to have flushed. Its lone voters are told of their placements.
+    /// how far its disk was last known to have flushed.
     fn witness(&self, shard: ShardId, report: &Report) {
         let (controller, &Report { boot, disk, .. }) = (&self.controller, report);
         if let Some(mark) = report.mark {
-            controller.marks.note(shard.node, disk, mark);
-            if report.alone.count == 0 {
-                return;
-            }
+            return controller.marks.note(shard.node, disk, mark);
         }
         // A catalog that has lost the node has lost its marks too, and is no witness.
         if report.replicas == 0 || controller.fleet.roster().nodes.contains_key(&shard.node) {
-            // Each takes two reads of the catalog. The others are in the next report again.
-            let alone = report.alone.first.iter().copied().take(64).collect();
             let controller = controller.clone();
             tokio::spawn(async move {
-                if let Ok(mark) = controller.marks.highest(shard.node, disk).await
-                    && let Ok(placed) = placement_versions(&controller, alone).await
-                {
-                    let witness = AdminMessage::Witness { boot, disk, mark, placed };
+                if let Ok(mark) = controller.marks.highest(shard.node, disk).await {
+                    let witness = AdminMessage::Witness { boot, disk, mark, placed: Vec::new() };
                     controller.links.tell(Party::Shard(shard), witness);
                 }
             });
         }
     }
-}
-
-async fn placement_versions(
-    controller: &Controller,
-    volumes: Vec<VolumeId>,
-) -> crate::failure::Result<Vec<(VolumeId, u64)>> {
-    let mut versions = Vec::new();
-    for id in volumes {
-        let name = controller.catalog.get::<VolumeName>(&id.to_string()).await?;
-        let Some(name) = name.filter(|row| !row.deleted) else {
-            versions.push((id, 0));
-            continue;
-        };
-        let volume = controller.catalog.get::<Volume>(&name.name).await?;
-        versions.extend(volume.filter(|it| it.id == id).map(|it| (id, it.placement.version)));
-    }
-    Ok(versions)
 }
 
 /// Each second: notices the shards that have fallen silent, and sums up what the others have said.

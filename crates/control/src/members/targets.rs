@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_proto::{Answer, Description, Epoch, Extents, Label, Op, Outcome, Party, Record, Reply};
 use baton_proto::{Refusal, ShardId, SnapshotId, State, VolumeId};
 use futures_util::TryFutureExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
@@ -146,6 +146,18 @@ impl Targets {
         }
     }
 
+    /// Whether any of its replicas knows of a working target now. It waits for no election.
+    pub async fn is_served(&self, volume: &Volume) -> bool {
+        let ask = |shard| self.links.request(shard, volume.id, Op::Locate, false);
+        let asked: Vec<_> = self.shards_to_ask(volume).into_iter().map(ask).collect();
+        join_all(asked).await.iter().flatten().any(|reply| reply.target.is_some())
+    }
+
+    /// A salvage has replaced it, and it has no target. Nothing waits for such a volume.
+    pub async fn is_dormant(&self, volume: &Volume) -> bool {
+        volume.is_replaced() && !self.is_served(volume).await
+    }
+
     /// Where the volume's replicas are, the likeliest target first.
     pub fn shards(&self, volume: &Volume) -> Vec<ShardId> {
         let mut shards = volume.placement.shards.to_vec();
@@ -195,6 +207,9 @@ impl Targets {
 
     /// The target's final answer, and who that target is.
     async fn ask(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
+        if volume.is_unplaced() {
+            return Err(volume.unfounded());
+        }
         let asked = self.follow_routes(volume.id, self.shards_to_ask(volume), op);
         let refused = |why| Failure::Refused(volume.name.clone(), why);
         self.patiently(volume, asked.map_err(refused)).await
@@ -244,7 +259,8 @@ impl Targets {
         volume: &Volume,
         tries: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        timeout(PATIENCE, tries).await.map_err(|_| Failure::NoTarget(volume.name.clone()))?
+        let failure = if volume.is_replaced() { Failure::Dormant } else { Failure::NoTarget };
+        timeout(PATIENCE, tries).await.map_err(|_| failure(volume.name.clone()))?
     }
 
     fn is_responsive(&self, shard: ShardId) -> bool {

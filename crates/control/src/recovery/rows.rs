@@ -27,7 +27,7 @@ struct Tables {
     volumes: Vec<Volume>,
     moves: Vec<Move>,
     salvaged: Vec<Salvaged>,
-    superseded: Vec<Superseded>,
+    superseded: Vec<RemnantOn>,
     unconfirmed: Vec<Unconfirmed>,
     left: Vec<Left>,
     attachments: Vec<Attachment>,
@@ -126,7 +126,7 @@ impl Tables {
                 .extend((salvages > 0).then_some(Salvaged { volume: id, count: salvages }));
             // A node that waits for a write-off may have a remnant of it.
             let keepers = silent.iter().filter(|_| found.is_salvaged || salvages > 0);
-            self.superseded.extend(keepers.map(|&node| Superseded { node, id, salvages }));
+            self.superseded.extend(keepers.map(|&node| RemnantOn { node, id, salvages }));
             let is_placed = |node| volume.placement.shards.iter().any(|shard| shard.node == node);
             let left = found.holders.iter().filter(|&&node| !is_placed(node));
             self.left.extend(left.map(|&node| Left { node, id }));
@@ -230,8 +230,9 @@ impl Tables {
             let disk = |&(volume, size_blocks): &(VolumeId, u64)| {
                 let state = &contents.volumes[&volume].state;
                 let entry = state.snapshots.get(*id).map(|it| it.entry());
+                let label = &state.labels.volume;
                 SnapshotDisk {
-                    volume: state.labels.volume.name.clone(),
+                    volume: label.lineage.0.former_name.as_ref().unwrap_or(&label.name).clone(),
                     id: volume,
                     size_blocks,
                     entry,
@@ -242,6 +243,7 @@ impl Tables {
                 generation: it.generation,
                 since: it.since.clone(),
                 is_compared: it.is_compared.clone(),
+                remnants: Default::default(),
                 socket: path(&it.socket).filter(|path| !path.is_empty()),
             };
             let exports: Vec<_> = exports.iter().map(export).collect();

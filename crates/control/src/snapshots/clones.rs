@@ -6,8 +6,10 @@
 use std::time::Duration;
 
 use baton_api as api;
+use baton_proto::Placement;
+use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Extents, Generation, Outcome, Record, SnapshotId, VolumeId};
+use baton_proto::{Extents, Generation, Outcome, Record, ShardId, SnapshotId, VolumeId};
 use futures_util::future::join_all;
 
 use super::{Holds, Parts, taken};
@@ -40,16 +42,17 @@ impl Clones<'_> {
             return Err(Failure::SmallClone(disk.size_blocks * BLOCK_BYTES as u64));
         }
         let source = self.0.volume(disk.id).await?.ok_or(CONTENDED)?;
-        let states = self.0.states(std::slice::from_ref(&source)).await?;
-        let Some(entry) = states[0].snapshots.get(snapshot.id).map(|it| it.entry()) else {
-            // Unless it has just been deleted.
+        let keeper = self.0.keeper(&source, &snapshot).await;
+        if keeper.is_err() {
+            // It may just have been deleted, which has another answer.
             transaction.commit().await?;
-            return Err(Failure::SnapshotLost(from.snapshot.clone(), from.volume.clone()));
-        };
-        let pin = self.0.new_number(&states).await?;
+        }
+        let (state, remnant) = keeper?;
+        let entry = state.snapshots.get_kept(snapshot.id).expect("its keeper has it").entry();
+        let pin = self.0.new_number(&[state]).await?;
         let source = Source {
             volume: source.id,
-            placement: source.placement,
+            placement: remnant.map_or(source.placement, |it| Placement::of_remnant(it.shard)),
             snapshot: snapshot.id,
             index: entry.index,
             epoch: Some(entry.epoch),
@@ -69,6 +72,20 @@ impl Clones<'_> {
     pub async fn pin(&self, clone: &Volume, source: &Source) -> Result<Result<Extents>> {
         let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
         let (snapshot, pin) = (source.snapshot, source.pin_for(clone.id));
+        if let Some(shard) = source.placement.remnant() {
+            let mut all = self.0.remnants.on(shard, volume.id).await?;
+            all.retain(|it| match it.state.view_of_remnant(it.copy.id, snapshot) {
+                Some(view) => source.is(view.snapshot().map_or(it.state.applied, |it| it.entry())),
+                None => false,
+            });
+            let Some(remnant) = all.first() else {
+                return Ok(Err(Failure::NoRemnant(volume.name)));
+            };
+            return match self.0.remnants.amend(remnant.id(), Record::Pin(pin)).await? {
+                Done::Extents(extents) => Ok(Ok(extents)),
+                _ => Err(CONTENDED),
+            };
+        }
         Ok(match self.0.targets.commit(&volume, Record::Pin(pin)).await? {
             Outcome::Applied | Outcome::Repeated => {
                 Ok(self.0.targets.extents(&volume, snapshot).await?)
@@ -105,19 +122,57 @@ impl Clones<'_> {
         let Some(source) = clone.source.take_if(|_| clone.founders.is_none()) else {
             return Ok(());
         };
+        let of = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
+        if clone.is_replaced() {
+            self.0.remnants.amend_all(&clone, Record::Relocate(of.placement.clone())).await?;
+            if self.0.targets.is_dormant(&clone).await {
+                return Ok(());
+            }
+        }
         let state = self.0.targets.describe(&clone).await?.description.state;
-        let Some((_, known)) = state.snapshots.origin().and_then(|it| it.source.as_ref()) else {
-            Self::end(&mut transaction, id, &source).await?;
-            transaction.put(&clone);
-            transaction.commit().await?;
-            Holds(self.0).try_to_release(source.pin.0).await;
-            return Ok(());
-        };
-        let placement = self.0.volume(source.volume).await?.ok_or(CONTENDED)?.placement;
-        if placement.version > known.version {
-            self.0.targets.commit(&clone, Record::Relocate(placement)).await?;
+        match state.snapshots.origin().and_then(|it| it.source.as_ref()) {
+            Some((_, known)) => {
+                let placement = self.lenders(id, &of, &source, known).await?;
+                if placement.version > known.version {
+                    self.0.targets.commit(&clone, Record::Relocate(placement)).await?;
+                }
+            }
+            None if self.0.remnants.may_need_origin(id).await? => {}
+            None => {
+                Self::end(&mut transaction, id, &source).await?;
+                transaction.put(&clone);
+                transaction.commit().await?;
+                Holds(self.0).try_to_release(source.pin.0).await;
+            }
         }
         Ok(())
+    }
+
+    /// Where a clone should look for its source. A remnant stands in for one that is dormant.
+    async fn lenders(
+        &self,
+        clone: VolumeId,
+        of: &Volume,
+        source: &Source,
+        known: &Placement,
+    ) -> Result<Placement> {
+        let mut placement = std::cmp::max_by_key(&of.placement, known, |it| it.version).clone();
+        let remnants = self.0.remnants;
+        if known.remnant().is_none()
+            && self.0.targets.is_dormant(of).await
+            && let Some(remnant) =
+                remnants.with_snapshot(of, source.snapshot, |it| source.is(it)).await
+        {
+            remnants.amend(remnant.id(), Record::Pin(source.pin_for(clone))).await?;
+            if !placement.shards.contains(&remnant.shard) {
+                let worth =
+                    |it: &&mut ShardId| (it.node != remnant.shard.node, self.0.fleet.is_up(**it));
+                *placement.shards.iter_mut().min_by_key(worth).expect("it has three") =
+                    remnant.shard;
+                placement.version += 1;
+            }
+        }
+        Ok(placement)
     }
 
     /// For the transaction that records a clone as full, or erases it.
@@ -133,6 +188,11 @@ impl Clones<'_> {
     /// What each replica of a new clone will take.
     pub async fn size(&self, source: &Source) -> Result<u64> {
         let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
+        if self.0.targets.is_dormant(&volume).await {
+            let remnant =
+                self.0.remnants.with_snapshot(&volume, source.snapshot, |it| source.is(it));
+            return Ok(remnant.await.ok_or(Failure::NoTarget(volume.name))?.copy.used_bytes);
+        }
         self.0.room.growth_by_clone(&volume, source.snapshot).await
     }
 

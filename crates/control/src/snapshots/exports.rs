@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use baton_api::{self as api, Meant};
+use baton_proto::Since;
 use baton_proto::admin::{self, Command, Done, ExportedSnapshot, ExportedVolume, Limits};
 use baton_proto::{Generation, Grant, HostId, Label, Outcome, Party, Pin, Reader, Record, State};
 use futures_util::future::{join, try_join_all};
@@ -45,7 +46,18 @@ impl Exports<'_> {
             {
                 return Err(Failure::Exported { snapshot: snapshot.name, host: new.host.clone() });
             }
-            (Some(index), _) => index,
+            (Some(index), _) => {
+                // One from before a salvage is opened afresh, from the remnant.
+                for volume in &volumes {
+                    if snapshot.exports[index].remnant_of(volume.id).is_none()
+                        && self.0.targets.is_dormant(volume).await
+                    {
+                        self.remove(&mut transaction, &mut snapshot, index).await?;
+                        return Err(CONTENDED);
+                    }
+                }
+                index
+            }
             (None, since) => {
                 let plan = self.plan(&snapshot, &volumes, &new.host, since.transpose()?).await;
                 if plan.is_err() {
@@ -141,16 +153,17 @@ impl Exports<'_> {
         since: Option<Snapshot>,
     ) -> Result<SnapshotExport> {
         self.0.check_up(self.0.registrar.known_host(host).await?)?;
-        let states = self.0.states(volumes).await?;
+        let keepers: Vec<_> = volumes.iter().map(|it| self.0.keeper(it, snapshot)).collect();
+        let (states, remnants): (Vec<_>, Vec<_>) = try_join_all(keepers).await?.into_iter().unzip();
         let mut compared = Vec::new();
-        for (disk, State { snapshots, .. }) in snapshot.disks.iter().zip(&states) {
-            let lost = || Failure::SnapshotLost(snapshot.name.clone(), disk.volume.clone());
-            let index = snapshots.get(snapshot.id).ok_or_else(lost)?.index;
+        for State { snapshots, .. } in &states {
+            let index = snapshots.get_kept(snapshot.id).expect("its keeper has it").index;
             let earlier = since.as_ref().and_then(|since| snapshots.get(since.id));
             compared.push(earlier.map(|earlier| earlier.index < index));
         }
-        // One that a salvage has lost is compared with nothing, and so all counts as changed.
-        let is_ours = |id| snapshot.volume_ids().any(|ours| ours == id);
+        // One from before a salvage is compared with nothing, and so all counts as changed.
+        let is_ours =
+            |id| volumes.iter().any(|it| it.id == id || it.lineage.0.replaces.contains(&id));
         if let Some(since) = &since
             && (compared.contains(&Some(false)) || !since.volume_ids().any(is_ours))
         {
@@ -162,6 +175,7 @@ impl Exports<'_> {
             since: since.map(|since| (since.name, since.id)),
             is_compared: compared.iter().map(Option::is_some).collect(),
             socket: None,
+            remnants: Since(remnants.iter().flatten().map(|it| (it.id(), it.slot)).collect()),
         })
     }
 
@@ -174,11 +188,21 @@ impl Exports<'_> {
         volumes: &[Volume],
     ) -> Result<()> {
         let export = &snapshot.exports[index];
-        let pin = |(volume, &is_compared)| {
+        let pin = async |(volume, &is_compared): (&Volume, &bool)| {
             let Grant { generation, host } = export.grant();
             let since = export.since_id().filter(|_| is_compared);
             let pin = Pin { generation, snapshot: snapshot.id, since, reader: Reader::Host(host) };
-            self.0.targets.commit(volume, Record::Pin(pin))
+            if let Some((remnant, _)) = export.remnant_of(volume.id) {
+                return self
+                    .0
+                    .remnants
+                    .amend(remnant, Record::Pin(pin))
+                    .await
+                    .and(Ok(Outcome::Applied));
+            }
+            let outcome = self.0.targets.commit(volume, Record::Pin(pin)).await?;
+            self.0.targets.label(volume, Label::Reader(generation, export.host.clone())).await?;
+            Ok(outcome)
         };
         let pins: Vec<_> = volumes.iter().zip(&export.is_compared).map(pin).collect();
         let outcomes = try_join_all(pins).await?;
@@ -191,9 +215,6 @@ impl Exports<'_> {
                 CONTENDED
             });
         }
-        let label =
-            |it| self.0.targets.label(it, Label::Reader(export.generation, export.host.clone()));
-        try_join_all(volumes.iter().map(label).collect::<Vec<_>>()).await?;
         let socket = Some(self.send(snapshot, export, volumes).await?);
         if export.socket != socket {
             snapshot.exports[index].socket = socket;
@@ -210,22 +231,39 @@ impl Exports<'_> {
         volumes: &[Volume],
     ) -> Result<String> {
         let roster = self.0.fleet.roster();
-        let volumes = snapshot.disks.iter().zip(volumes).map(|(disk, volume)| ExportedVolume {
-            id: disk.id,
-            name: disk.volume.clone(),
-            size_blocks: disk.size_blocks,
-            shards: self.0.targets.shards(volume),
-            limits: Limits::default(),
-            limits_version: 0,
-            salvages: roster.salvages.get(&disk.id).copied().unwrap_or(0),
+        let volumes = snapshot.disks.iter().zip(volumes).map(|(disk, volume)| {
+            let (id, shards) = match export.remnant_of(disk.id) {
+                Some((remnant, slot)) => (slot, vec![remnant.shard]),
+                None => (disk.id, self.0.targets.shards(volume)),
+            };
+            ExportedVolume {
+                id,
+                name: disk.volume.clone(),
+                size_blocks: disk.size_blocks,
+                shards,
+                limits: Limits::default(),
+                limits_version: 0,
+                salvages: roster.salvages.get(&id).copied().unwrap_or(0),
+            }
         });
-        let (grant, since) = (export.grant(), export.since.clone().map(|(name, _)| name));
+        let (volumes, since) = (volumes.collect(), export.since.clone().map(|(name, _)| name));
+        self.tell(&snapshot.name, export.grant(), volumes, since).await
+    }
+
+    /// Has the grant's host serve these read-only, and returns the path of the socket.
+    pub async fn tell(
+        &self,
+        name: &str,
+        grant: Grant,
+        volumes: Vec<ExportedVolume>,
+        since: Option<String>,
+    ) -> Result<String> {
         let export = admin::Export {
-            attachment: snapshot.name.clone(),
+            attachment: name.to_owned(),
             grant,
             claimed: false,
             holds_writes: false,
-            volumes: volumes.collect(),
+            volumes,
             snapshot: Some(ExportedSnapshot { since }),
         };
         match self.0.command(grant.host, Command::Export(Box::new(export))).await? {

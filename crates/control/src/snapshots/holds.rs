@@ -7,10 +7,11 @@
 //! A snapshot or a pin ends in the catalog first. The same commit leaves a release: the record that
 //! ends it in the volumes' logs too, which the reconciler repeats until each of them has it.
 
-use baton_proto::{Record, VolumeId};
+use baton_proto::limits::PINS_MAX;
+use baton_proto::{Pin, Record, SnapshotId, VolumeId};
 use futures_util::future::join_all;
 
-use super::{Parts, Snapshots};
+use super::Parts;
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Hold, Release, VolumeName, Work, is_nameless};
 use crate::failure::Result;
@@ -47,6 +48,26 @@ impl Holds<'_> {
         Ok(!self.0.catalog.page::<Hold>(&format!("{volume}/"), None, 1).await?.is_empty())
     }
 
+    /// Of the clones that are still filling from this volume.
+    pub async fn pins_of_clones(&self, source: VolumeId) -> Result<Vec<Pin>> {
+        let holds = self.0.catalog.all::<Hold>(&format!("{source}/")).await?;
+        Ok(holds.into_iter().filter_map(|hold| hold.pin).collect())
+    }
+
+    /// The record that ends a snapshot which the catalog has given up, and which gets no more clones.
+    /// The log may lack some of its clones' pins, so those go with it.
+    pub async fn deletion(&self, volume: VolumeId, snapshot: SnapshotId) -> Result<Record> {
+        let mut pins = self.pins_of_clones(volume).await?;
+        pins.retain(|pin| pin.snapshot == snapshot);
+        pins.sort_by_key(|pin| pin.generation);
+        // A source takes no more, so the latest have yet to be founded.
+        pins.truncate(PINS_MAX);
+        Ok(match pins.is_empty() {
+            true => Record::DeleteSnapshot(snapshot),
+            false => Record::DeleteClonedSnapshot { snapshot, pins },
+        })
+    }
+
     /// What it can't do now is left to the reconciler.
     pub(super) async fn try_to_release(&self, number: u64) {
         drop(self.release(&number.to_string()).await);
@@ -58,7 +79,7 @@ impl Holds<'_> {
         let commit = async |&id| {
             let Some(volume) = self.0.volume(id).await? else { return Ok(()) };
             let record = match release.record {
-                Record::DeleteSnapshot(it) => Snapshots(self.0).deletion(&volume, it).await?,
+                Record::DeleteSnapshot(it) => self.deletion(id, it).await?,
                 ref record => record.clone(),
             };
             self.0.deletions.commit(&volume, record).await

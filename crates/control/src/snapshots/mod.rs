@@ -1,6 +1,5 @@
 //! Snapshots: taking, showing and deleting them. [`exports`] serves them, [`clones`] makes volumes
-//! of them, and [`holds`] ends what any of these has begun in a volume's log. [`salvage`] does that
-//! again for a log that has gone back in time.
+//! of them, and [`holds`] ends what any of these has begun in a volume's log.
 //!
 //! ```text
 //!           recorded             each volume has it, with the same cut
@@ -16,7 +15,6 @@
 mod clones;
 mod exports;
 mod holds;
-mod salvage;
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -26,7 +24,7 @@ use baton_proto::Label;
 use baton_proto::admin::{Command, CommandError, Deletion, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::planted::Bug;
-use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
+use baton_proto::{Generation, HostId, Party, Record, Remnant, SnapshotId, State, Take, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
 pub use self::clones::Clones;
@@ -40,6 +38,7 @@ use crate::http::Caller;
 use crate::intent::Intent;
 use crate::members::{Fleet, Links, Registrar, Targets};
 use crate::metrics::SnapshotMetrics;
+use crate::remnants::Remnants;
 
 /// A host answers once its volumes have, which may have to wait for a failover.
 const HOST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -55,6 +54,7 @@ pub struct Parts<'a> {
     pub registrar: &'a Registrar,
     pub deletions: Deletions<'a>,
     pub room: crate::room::Room<'a>,
+    pub remnants: Remnants<'a>,
     pub metrics: &'a SnapshotMetrics,
 }
 
@@ -86,6 +86,10 @@ impl<'a> Snapshots<'a> {
 
     pub fn holds(&self) -> Holds<'a> {
         Holds(self.0)
+    }
+
+    pub async fn new_pin(&self, state: &State) -> Result<Generation> {
+        self.0.new_number(std::slice::from_ref(state)).await
     }
 
     pub async fn take(&self, new: &api::NewSnapshot) -> Result<api::Snapshot> {
@@ -305,6 +309,9 @@ impl<'a> Snapshots<'a> {
         let count = async |id| {
             let mut held = HeldAlone::new();
             let Ok(Some(volume)) = self.0.volume(id).await else { return held };
+            if self.0.targets.is_dormant(&volume).await {
+                return held;
+            }
             for snapshot in snapshots {
                 if snapshot.volume_ids().any(|its| its == id) {
                     let Ok(bytes) = self.0.targets.held_alone(&volume, snapshot.id).await else {
@@ -330,6 +337,25 @@ impl Parts<'_> {
     async fn volumes_of(&self, snapshot: &Snapshot) -> Result<Vec<Volume>> {
         let volumes: Vec<_> = snapshot.volume_ids().map(|id| self.volume(id)).collect();
         try_join_all(volumes).await?.into_iter().collect::<Option<_>>().ok_or(CONTENDED)
+    }
+
+    /// Who has this volume's part of a snapshot, and in what state: its target, or else a remnant.
+    async fn keeper(
+        &self,
+        volume: &Volume,
+        snapshot: &Snapshot,
+    ) -> Result<(State, Option<Remnant>)> {
+        let disk = snapshot.disks.iter().find(|disk| disk.id == volume.id);
+        let disk = disk.expect("the volume is one of the snapshot's");
+        let keeper = if self.targets.is_dormant(volume).await {
+            let is_committed = |entry| Some(entry) == disk.entry;
+            let remnant = self.remnants.with_snapshot(volume, snapshot.id, is_committed).await;
+            remnant.map(|it| (it.state.clone(), Some(it)))
+        } else {
+            let state = self.targets.describe(volume).await?.description.state;
+            state.snapshots.get(snapshot.id).is_some().then_some((state, None))
+        };
+        keeper.ok_or_else(|| Failure::SnapshotLost(snapshot.name.clone(), disk.volume.clone()))
     }
 
     async fn states(&self, volumes: &[Volume]) -> Result<Vec<State>> {
@@ -384,7 +410,7 @@ async fn subjects(transaction: &mut Transaction, names: &[String]) -> Result<Vec
     let volumes: Vec<_> =
         rows.map(|(row, name)| known(row, "volume", name)).collect::<Result<_>>()?;
     if let Some(unfounded) = volumes.iter().find(|volume| volume.founders.is_some()) {
-        return Err(Failure::Unfounded(unfounded.name.clone()));
+        return Err(unfounded.unfounded());
     }
     let attachment = &volumes[0].attachment;
     match volumes[1..].iter().find(|it| attachment.is_none() || it.attachment != *attachment) {

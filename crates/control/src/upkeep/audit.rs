@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::leftovers;
 use crate::catalog::Row;
-use crate::catalog::rows::{Ended, Migration, Volume, VolumeName};
+use crate::catalog::rows::{Ended, Migration, VolumeName};
 use crate::catalog::rows::{WRITES_MAX, now_ms};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
@@ -57,8 +57,8 @@ impl<'a> Auditor<'a> {
             sleep(ROUND_INTERVAL).await;
             self.audit_shards().await;
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
-            drop(timeout(AUDIT_TIMEOUT, self.audit_set_aside_copies()).await);
-            drop(timeout(AUDIT_TIMEOUT, self.controller.forget_superseded()).await);
+            drop(timeout(AUDIT_TIMEOUT, self.audit_remnants()).await);
+            drop(timeout(AUDIT_TIMEOUT, self.controller.remnants().forget_discarded()).await);
             let mut hosts: Vec<_> = self.controller.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
@@ -104,9 +104,8 @@ impl<'a> Auditor<'a> {
         join_all(chosen.into_iter().map(remove_if_deleted).collect::<Vec<_>>()).await;
     }
 
-    /// A copy that is set aside goes without an operator's word only if its volume has been
-    /// deleted, or surely has all of it.
-    async fn audit_set_aside_copies(&self) {
+    /// A remnant goes only at an operator's word, which its volume's deletion is.
+    async fn audit_remnants(&self) {
         let sightings = self.controller.fleet.sightings();
         let all = sightings.iter().flat_map(|(shard, sighting)| {
             sighting.report.remnants.first.iter().map(|&id| (id, *shard))
@@ -117,12 +116,7 @@ impl<'a> Auditor<'a> {
                 Some(row) if row.deleted => {
                     self.controller.deletions().erase(id, &[shard]).await;
                 }
-                Some(row) => {
-                    let volume = self.controller.catalog.get::<Volume>(&row.name).await?;
-                    if let Some(volume) = volume.filter(|volume| volume.id == id) {
-                        self.controller.discard_redundant(&volume, shard).await?;
-                    }
-                }
+                Some(_) => self.controller.remnants().audit(shard, id).await?,
                 None => {}
             }
             Ok(())

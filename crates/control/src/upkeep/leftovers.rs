@@ -36,7 +36,7 @@ async fn try_to_clear(controller: &Controller, shard: ShardId) -> Result<bool> {
         }
     }
     for left in controller.catalog.all::<Left>(&format!("{}/", shard.node)).await? {
-        controller.forget_left(&left).await?;
+        controller.salvages().forget_left(&left).await?;
     }
     Ok(is_clean)
 }

@@ -118,9 +118,7 @@ impl Mover {
                 moving.iter().for_each(|moving| transaction.delete(moving));
                 let left = |shard: &ShardId| Left { node: shard.node, id };
                 leftovers.iter().for_each(|shard| transaction.put(&left(shard)));
-                // A salvage may be about to make a target of one of them.
-                let salvaging = volume.salvaging.map(|order| order.shard);
-                volume.leaving.retain(|&shard| Some(shard) == salvaging);
+                volume.leaving.clear();
                 transaction.put(&volume);
                 transaction.commit().await?;
                 let salvages = description.state.salvages();
@@ -128,7 +126,7 @@ impl Mover {
                     .remove_replicas(id, salvages, volume.placement.version, &leftovers)
                     .await;
                 for shard in &leftovers {
-                    self.controller.forget_left(&left(shard)).await?;
+                    self.controller.salvages().forget_left(&left(shard)).await?;
                 }
                 return Ok(());
             }

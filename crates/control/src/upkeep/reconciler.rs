@@ -106,7 +106,7 @@ impl Reconciler {
                 crate::recovery::v18::finish_use(controller.deletions(), name).await?;
                 controller.deletions().strike_off(&work.on(name)).await
             }
-            Work::Salvage => controller.finish_salvage(name).await,
+            Work::Salvage => controller.salvages().tend(name).await,
         }
     }
 }

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::leftovers;
-use crate::catalog::rows::{Left, Move, Node, Placed, Superseded, VolumeName};
+use crate::catalog::rows::{Left, Move, Node, Placed, RemnantOn, VolumeName};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -58,8 +58,8 @@ async fn complete_removal(controller: &Controller, node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Whatever an audit has left on a node may be the only copy of some write: a copy that is set
-/// aside, one that a volume was salvaged from, or a leftover of a volume that is not whole.
+/// Whatever an audit has left on a node may be the only copy of some write: a remnant, or a
+/// leftover of a volume that is not whole.
 async fn volumes_that_need(controller: &Controller, node: &Node) -> Result<BTreeSet<String>> {
     let mut names = BTreeSet::new();
     if controller.fleet.roster().revoked.contains(&Identity::new(Role::Node, &node.name)) {
@@ -93,7 +93,7 @@ async fn volumes_that_need(controller: &Controller, node: &Node) -> Result<BTree
 /// For a shard that can't commit, and so neither lists nor erases anything.
 async fn needed_by_the_catalog(controller: &Controller, shard: ShardId) -> Result<Vec<VolumeId>> {
     let (catalog, prefix) = (&controller.catalog, format!("{}/", shard.node));
-    let mut ids = Vec::from_iter(catalog.all::<Superseded>(&prefix).await?.iter().map(|it| it.id));
+    let mut ids = Vec::from_iter(catalog.all::<RemnantOn>(&prefix).await?.iter().map(|it| it.id));
     for Left { id, .. } in catalog.all(&prefix).await? {
         if ids.len() >= NEEDED_BY_MAX {
             break;

@@ -46,7 +46,8 @@ pub async fn watch_for_unheld(controller: Arc<Controller>) {
         sleep(INTERVAL).await;
         if controller.catalog.is_open() {
             refresh(&controller, &mut lacking).await;
-            let unheld = confirm(&controller, &lacking).await;
+            let mut unheld = confirm(&controller, &lacking).await;
+            unheld.extend(controller.salvages().unplaced().await.unwrap_or_default());
             *controller.unheld.0.lock() = unheld;
         }
     }

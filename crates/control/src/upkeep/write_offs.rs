@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::calls::Stake;
-use crate::catalog::rows::{Node, Rebuilt, Superseded, Volume};
+use crate::catalog::rows::{Node, Rebuilt, RemnantOn, Volume};
 use crate::controller::Controller;
 use crate::failure::Result;
 use crate::members::Wanted;
@@ -49,22 +49,22 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
             return Ok(());
         }
     }
-    // This comes last, since a salvage that has just been ordered may be what made a volume whole.
-    if may_hold_earlier_history(controller, node).await? {
+    // This comes last, since a salvage may just have frozen a copy.
+    if may_hold_remnant(controller, node).await? {
         return Ok(());
     }
     tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
     controller.approve(&node.name, &wanted).await.map(drop)
 }
 
-/// No other copy stands in for one from before a salvage, so only an operator may give that up. The
+/// No other copy stands in for a remnant, so only an operator may give that up. The
 /// reports tell of those that a restored catalog has forgotten.
-async fn may_hold_earlier_history(controller: &Controller, node: &Node) -> Result<bool> {
+async fn may_hold_remnant(controller: &Controller, node: &Node) -> Result<bool> {
     let mut sightings = node.running_shards().filter_map(|shard| controller.fleet.sighting(shard));
     if sightings.any(|it| it.report.remnants.count > 0) {
         return Ok(true);
     }
-    Ok(!controller.catalog.all::<Superseded>(&format!("{}/", node.id())).await?.is_empty())
+    Ok(!controller.catalog.all::<RemnantOn>(&format!("{}/", node.id())).await?.is_empty())
 }
 
 async fn is_whole_elsewhere(
@@ -75,14 +75,14 @@ async fn is_whole_elsewhere(
     sound: &BTreeSet<NodeId>,
 ) -> Result<bool> {
     let on_node = stake.shards.iter().filter(|shard| shard.node == node);
-    let own: Vec<_> = on_node.map(|&shard| controller.copies_on(shard, stake.id)).collect();
+    let own: Vec<_> = on_node.map(|&shard| controller.links.copies_on(shard, stake.id)).collect();
     let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();
     // A node that runs has listed its replica by answering that it has none.
     let has_none = own.as_ref().is_some_and(|own| own.iter().all(Vec::is_empty));
     if let Some(held) = held.or(has_none.then_some(&[])) {
         let mut others = Vec::new();
         for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
-            let copies = controller.copies_on(shard, stake.id).await;
+            let copies = controller.links.copies_on(shard, stake.id).await;
             others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
         }
         if let Some(bar) = Bar::of_doubted(stake.id, held, &others) {
@@ -101,7 +101,7 @@ async fn is_whole_elsewhere(
     };
     let mut others = Vec::new();
     for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
-        let copies = controller.copies_on(shard, stake.id).await;
+        let copies = controller.links.copies_on(shard, stake.id).await;
         others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
         if bar.is_met_between(&others) {
             return Ok(true);

@@ -50,8 +50,7 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         return false;
     }
     // Whatever a former member applied here was committed, so it is a sound base, even on an old
-    // disk. A copy of an earlier history has been set aside by now. Two salvages have the same
-    // number only if the catalog forgot the first, and then neither gives way.
+    // disk. Two of version 18's histories may have the same number, and then neither gives way.
     if cx
         .store
         .state(volume)

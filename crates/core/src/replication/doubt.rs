@@ -26,8 +26,7 @@ use crate::peers::Touch;
 use crate::store::Vote;
 use crate::tuning::{ANSWER_TIME, backoff};
 
-/// How far an operator's word moves the epoch on: past any that the disk may have forgotten, and far
-/// less than a salvage does.
+/// How far an operator's word moves the epoch on: past any that the disk may have forgotten.
 const EPOCH_LEAP: u64 = 10_000;
 
 #[derive(Default)]
@@ -42,8 +41,6 @@ pub struct Doubt {
     bar: Option<Stamp>,
     /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
     suspect_epoch: Option<Epoch>,
-    /// The version of the catalog's placement, which only a lone voter asks for.
-    placed: Option<u64>,
     ask_at: Time,
     tries: u32,
 }
@@ -72,14 +69,6 @@ impl Doubt {
         if self.callers.insert(shard) && !self.answers.contains_key(&shard) {
             self.hurry(cx, group);
         }
-    }
-
-    pub fn needs_placement(&self, group: &Group) -> bool {
-        self.placed.is_none() && group.other_voters().next().is_none()
-    }
-
-    pub fn note_placed(&mut self, version: u64) {
-        self.placed = Some(version);
     }
 
     pub fn hurry(&mut self, cx: &mut Context, group: &mut Group) {
@@ -245,26 +234,18 @@ impl Doubt {
     fn have_voters_answered(&self, cx: &Context, group: &Group, survey: &Survey) -> bool {
         let voters = || survey.members.iter().chain(&survey.pending).filter(|it| it.is_voter());
         let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
-        if !is_quorum(survey.members, has_spoken) {
+        if !is_quorum(survey.members, has_spoken) || voters().all(|it| it.id == group.me) {
             return false;
         }
         if voters().all(|it| it.id != group.me) && survey.target.is_some() {
             // If we had been promoted, one of any majority would know of it.
             return true;
         }
-        // These two can't be told from a disk so old that all whom it names have been replaced. So
-        // the catalog must have had its chance to condemn it, as it has when it tells of a placement.
+        // A voter's lost disk can't be told from our own being so old that all whom it names have
+        // been replaced. So the catalog must have had its chance to condemn ours.
         let is_witnessed = cx.identity.is_vouched_for_by_catalog();
         let has_lost_disk =
             |it: &Member| self.answers.get(&it.shard).is_some_and(|answer| answer.disk != it.disk);
-        if voters().all(|it| it.id == group.me) {
-            // A volume that has just been salvaged grows to where it is placed. If it has moved on
-            // since, those shards may know nothing of it.
-            let own = group.state(cx).placement.version;
-            let is_in_place = self.placed.is_some_and(|placed| placed <= own);
-            let mut others = group.involved().filter(|&shard| shard != cx.id);
-            return is_in_place && others.all(|shard| self.answers.contains_key(&shard));
-        }
         voters().all(|it| has_spoken(it) || (is_witnessed && has_lost_disk(it)))
     }
 

@@ -36,6 +36,7 @@ use self::repair::Repair;
 pub use self::repair::Verdict;
 use self::source::Source;
 use self::target::Target;
+pub use self::target::check;
 use crate::context::{Caller, Context};
 use crate::flow::Call;
 use crate::store::StoreEvent;
@@ -48,7 +49,7 @@ pub enum Fate {
     Reload,
     /// It is no longer a member.
     Dismissed,
-    /// It has applied entries that the volume has gone on without. Set it aside.
+    /// It has applied entries that the volume has gone on without. Freeze it.
     Diverged,
 }
 
@@ -268,14 +269,6 @@ impl Replica {
         self.doubt.as_ref().is_some_and(|doubt| doubt.holds_up_volume(cx, &self.group))
     }
 
-    /// The catalog has this version of the volume's placement.
-    pub fn handle_placed(&mut self, cx: &mut Context, version: u64) {
-        if let Some(doubt) = &mut self.doubt {
-            doubt.note_placed(version);
-            self.review_doubt(cx, Doubt::weigh);
-        }
-    }
-
     /// On an operator's word, it goes on without the members that are away.
     pub fn waive_doubt(&mut self, cx: &mut Context) {
         tracing::warn!(volume = %self.group.volume, "going on without the members that are away");
@@ -316,6 +309,11 @@ impl Replica {
             });
             self.settle(cx);
         }
+    }
+
+    /// The origin is a remnant, and lacks some blocks of this extent.
+    pub fn note_torn(&mut self, cx: &Context, extent: Extent) {
+        self.repair.note_torn(cx, &self.group, extent);
     }
 
     pub fn handle_peeked(&mut self, cx: &mut Context, blocks: Blocks, data: &Payload) {
@@ -431,9 +429,6 @@ impl Replica {
             }
             None => !is_leaderless && group.log().weight() == 0,
         };
-        if self.doubt.as_ref().is_some_and(|doubt| doubt.needs_placement(&self.group)) {
-            report.alone.add(self.group.volume);
-        }
         // Members that return together are not heard at the same instant.
         let waits = self.waits_in_doubt(cx);
         if std::mem::replace(&mut self.waited_in_doubt, waits) && waits {
@@ -575,5 +570,5 @@ impl Replica {
 /// A request that the target would refuse at sight may be too long for a frame once it is wrapped,
 /// and would then cost two shards their connection.
 fn may_relay(caller: Caller, request: &Request) -> bool {
-    request.relay && caller.via.is_none() && target::check(caller.party, &request.op).is_ok()
+    request.relay && caller.via.is_none() && check(caller.party, &request.op).is_ok()
 }

@@ -50,6 +50,8 @@ struct Findings {
 struct OriginNotes {
     version: Option<Index>,
     findings: Findings,
+    /// If it is a remnant: the extents of which it has said that it lacks some blocks.
+    torn: RoaringBitmap,
     /// Since when it has lent nothing that was asked of it.
     silent_since: Option<Time>,
 }
@@ -251,6 +253,10 @@ impl Repair {
         }
     }
 
+    pub fn note_torn(&mut self, cx: &Context, group: &Group, extent: Extent) {
+        self.origin.of(cx, group).torn.insert(extent);
+    }
+
     /// The shard has room for one more background job, and it is this volume's turn.
     pub fn next(&mut self, cx: &mut Context, group: &mut Group) {
         let Pass::At(from) = self.pass else { return };
@@ -440,6 +446,12 @@ impl Repair {
         }
 
         let mut verdict = self.judge_members(cx, group, &job);
+        // Every member fills from the same remnant, so no read waits for one that is away or full.
+        if self.origin.of(cx, group).torn.contains(extent)
+            && !cx.store.may_yet_read(group.volume, extent)
+        {
+            verdict = verdict.max(Verdict::Unreadable);
+        }
         if cx.store.flaw(group.volume, extent).is_some() {
             self.findings.set(extent, verdict);
         }

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, Moment};
+use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
-use super::salvage::{is_reserved, volume_of};
 use crate::context::Held;
 use crate::identity::Witness;
 use crate::replication::Replica;
@@ -18,13 +17,10 @@ use crate::tuning::{AWAY_FOR_GOOD, LIST_MAX};
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
         match message {
-            AdminMessage::Witness { boot, disk, mark, placed }
+            AdminMessage::Witness { boot, disk, mark, .. }
                 if (boot, disk) == (self.cx.identity.boot, self.cx.identity.disk()) =>
             {
                 self.hear_witness(Witness::Catalog, mark);
-                for (volume, version) in placed {
-                    self.with(volume, |replica, cx| replica.handle_placed(cx, version));
-                }
             }
             AdminMessage::Salvaged(news) => {
                 news.into_iter().for_each(|it| self.hear_of_salvage(it))
@@ -42,9 +38,9 @@ impl<S: Store + 'static> Shard<S> {
         match command {
             Command::Create { volume, .. }
             | Command::Remove { volume, .. }
-            | Command::Salvage { volume, .. }
+            | Command::Freeze { volume, .. }
             | Command::Discard { volume, .. }
-                if is_reserved(volume) =>
+                if volume.is_remnant() =>
             {
                 return Err(CommandError::NoReplica);
             }
@@ -74,19 +70,22 @@ impl<S: Store + 'static> Shard<S> {
             }
             Command::Copies { volume } => return Ok(Done::Copies(self.copies(volume))),
             Command::Discard { volume, copy } => self.discard(volume, copy),
-            Command::Salvage { volume, report, salvage } => {
-                if report.is_stale_at(Moment { boot: self.cx.identity.boot, time: self.cx.now }) {
-                    return Err(CommandError::Late);
-                }
-                self.salvage(volume, salvage)?
+            Command::Freeze { volume, copy, report } => {
+                self.freeze_on_command(volume, copy, report)?
+            }
+            Command::Remnants { volume } => return Ok(Done::Remnants(self.remnants(volume))),
+            Command::Amend { volume, copy, record } => return self.amend(volume, copy, &record),
+            Command::Salvage { .. } => {
+                let why = "it has been upgraded: upgrade the rest, finalise, and then salvage";
+                return Err(CommandError::Refused(why.into()));
             }
             Command::List { after } => {
                 let volumes =
-                    BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(volume_of));
+                    BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(VolumeId::volume));
                 let volumes = volumes.into_iter().filter(|&volume| volume > after);
                 return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
-            Command::NoteDeletion { deletion, .. } if !is_reserved(deletion.tombstone()) => {
+            Command::NoteDeletion { deletion, .. } if !deletion.tombstone().is_remnant() => {
                 return Err(CommandError::Unsupported);
             }
             Command::NoteDeletion { deletion, era } => {

@@ -49,7 +49,7 @@ impl<S: Store + 'static> Shard<S> {
         cx.prune_peers(began.saturating_sub(2 * REPORT_INTERVAL));
         cx.identity.save(&mut cx.store);
 
-        let held = self.quarantined.iter().copied().chain(self.histories.volumes());
+        let held = self.quarantined.iter().copied().chain(self.remnants.volumes());
         let usage = cx.store.usage();
         let mut report = Report {
             sent: cx.now,
@@ -69,7 +69,7 @@ impl<S: Store + 'static> Shard<S> {
         let room = report.room.0.get_or_insert_default();
         (room.reserved_bytes, room.headroom_bytes) = (usage.reserved_bytes, usage.headroom_bytes);
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
-        self.histories.volumes().for_each(|volume| report.remnants.add(volume));
+        self.remnants.volumes().for_each(|volume| report.remnants.add(volume));
         if !self.controllers.is_empty() {
             report.takeovers = cx.take_takeovers();
         }

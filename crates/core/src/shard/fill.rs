@@ -168,6 +168,9 @@ impl<S: Store + 'static> Shard<S> {
         blocks: Vec<Content>,
         is_final: bool,
     ) {
+        if loan.borrower.is_remnant() {
+            return self.handle_lent_to_remnant(lender, loan, blocks, is_final);
+        }
         let Loan { borrower: volume, version, extent, .. } = loan;
         let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
         let is_awaited = borrowing.is_some_and(|it| it.is_awaited);
@@ -217,6 +220,10 @@ impl<S: Store + 'static> Shard<S> {
                 true => Verdict::Unreadable,
             };
             let is_awaited = self.fills.borrowing[&(volume, extent)].is_awaited;
+            let source = self.origin(volume).and_then(|origin| origin.source);
+            if has_damage && source.is_some_and(|(_, placement)| placement.remnant().is_some()) {
+                self.with(volume, |replica, cx| replica.note_torn(cx, extent));
+            }
             if verdict == Verdict::Lost
                 && has_damage
                 && let Some(tried) = self.note_given_up(lender, loan)
@@ -359,7 +366,7 @@ impl<S: Store + 'static> Shard<S> {
         shards
     }
 
-    fn repay(&mut self, lender: ShardId, loan: Loan) {
+    pub(super) fn repay(&mut self, lender: ShardId, loan: Loan) {
         if lender != self.cx.id {
             self.cx().send_peer(lender, PeerMessage::Repaid(loan));
         }

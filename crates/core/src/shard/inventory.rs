@@ -5,7 +5,6 @@ use baton_proto::planted::Bug;
 use baton_proto::{Record, VolumeId};
 
 use super::Shard;
-use super::salvage::{is_reserved, volume_of};
 use crate::store::Store;
 use crate::tuning::LIST_MAX;
 
@@ -51,17 +50,17 @@ impl<S: Store + 'static> Shard<S> {
     /// Each with its id in the store. A page ends between two volumes.
     fn page(&self, after: VolumeId) -> Vec<(VolumeId, HeldCopy)> {
         let mut ids = self.cx.store.volumes();
-        ids.retain(|&id| volume_of(id) > after);
-        ids.sort_by_key(|&id| volume_of(id));
+        ids.retain(|&id| id.volume() > after);
+        ids.sort_by_key(|&id| id.volume());
         let (mut page, mut bytes) = (Vec::<(_, HeldCopy)>::new(), 0);
         for id in ids {
-            let volume = volume_of(id);
+            let volume = id.volume();
             if bytes > PAGE_BYTES && page.last().is_some_and(|(_, last)| last.volume != volume) {
                 break;
             }
             let state = self.cx.store.state(id).expect("it has just been listed").clone();
             bytes += postcard::to_stdvec(&state).expect("a state is plain data").len();
-            page.push((id, HeldCopy { volume, is_remnant: is_reserved(id), state }));
+            page.push((id, HeldCopy { volume, is_remnant: id.is_remnant(), state }));
         }
         page
     }

@@ -1,6 +1,6 @@
 //! The other end of a fill: lending a snapshot's extents to the volumes whose origin it is.
 //!
-//! A snapshot never changes, so any replica may lend it. A loan that no read waits for stands in the
+//! A snapshot never changes, so any replica or remnant may lend it. A loan that no read waits for stands in the
 //! queue of the path to its borrower, as a repair does, and so takes only what writes leave.
 
 use std::collections::BTreeMap;
@@ -49,18 +49,25 @@ impl Loans {
 
     /// Adds the blocks that earlier tries have read. A drive that fails some reads at random may
     /// never give a whole extent at one go.
-    fn complete(&mut self, now: Time, loan: Loan, blocks: &mut [Content]) {
+    pub fn assemble(&mut self, now: Time, loan: Loan, gathered: Patch) -> Vec<Content> {
+        let mut blocks = lost();
+        gathered.blocks.into_iter().for_each(|it| blocks[usize::from(it.block)] = it.content);
         let key = (loan.source, loan.snapshot, loan.index, loan.extent);
-        let earlier = self.partial.remove(&key).map(|it| it.0).unwrap_or_default();
-        for (block, earlier) in blocks.iter_mut().zip(earlier) {
-            if *block == Content::Damaged {
-                *block = earlier;
-            }
-        }
+        complete(&mut blocks, self.partial.remove(&key).map(|it| it.0).unwrap_or_default());
         self.partial.retain(|_, (_, tried_at)| now - *tried_at < FETCH_TIME);
         let has_data = blocks.iter().any(|it| matches!(it, Content::Data(_)));
         if has_data && blocks.contains(&Content::Damaged) && self.partial.len() < PARTIAL_MAX {
-            self.partial.insert(key, (blocks.to_vec(), now));
+            self.partial.insert(key, (blocks.clone(), now));
+        }
+        blocks
+    }
+}
+
+/// Replaces the damaged blocks with those of an earlier try.
+pub fn complete(blocks: &mut [Content], earlier: Vec<Content>) {
+    for (block, earlier) in blocks.iter_mut().zip(earlier) {
+        if *block == Content::Damaged {
+            *block = earlier;
         }
     }
 }
@@ -101,24 +108,16 @@ impl<S: Store + 'static> Shard<S> {
     /// it is lost, the borrower asks again, and keeps its pin.
     pub(super) fn handle_loan_gathered(&mut self, ticket: Ticket, patch: Patch) {
         let Some((borrower, loan)) = self.loans.gathering.remove(&ticket) else { return };
-        let mut blocks = lost();
-        patch.blocks.into_iter().for_each(|it| blocks[usize::from(it.block)] = it.content);
-        self.loans.complete(self.cx.now, loan, &mut blocks);
+        let has_unread = patch.has_unread;
+        let blocks = self.loans.assemble(self.cx.now, loan, patch);
         if !blocks.contains(&Content::Damaged) {
             return self.answer_loan(borrower, loan, blocks, true);
         }
         let mut verdict = Verdict::Postponed;
         self.with(loan.source, |replica, cx| verdict = replica.mend(cx, loan.extent, loan.index));
         let blocks = if verdict.is_hopeless() { blocks } else { Vec::new() };
-        let is_final = verdict == Verdict::Lost && !patch.has_unread && !self.may_come_back(loan);
+        let is_final = verdict == Verdict::Lost && !has_unread;
         self.answer_loan(borrower, loan, blocks, is_final);
-    }
-
-    /// Whether a salvage may have given up what a clone asks for. Another may then go back to a copy
-    /// that has it, so only an operator ends that fill.
-    fn may_come_back(&self, loan: Loan) -> bool {
-        let salvaged_at = self.cx.store.state(loan.source).map_or(0, |state| state.salvaged_at);
-        loan.source != loan.borrower && salvaged_at > loan.index
     }
 
     pub(super) fn handle_repaid(&mut self, borrower: ShardId, loan: Loan) {
@@ -138,16 +137,24 @@ impl<S: Store + 'static> Shard<S> {
                 demand.bytes,
             );
         }
+        if let Some(remnant) = self.lending_remnant(loan) {
+            return self.lend_from_remnant(remnant, borrower, loan);
+        }
         let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
             && self.loans.gathering.len() < FETCHES_PER_SHARD;
         match self.cx.store.state(loan.source).filter(|_| may_lend) {
             Some(_) if self.has_snapshot_of(loan) => {
                 let ticket = self.cx().ticket();
                 self.loans.gathering.insert(ticket, (borrower, loan));
-                self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
+                self.cx.store.gather_snapshot(
+                    ticket,
+                    loan.source,
+                    Some(loan.snapshot),
+                    loan.extent,
+                );
             }
-            // The pin has ended, or was lost in a salvage or with a disk that an operator trusted.
-            // The borrower's peers may have the blocks, and so may a copy that will be set aside.
+            // The pin has ended, or was lost with a disk that an operator trusted.
+            // The borrower's peers may have the blocks, and so may a copy that will be frozen.
             // A revert that is over needs no such answer: its borrower will read that in its log.
             Some(state) if state.applied.index >= loan.index && loan.source != loan.borrower => {
                 self.answer_loan(borrower, loan, lost(), false)
@@ -159,15 +166,28 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
+    /// A remnant comes first, unless it lacks something that a replica here could fetch.
+    pub(super) fn lending_remnant(&self, loan: Loan) -> Option<(VolumeId, Option<SnapshotId>)> {
+        let store = &self.cx.store;
+        self.remnant_for(loan).filter(|&(slot, _)| {
+            store.flaw(slot, loan.extent).is_none() || !self.has_snapshot_of(loan)
+        })
+    }
+
     pub(super) fn has_snapshot_of(&self, loan: Loan) -> bool {
-        // After a salvage, the same id may name other contents.
         let is_same = |snapshot: &Snapshot| snapshot.index == loan.index;
         let state = self.cx.store.state(loan.source);
         self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
             && state.and_then(|it| it.snapshots.get_kept(loan.snapshot)).is_some_and(is_same)
     }
 
-    fn answer_loan(&mut self, borrower: ShardId, loan: Loan, blocks: Vec<Content>, is_final: bool) {
+    pub(super) fn answer_loan(
+        &mut self,
+        borrower: ShardId,
+        loan: Loan,
+        blocks: Vec<Content>,
+        is_final: bool,
+    ) {
         if borrower == self.cx.id {
             return self.handle_lent(borrower, loan, blocks, is_final);
         }

@@ -12,7 +12,9 @@ mod heartbeat;
 mod inventory;
 mod lend;
 mod peek;
-mod salvage;
+mod remnant_reads;
+mod remnants;
+mod v18;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,8 +32,9 @@ pub use self::departure::Departure;
 use self::fill::Fills;
 use self::lend::Loans;
 use self::peek::Peeks;
-use self::salvage::Histories;
-pub use self::salvage::is_reserved;
+use self::remnant_reads::RemnantReads;
+use self::remnants::Remnants;
+use self::v18::Histories;
 pub use crate::context::Stats;
 use crate::context::{Caller, Context, Held};
 pub use crate::flow::Memory;
@@ -45,6 +48,8 @@ pub struct Shard<S> {
     /// Volumes whose data is in the store, but belongs to no member on this disk.
     quarantined: BTreeSet<VolumeId>,
     histories: Histories,
+    remnants: Remnants,
+    remnant_reads: RemnantReads,
     fills: Fills,
     loans: Loans,
     peeks: Peeks,
@@ -74,10 +79,13 @@ impl<S: Store + 'static> Shard<S> {
         now: Time,
         memory: Memory,
     ) -> Self {
+        let mut cx = Context::new(id, (store, bookmark), seed, now, memory);
         let mut shard = Self {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
-            histories: Histories::found_in(&store),
+            histories: Histories::found_in(&cx.store),
+            remnants: Remnants::found_in(&mut cx.store),
+            remnant_reads: RemnantReads::default(),
             fills: Fills::default(),
             loans: Loans::default(),
             peeks: Peeks::default(),
@@ -88,7 +96,7 @@ impl<S: Store + 'static> Shard<S> {
             next_heartbeat: now,
             next_report: now,
             waits_for_witnesses_until: now + STUCK_AFTER,
-            cx: Context::new(id, (store, bookmark), seed, now, memory),
+            cx,
         };
         if shard.cx.store.has_lost_writes() || shard.cx.identity.is_behind_bookmark {
             shard.report_loss();
@@ -149,6 +157,7 @@ impl<S: Store + 'static> Shard<S> {
         self.call_queues();
         self.start_repairs();
         self.fill();
+        self.tend_remnant_reads();
         self.take_census();
         while let Some(volume) = self.cx.pop_dirty() {
             self.with(volume, Replica::end_turn);
@@ -184,6 +193,7 @@ impl<S: Store + 'static> Shard<S> {
             census,
             self.fills.next_at(),
             self.peeks.next_at(),
+            self.remnant_reads.next_at(),
             peers,
             store,
         ];
@@ -252,12 +262,12 @@ impl<S: Store + 'static> Shard<S> {
             Fate::Lives => {}
             Fate::Reload => self.load(volume),
             Fate::Dismissed => self.erase(volume),
-            Fate::Diverged => self.set_aside_diverged(volume),
+            Fate::Diverged => self.freeze_diverged(volume),
         }
     }
 
     fn load_all(&mut self) {
-        for volume in self.cx.store.volumes().into_iter().filter(|&id| !is_reserved(id)) {
+        for volume in self.cx.store.volumes().into_iter().filter(|&id| !id.is_remnant()) {
             self.load(volume);
         }
     }
@@ -288,6 +298,8 @@ impl<S: Store + 'static> Shard<S> {
         let volume = request.volume;
         if self.replicas.contains_key(&volume) {
             self.with(volume, |replica, cx| replica.handle_request(cx, caller, request));
+        } else if self.is_for_remnant(caller, &request) {
+            self.handle_remnant_request(caller, volume, &request.op);
         } else {
             let answer = Answer::Route { shards: Vec::new() };
             let reply = Reply {
@@ -335,7 +347,7 @@ impl<S: Store + 'static> Shard<S> {
     fn handle_envelope(&mut self, sender: ShardId, envelope: Envelope) {
         self.cx.peers.hear_replica(self.cx.now, sender, &envelope.body);
         let volume = envelope.volume;
-        if is_reserved(volume) || !self.hear_history(sender, volume, envelope.to.salvages()) {
+        if volume.is_remnant() || !self.hear_history(sender, volume, envelope.to.salvages()) {
             return;
         }
         let own = self.replicas.get(&volume).map(|replica| replica.id());
@@ -347,7 +359,7 @@ impl<S: Store + 'static> Shard<S> {
             // It is meant for a member that this one has replaced.
             Some(id) if id > envelope.to => return,
             _ if replication::would_join_diverged(&self.cx, &envelope) => {
-                return self.set_aside_diverged(volume);
+                return self.freeze_diverged(volume);
             }
             _ if !replication::join(&mut self.cx, sender, &envelope) => return,
             _ => self.load(volume),
@@ -366,6 +378,12 @@ impl<S: Store + 'static> Shard<S> {
                 }
                 StoreEvent::Read { ticket, result, .. } if self.peeks.is_showing(ticket) => {
                     self.handle_peek_read(ticket, result.ok())
+                }
+                StoreEvent::Gathered { ticket, patch, .. } if self.remnant_reads.awaits(ticket) => {
+                    self.handle_remnant_gathered(ticket, patch);
+                }
+                StoreEvent::Read { ticket, result, .. } if self.remnant_reads.awaits(ticket) => {
+                    self.handle_remnant_read(ticket, result);
                 }
                 StoreEvent::Read { volume, .. }
                 | StoreEvent::Gathered { volume, .. }
@@ -393,7 +411,6 @@ impl<S: Store + 'static> Shard<S> {
                 Held::Logged(volume, stamp) => {
                     self.with(volume, |replica, cx| replica.handle_logged(cx, stamp));
                 }
-                Held::Salvaged(volume, hosts) => self.announce_salvage(volume, hosts),
                 Held::Done(to, done) => self.cx().send(Party::Control(to), Message::Admin(done)),
             }
         }

@@ -65,7 +65,7 @@ impl Peeks {
     /// The volume's replica is gone, and the store may never end what it had begun for it.
     pub fn forget(&mut self, volume: VolumeId) {
         self.asking.retain(|(borrower, ..), _| *borrower != volume);
-        self.showing.retain(|_, (_, loan, _)| loan.source != volume);
+        self.showing.retain(|_, (_, loan, _)| loan.source != volume.volume());
         self.shown_blocks = self.showing.values().map(|(.., blocks)| blocks.count).sum();
     }
 }
@@ -127,13 +127,18 @@ impl<S: Store + 'static> Shard<S> {
 
     pub(super) fn handle_peek(&mut self, borrower: ShardId, loan: Loan, blocks: Blocks) {
         let has_room = self.peeks.shown_blocks + BLOCKS_MAX <= SHOWN_MAX;
-        if !has_room || !fits(loan, blocks) || !self.has_snapshot_of(loan) {
+        let replica = || self.has_snapshot_of(loan).then_some((loan.source, Some(loan.snapshot)));
+        let lender = self.lending_remnant(loan).or_else(replica);
+        let Some((id, snapshot)) = lender.filter(|_| has_room && fits(loan, blocks)) else {
             return self.show(borrower, loan, blocks, None);
-        }
+        };
         let ticket = self.cx().ticket();
         self.peeks.showing.insert(ticket, (borrower, loan, blocks));
         self.peeks.shown_blocks += blocks.count;
-        self.cx.store.read_snapshot(ticket, loan.source, loan.snapshot, blocks);
+        match snapshot {
+            Some(snapshot) => self.cx.store.read_snapshot(ticket, id, snapshot, blocks),
+            None => self.cx.store.read(ticket, id, blocks),
+        }
     }
 
     pub(super) fn handle_peek_read(&mut self, ticket: Ticket, data: Option<Payload>) {

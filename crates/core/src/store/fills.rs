@@ -10,9 +10,15 @@ use super::Ticket;
 /// An extent is unfilled while it has a gap of the origin's version. That alone is no flaw, but a
 /// read that needs those blocks is `Flawed` all the same.
 pub trait Fills {
-    /// Gathers a snapshot's whole extent, in which each block that it can't give is damaged or left
-    /// out. Ends in `StoreEvent::Gathered`.
-    fn gather_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, extent: Extent);
+    /// Gathers a whole extent of a snapshot, or with `None` of the volume itself. Each block that it
+    /// can't give is damaged or left out. Ends in `StoreEvent::Gathered`.
+    fn gather_snapshot(
+        &mut self,
+        ticket: Ticket,
+        volume: VolumeId,
+        id: Option<SnapshotId>,
+        extent: Extent,
+    );
     /// The first at or after `from`.
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
     fn unfilled_extents(&self, volume: VolumeId) -> u64;

@@ -167,7 +167,13 @@ impl Handshake {
     }
 
     fn answer(&mut self, option: ClientOption, disks: &[Offered], out: &mut BytesMut) -> Step {
-        let find = |name: &[u8]| disks.iter().find(|disk| disk.name.as_bytes() == name);
+        let find = |name: &[u8]| {
+            let name = str::from_utf8(name).ok()?;
+            // A salvage renames a volume, and its VM goes on using the URI that it has.
+            let was_named =
+                |disk: &&Offered| baton_proto::is_renaming(disk.volume, [name, &disk.name]);
+            disks.iter().find(|disk| disk.name == name).or_else(|| disks.iter().find(was_named))
+        };
         let mut replies = Replies { code: option.code, out };
         match option.wish {
             Wish::ExportName(name) => {

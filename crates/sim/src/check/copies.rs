@@ -29,8 +29,6 @@ struct Step {
     sides: [Vec<Pid>; 2],
     /// The voters have been in three racks, and every placement since was in three.
     is_spread: bool,
-    /// It has been salvaged, and has yet to get a second voter.
-    is_alone: bool,
     placement_version: u64,
 }
 
@@ -51,14 +49,11 @@ impl Copies {
         };
         let sides = [side(Member::is_old_voter), side(Member::is_new_voter)];
         let placed = state.placement.shards.map(|shard| layout.pid_of(shard));
-        let is_salvage = index > 0 && index == state.salvaged_at;
-        let before = self.step(volume, index).filter(|_| !is_salvage);
+        let before = self.step(volume, index);
         let are_spread = sides.iter().all(|side| self.racks(side) == REPLICAS);
         let step = Step {
             is_spread: self.racks(&placed) == REPLICAS
                 && (are_spread || before.is_some_and(|it| it.is_spread)),
-            is_alone: before.map_or(is_salvage, |it| it.is_alone)
-                && sides.iter().any(|side| side.len() == 1),
             placement_version: state.placement.version,
             sides,
         };
@@ -70,11 +65,10 @@ impl Copies {
         let step =
             self.step(volume, entry.index).expect("a volume is founded before it is written");
         let copies = self.flushed.get(&(volume, entry)).map_or(&[][..], Vec::as_slice);
-        let nodes = if step.is_alone { 1 } else { 2 };
         let racks = if step.is_spread { 2 } else { 1 };
         require!(
             Durable,
-            self.nodes(copies) >= nodes && self.racks(copies) >= racks,
+            self.nodes(copies) >= 2 && self.racks(copies) >= racks,
             "{entry:?} of {volume} was acknowledged with copies on {copies:?} alone, in {step:?}"
         );
         Ok(())
@@ -87,7 +81,7 @@ impl Copies {
     }
 
     /// Judges every step that a volume took. It may drop a voter and be left with fewer than three
-    /// only after the loss of that one's disk, which `has_forgotten` tells of, or a salvage.
+    /// only after the loss of that one's disk, which `has_forgotten` tells of.
     ///
     /// This waits for the end of a run, or it would hide every write that such a step puts at risk.
     pub fn conclude(&self, volumes: &[VolumeId], has_forgotten: impl Fn(Pid) -> bool) -> Verdict {
@@ -101,7 +95,7 @@ impl Copies {
                 }
                 let voters = &step.sides[1];
                 let mut dropped = before.iter().filter(|voter| !voters.contains(voter));
-                let is_excused = step.is_alone || dropped.all(|&voter| has_forgotten(voter));
+                let is_excused = dropped.all(|&voter| has_forgotten(voter));
                 require!(
                     SpareDomain,
                     voters.len() >= REPLICAS || is_excused,

@@ -58,6 +58,7 @@ struct Run {
 }
 
 /// A write, a zeroing, or a return to a snapshot.
+#[derive(Clone)]
 struct Change {
     id: u64,
     operation: Operation,

@@ -33,6 +33,8 @@ pub struct Calls {
     responses: BTreeMap<u64, Response>,
     /// Each volume's likeliest target.
     targets: BTreeMap<VolumeId, ShardId>,
+    /// Only its own shard knows a remnant.
+    remnants: BTreeMap<VolumeId, ShardId>,
     /// Every call ever made. A controller that was paused may make any of them again.
     past: Vec<Call>,
 }
@@ -45,8 +47,13 @@ impl Calls {
             pending: BTreeMap::new(),
             responses: BTreeMap::new(),
             targets: BTreeMap::new(),
+            remnants: BTreeMap::new(),
             past: Vec::new(),
         }
+    }
+
+    pub fn note_remnant(&mut self, slot: VolumeId, shard: ShardId) {
+        self.remnants.insert(slot, shard);
     }
 
     pub fn make(&mut self, call: Call) -> u64 {
@@ -134,6 +141,7 @@ impl Calls {
                         true => self.targets.remove(&volume),
                         false => self.targets.get(&volume).copied(),
                     };
+                    let known = self.remnants.get(&volume).copied().or(known);
                     let to = known.unwrap_or_else(|| match catalog.volumes.get(&volume) {
                         Some(volume) if is_sharded && dice.percent(60) => {
                             dice.pick(&volume.placement.shards)

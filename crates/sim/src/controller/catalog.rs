@@ -49,7 +49,6 @@ pub struct Volume {
     pub is_created: bool,
     /// The members have yet to be seen where they are placed.
     pub moving: Option<moves::Move>,
-    pub salvages: u16,
     pub source: Option<Source>,
 }
 

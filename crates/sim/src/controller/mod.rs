@@ -4,6 +4,7 @@
 
 mod calls;
 mod catalog;
+mod salvage;
 mod scripts;
 mod snapshots;
 mod upkeep;
@@ -13,7 +14,6 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use baton_plan::salvage;
 use baton_proto::admin::{AdminMessage, Command, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
@@ -111,7 +111,6 @@ impl Controller {
             founding: None,
             is_created: false,
             moving: None,
-            salvages: 0,
             source,
         };
         self.desk.borrow_mut().catalog.volumes.insert(id, volume);
@@ -171,31 +170,8 @@ impl Controller {
         self.run(|script| script.remove_leftover(id, shard));
     }
 
-    pub fn salvage(
-        &mut self,
-        id: VolumeId,
-        plan: &salvage::Plan,
-        accept_part_built: bool,
-        report: baton_proto::admin::Moment,
-    ) -> Result<(), salvage::Refusal> {
-        let mut desk = self.desk.borrow_mut();
-        let volume = desk.catalog.volumes.get_mut(&id).expect("the volume exists");
-        let mut salvage =
-            plan.order(accept_part_built, volume.salvages, volume.size_blocks, &volume.placement)?;
-        volume.salvages = salvage.count;
-        let taken = desk.catalog.snapshots.taken().into_iter().filter(|it| it.0 == id);
-        salvage.snapshots = taken.map(|(_, it)| (it.id, it.entry())).collect();
-        drop(desk);
-        self.tell(plan.from.0, Command::Salvage { volume: id, report, salvage });
-        Ok(())
-    }
-
     pub fn excuse_refusals(&mut self, span: std::ops::Range<Time>) {
         self.desk.borrow_mut().catalog.snapshots.unreadable.push(span);
-    }
-
-    pub fn discard_redundant(&mut self, id: VolumeId, copies: Vec<salvage::Found>) {
-        self.run(|script| script.discard_redundant(id, copies));
     }
 
     pub fn change(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {
@@ -211,6 +187,19 @@ impl Controller {
             self.desk.borrow_mut().catalog.vms[vm].is_doomed = true;
             self.run(|script| script.delete(vm));
         }
+    }
+
+    pub fn abandon(&mut self, vm: usize) {
+        let volumes = self.catalog().vms[vm].volumes.clone();
+        let mut desk = self.desk.borrow_mut();
+        desk.catalog.snapshots.rows.retain(|_, row| !volumes.contains(&row.volumes[0]));
+        desk.catalog.snapshots.pins.retain(|_, volume| !volumes.contains(volume));
+        desk.catalog.vms[vm].is_doomed = true;
+        let pin = |id| Some(desk.catalog.volumes[id].source.as_ref()?.pin);
+        let pins = Vec::from_iter(volumes.iter().filter_map(pin));
+        drop(desk);
+        pins.into_iter().for_each(|pin| self.run(|script| script.unpin(pin)));
+        self.run(|script| script.erase(vm));
     }
 
     pub fn take_snapshot(&mut self, volume: VolumeId, is_whole_vm: bool) {
@@ -257,7 +246,7 @@ impl Controller {
         let source = self.desk.borrow_mut().catalog.snapshots.unfounded.pop()?;
         self.add_volume(
             source.clone,
-            VOLUME_BLOCKS.max(source.snapshot.size_blocks),
+            VOLUME_BLOCKS.max(source.size_blocks),
             shards,
             Some(source.clone()),
         );
@@ -354,6 +343,16 @@ impl Controller {
                 self.take_report(shard, &report);
                 self.desk.borrow_mut().overview.take_report(now, shard, *report);
             }
+            (
+                _,
+                Message::Admin(AdminMessage::Done {
+                    tag,
+                    result: Ok(baton_proto::admin::Done::Extents(it)),
+                }),
+            ) => {
+                let answer = Response::Answer(baton_proto::Answer::Extents(it));
+                self.desk.borrow_mut().calls.finish(tag, answer);
+            }
             (_, Message::Admin(AdminMessage::Done { tag, .. })) => {
                 self.desk.borrow_mut().calls.finish(tag, Response::Done);
             }
@@ -392,10 +391,8 @@ impl Controller {
         catalog.disks.insert(shard, disk);
         catalog.boots.insert(shard, boot);
         let known = catalog.marks.get(&disk).copied();
-        if mark.is_none() || report.alone.count > 0 {
-            let version = |id| catalog.volumes.get(&id).map_or(0, |it| it.placement.version);
-            let placed = report.alone.first.iter().map(|&id| (id, version(id))).collect();
-            let witness = AdminMessage::Witness { boot, disk, mark: known, placed };
+        if mark.is_none() {
+            let witness = AdminMessage::Witness { boot, disk, mark: known, placed: Vec::new() };
             self.sent.push((Party::Shard(shard), Message::Admin(witness)));
         }
         if let Some(new) = mark.filter(|new| known.is_none_or(|old| old.height() < new.height())) {

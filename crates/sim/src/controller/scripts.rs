@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use baton_plan::salvage::{Found, is_redundant};
 use baton_proto::admin::{Command, DELETED};
 use baton_proto::planted::Bug;
 use baton_proto::{
@@ -197,19 +196,6 @@ impl Script {
         self.just(Call::Tell(Party::Shard(shard), remove)).await
     }
 
-    /// One round of the audit of copies that are set aside.
-    pub async fn discard_redundant(self, id: VolumeId, copies: Vec<Found>) -> Verdict {
-        if let Response::Answer(Answer::Description(it)) =
-            self.call(Call::Ask(id, Op::Describe)).await
-        {
-            for (shard, copy) in copies.into_iter().filter(|(_, copy)| is_redundant(copy, &it)) {
-                let discard = Command::Discard { volume: id, copy: copy.id };
-                self.call(Call::Tell(Party::Shard(shard), discard)).await;
-            }
-        }
-        Ok(())
-    }
-
     /// Tells the replicas of a new size, and then the hosts of that and of new limits.
     pub async fn change(self, id: VolumeId) -> Verdict {
         let sizes = self.catalog().volumes.get(&id).map(|v| (v.size_blocks, v.wanted_blocks));
@@ -231,7 +217,11 @@ impl Script {
         if !Bug::DeletionNotLogged.is_planted() {
             self.commit(&volumes, Record::Label(baton_proto::Label::Deleted.into())).await;
         }
-        for id in volumes {
+        self.erase(vm).await
+    }
+
+    pub async fn erase(self, vm: usize) -> Verdict {
+        for id in self.vm(vm).0 {
             let Desk { catalog, calls, .. } = &mut *self.0.borrow_mut();
             let Some(volume) = catalog.volumes.remove(&id) else { continue };
             (catalog.vms[vm].volumes, catalog.vms[vm].home) = (Vec::new(), None);
@@ -264,8 +254,8 @@ impl Script {
         let mut state = State::new(volume.size_blocks, [a?, b?, c?]);
         let latest = volume.placement.shards.map(|shard| boots[&shard]);
         state.founded_in = *founded_in.entry(id).or_insert(latest);
-        if let Some(Source { volume, snapshot, placement, .. }) = volume.source.clone() {
-            state = state.cloned_from(volume, snapshot.id, snapshot.index, placement);
+        if let Some(Source { volume, snapshot, index, placement, .. }) = volume.source.clone() {
+            state = state.cloned_from(volume, snapshot, index, placement);
         }
         Some(volume.founding.get_or_insert(state).clone())
     }

@@ -41,7 +41,9 @@ pub struct Source {
     pub clone: VolumeId,
     pub volume: VolumeId,
     pub placement: Placement,
-    pub snapshot: Snapshot,
+    pub snapshot: SnapshotId,
+    pub index: baton_proto::Index,
+    pub size_blocks: u64,
     pub pin: Generation,
     pub unfilled: Extents,
 }
@@ -51,6 +53,8 @@ pub enum Finding {
     Called(SnapshotId),
     Taken(SnapshotId),
     Read(Reading),
+    /// A remnant, and the blocks that it lacks.
+    Frozen(Reading, Vec<Blocks>),
     Changed([SnapshotId; 2], VolumeId, Vec<Blocks>),
     Reverting(Generation, VolumeId, SnapshotId),
     Reverted(Generation, VolumeId, bool),
@@ -140,7 +144,9 @@ impl Script {
                 clone,
                 volume,
                 placement,
-                snapshot,
+                snapshot: snapshot.id,
+                index: snapshot.index,
+                size_blocks: snapshot.size_blocks,
                 pin,
                 unfilled,
             });
@@ -164,7 +170,8 @@ impl Script {
     }
 
     pub async fn unpin(self, pin: Generation) -> Verdict {
-        let volume = self.catalog().snapshots.pins[&pin];
+        // A remnant's is in no log.
+        let Some(volume) = self.catalog().snapshots.pins.get(&pin).copied() else { return Ok(()) };
         self.commit(&[volume], Record::Unpin(pin)).await;
         self.catalog().snapshots.pins.remove(&pin);
         Ok(())
@@ -208,7 +215,7 @@ impl Script {
         }
     }
 
-    async fn runs(&self, volume: VolumeId, op: Op) -> Verdict<Vec<Blocks>> {
+    pub async fn runs(&self, volume: VolumeId, op: Op) -> Verdict<Vec<Blocks>> {
         let answer = self.ask(volume, op.clone()).await;
         require!(TrueSnapshots, matches!(answer, Answer::Allocated(_)), "{op:?}: {answer:?}");
         Ok(if let Answer::Allocated(runs) = answer { runs } else { Vec::new() })
@@ -225,14 +232,14 @@ impl Script {
         states
     }
 
-    async fn ask(&self, volume: VolumeId, op: Op) -> Answer {
+    pub async fn ask(&self, volume: VolumeId, op: Op) -> Answer {
         match self.call(Call::Ask(volume, op)).await {
             Response::Answer(answer) => answer,
             Response::Done => unreachable!("a target gives answers"),
         }
     }
 
-    fn find(&self, finding: Finding) {
+    pub fn find(&self, finding: Finding) {
         self.0.borrow_mut().findings.push(finding);
     }
 }

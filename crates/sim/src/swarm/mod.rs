@@ -241,10 +241,11 @@ impl Swarm {
             self.world.demand_progress_without(node, filled)?;
         }
         let mut world = self.world.finish()?;
+        let layout = world.layout();
         // Outside the envelope, so it comes once all else has been judged.
         if !(self.is_flat || self.is_calm)
             && self.dice.percent(15)
-            && world.drill_salvage(&mut self.dice, self.load)?
+            && world.drill_salvage(&mut self.dice, self.load, |dice| any_placement(dice, layout))?
         {
             world = world.finish()?;
         } else if let Some(faults) = self.lasting_faults.take() {

@@ -1,15 +1,16 @@
-//! Salvage, by the controller's own decisions, and a drill that ends with nothing lost.
+//! Salvage, by the controller's own decisions, and a drill after which both volumes are judged.
 
 use baton_core::store::prelude::*;
 use baton_plan::salvage::{Filter, Found, Refusal, choose};
-use baton_proto::{Op, Record, ReplicaId, Stamp, VolumeId};
+use baton_proto::admin::Command;
+use baton_proto::limits::REPLICAS;
+use baton_proto::{CopyId, Remnant, ReplicaId, SnapshotId, VolumeId};
 
 use super::finish::REPAIR;
 use super::{Fault, World};
 use crate::check::{Verdict, require};
-use crate::controller::Plan;
 use crate::dice::{Dice, ms, us};
-use crate::guest::Load;
+use crate::guest::{BLOCK_SECTORS, Load, Verb};
 use crate::network::Pid;
 
 impl World {
@@ -22,34 +23,70 @@ impl World {
         self.shard_pids().flat_map(on).collect()
     }
 
-    /// Orders a salvage from this node's best copy, which must be whole.
-    pub fn salvage(&mut self, volume: VolumeId, node: Pid) {
-        let filter = Filter { node: Some(self.layout.shard_of(node).node), copy: None };
-        self.try_salvage(volume, filter, false).expect("the node has a whole copy");
-    }
-
-    /// Orders a salvage as a controller that finds no target would, and says from which copy.
-    pub fn try_salvage(
+    /// Chooses a copy as a controller that finds no target would, and orders it to be frozen.
+    pub fn order_freeze(
         &mut self,
         volume: VolumeId,
-        filter: Filter,
+        node: Pid,
         accept_part_built: bool,
-    ) -> Result<Found, Refusal> {
-        let plan = choose(&self.copies_of(volume), filter, None)?.expect("it is no repeat");
-        let shard = self.shard(self.layout.pid_of(plan.from.0)).expect("it has a copy");
-        let report = shard.report().moment();
-        self.controller.salvage(volume, &plan, accept_part_built, report)?;
+    ) -> Result<CopyId, Refusal> {
+        let filter = Filter { node: Some(self.layout.shard_of(node).node), ..Filter::default() };
+        let plan = choose(&[(volume, self.copies_of(volume))], filter, false)?;
+        let id @ CopyId { shard, copy, .. } = plan.accept(accept_part_built)?;
+        let pid = self.layout.pid_of(shard);
+        let report = self.shard(pid).expect("it has a copy").report().moment();
         self.trace.note(self.now, format_args!("ACT salvage {volume}: {plan:?}"));
-        self.wake_all();
-        Ok(plan.from)
+        self.allow_replica_to_be_lost(pid);
+        self.tell(pid, Command::Freeze { volume, copy, report });
+        Ok(id)
     }
 
-    /// An operator salvages a volume from a node that may be behind, half rebuilt or in the middle
-    /// of a move. The others return. If the salvage lost anything, the operator goes back to a copy
-    /// that was set aside, so every acknowledged write must be there in the end.
+    /// A copy that is salvaged later must be its volume as of some instant from now on, unless it is torn.
+    pub fn expect_remnant_from_now(&mut self) {
+        self.logbook.history.begin_salvage();
+    }
+
+    pub fn remnant(&self, id: CopyId) -> Option<Remnant> {
+        let all = self.shard(self.layout.pid_of(id.shard))?.remnants(id.volume);
+        all.into_iter().find(|it| it.id() == id)
+    }
+
+    /// Gives a clone of the remnant to a new VM, as soon as two of those shards are in reach.
+    pub fn clone_remnant(
+        &mut self,
+        id: CopyId,
+        shards: [Pid; REPLICAS],
+        host: Pid,
+    ) -> Verdict<VolumeId> {
+        self.demand(REPAIR, "a copy is not frozen", |world| world.remnant(id).is_some())?;
+        self.controller.pin_remnant(self.remnant(id).expect("it has just been found"));
+        self.wake_all();
+        let is_pinned = |it: &Self| !it.controller.catalog().snapshots.unfounded.is_empty();
+        self.demand(4 * REPAIR, "a remnant is not read", is_pinned)?;
+        let copy = self.remnant(id).expect("it has just been read").copy;
+        if copy.flawed_extents + copy.ahead_extents == 0 {
+            self.logbook.history.judge_whole_remnant(SnapshotId::head_of(id.copy), id.volume)?;
+        }
+        Ok(self.found_on(shards, host).expect("it has its pin"))
+    }
+
+    /// Deletes a VM's volumes, which have no majority and never will.
+    pub fn abandon(&mut self, vm: usize) {
+        self.controller.abandon(vm);
+        self.wake_all();
+    }
+
+    /// An operator salvages a volume from a node that may be behind, half rebuilt or in the middle of a
+    /// move. The others are off, or else are cut off with the VM, which goes on writing. In the end the
+    /// old volume must have every acknowledged write, and the new one all that the remnant has.
     ///
     /// It follows [`finish`](Self::finish), and returns whether it took place.
-    pub fn drill_salvage(&mut self, dice: &mut Dice, load: Load) -> Verdict<bool> {
+    pub fn drill_salvage(
+        &mut self,
+        dice: &mut Dice,
+        load: Load,
+        shards: impl FnOnce(&mut Dice) -> [Pid; REPLICAS],
+    ) -> Verdict<bool> {
         if self.nodes.iter().any(|node| node.is_damaged()) {
             return Ok(false);
         }
@@ -58,35 +95,51 @@ impl World {
         self.demand_repair()?;
         let volume = dice.pick(&self.volumes());
         let survivor = dice.pick(&self.placement(volume));
+        self.expect_remnant_from_now();
         self.weaken(dice, load, volume, survivor)?;
 
-        // Every acknowledged write is at or before this entry.
+        // Every write that has been acknowledged so far is at or before this entry.
         let needed = self.state(volume).expect("it is running").applied;
-        let (vm, node) = (self.vm_of(volume), self.layout.machine_of(survivor));
-        let others: Vec<_> = self.node_pids().filter(|&other| other != node).collect();
-        others.iter().for_each(|&other| self.inflict(Fault::PowerOff(other), ms(1_000_000)));
+        let node = self.layout.machine_of(survivor);
+        let mut others = self.placement(volume).map(|pid| self.layout.machine_of(pid)).to_vec();
+        others.retain(|&other| other != node);
+        if dice.percent(50) {
+            let home = self.home(self.vm_of(volume));
+            let is_with_them = |pid: &Pid| others.contains(pid) || Some(*pid) == home;
+            let (theirs, ours): (Vec<_>, Vec<_>) =
+                self.everyone().into_iter().partition(is_with_them);
+            self.partition(&theirs, &ours, ms(1_000_000));
+            self.own_work.living_salvages += 1;
+        } else {
+            others.iter().for_each(|&other| self.inflict(Fault::PowerOff(other), ms(1_000_000)));
+        }
+        self.set_load(load);
         self.run_for(dice.span(ms(1), ms(1500)))?;
-        self.begin_detachment(vm);
-        let filter = Filter { node: Some(self.layout.shard_of(node).node), copy: None };
-        self.insist_on_salvage(dice, volume, filter)?;
+        let remnant = self.insist_on_freezing(dice, volume, node)?;
+        let host = dice.choose(self.host_pids()).expect("there are hosts");
+        let new = self.clone_remnant(remnant.id(), shards(dice), host)?;
+        self.run_for(dice.span(us(100), ms(1500)))?;
+        self.inflict(
+            Fault::Kill(dice.pick(&[node, self.controller_pid()])),
+            dice.span(ms(1), ms(500)),
+        );
+        self.run_for(dice.span(us(100), ms(1500)))?;
 
         self.heal()?;
         for _ in 0..dice.below(3) {
             self.run_for(dice.span(us(100), ms(300)))?;
             self.inflict(Fault::PowerOff(dice.pick(&others)), dice.span(ms(1), ms(500)));
         }
-        self.heal_after_salvage(volume)?;
-        if !self.has_kept(volume, needed) {
-            let mut copies = self.copies_of(volume);
-            copies.retain(|(_, it)| it.id.salvages() == 0 && it.flawed_extents == 0);
-            let best = copies.iter().max_by_key(|(_, it)| it.last).filter(|it| it.1.last >= needed);
-            require!(SafeSalvage, best.is_some(), "the last good copy of {volume} was erased");
-            let (node, copy) = best.map(|(shard, copy)| (shard.node, copy.id)).unzip();
-            self.insist_on_salvage(dice, volume, Filter { node, copy })?;
-            self.heal_after_salvage(volume)?;
+        self.set_load(Load::IDLE);
+        self.run_for(ms(4000))?;
+        let has_all = |(_, it): &Found| it.flawed_extents == 0 && it.last >= needed;
+        let is_kept = self.copies_of(volume).iter().any(has_all);
+        require!(SafeSalvage, is_kept, "the last good copy of {volume} was erased");
+        // The frozen member will never say what a disk that has rebooted may have forgotten.
+        if !self.waiting_in_doubt().is_empty() {
+            self.trust_disks();
         }
-        self.begin(vm, dice.choose(self.host_pids()).expect("there are hosts"), Plan::Attach);
-        Ok(true)
+        self.heal_after_salvage(new).map(|()| true)
     }
 
     /// Leaves the survivor as it is, behind, or in the middle of copying. No request is under way.
@@ -123,44 +176,23 @@ impl World {
         self.demand(REPAIR, "the survivor has no copy", has_copy)
     }
 
-    /// Tells the checks that the VM's generation is to end. It changes nothing in an owner's volume.
-    fn begin_detachment(&mut self, vm: usize) {
-        let (lead, home) = {
-            let vm = &self.controller.catalog().vms[vm];
-            (vm.volumes[0], vm.home.expect("it is attached"))
-        };
-        self.ask(lead, Op::Commit(Record::Withdraw(home.generation)));
-    }
-
-    /// Repeats a salvage until one outlasts the power cuts that may strike in the middle of it.
-    fn insist_on_salvage(
+    /// Repeats the order until it outlasts the power cuts that may strike in the middle of it.
+    fn insist_on_freezing(
         &mut self,
         dice: &mut Dice,
         volume: VolumeId,
-        mut filter: Filter,
-    ) -> Verdict {
-        for _ in 0..20 {
-            let tried = self.try_salvage(volume, filter, false);
-            let (shard, copy) = match tried {
-                Ok(ref from) => Ok(from.clone()),
-                Err(_) => self.try_salvage(volume, filter, true),
-            }
-            .expect("the survivor has a copy");
-            let (pid, count) =
-                (self.layout.pid_of(shard), self.controller.catalog().volumes[&volume].salvages);
-            let is_done = |w: &Self| {
-                w.store(pid)
-                    .and_then(|it| it.state(volume))
-                    .is_some_and(|it| it.salvages() == count)
-            };
-            self.run_until(ms(1000), is_done)?;
-            let store = self.store(pid).filter(|_| is_done(self));
-            let is_whole = store.is_none_or(|store| store.flawed_extents(volume) == 0);
-            require!(
-                SafeSalvage,
-                tried.is_err() || is_whole,
-                "{copy:?} was taken without its flag"
-            );
+        node: Pid,
+    ) -> Verdict<Remnant> {
+        let mut tries = 0..20;
+        loop {
+            require!(Progress, tries.next().is_some(), "no copy of {volume} was frozen");
+            let tried = self.order_freeze(volume, node, false);
+            let id = tried.or_else(|_| self.order_freeze(volume, node, true));
+            let id = id.expect("the survivor has a copy");
+            let pid = self.layout.pid_of(id.shard);
+            self.run_until(ms(1000), |world| world.remnant(id).is_some())?;
+            let is_whole = self.remnant(id).is_none_or(|it| it.copy.flawed_extents == 0);
+            require!(SafeSalvage, tried.is_err() || is_whole, "{id:?} was taken without its flag");
             if dice.percent(40) {
                 self.run_for(dice.span(us(1), ms(2)))?;
                 // A copy that has never been flushed would just be gone.
@@ -172,27 +204,20 @@ impl World {
                 }
             }
             self.run_for(ms(1100))?;
-            if is_done(self) {
-                return Ok(());
+            if let Some(remnant) = self.remnant(id) {
+                return Ok(remnant);
             }
-            // The cut may have left the copy set aside, with the id of the new history's member.
-            let left = self.copies_of(volume).into_iter().find(|it| it.1.id.salvages() == count);
-            filter.copy = filter.copy.and(left.map(|(_, copy)| copy.id)).or(filter.copy);
         }
-        require!(Progress, false, "no salvage of {volume} was carried out");
-        Ok(())
     }
 
-    /// Waits for three voters, and for the truth about them. Then the audit has its turn.
+    /// Waits for three filled voters, and for the truth about them. What was lost is then trimmed.
     fn heal_after_salvage(&mut self, volume: VolumeId) -> Verdict {
-        self.demand(REPAIR, "a salvaged volume does not heal", |world| {
-            let (state, placement) = (world.state(volume), world.placement(volume));
+        self.demand(REPAIR, "a salvaged volume is not filled", |world| {
+            let state = world.state(volume);
             let agrees = |&pid: &Pid| world.store(pid).and_then(|it| it.state(volume)) == state;
-            let is_voter = |&pid: &Pid| {
-                let mut members = state.iter().flat_map(|state| &state.members);
-                members.any(|it| it.is_voter() && world.layout.pid_of(it.shard) == pid)
-            };
-            placement.iter().all(|pid| agrees(pid) && is_voter(pid))
+            state.is_some_and(|it| it.snapshots.origin().is_none())
+                && world.placement(volume).iter().all(agrees)
+                && world.are_vms_settled()
         })?;
         self.run_for(ms(3000))?;
         let has_flaws =
@@ -205,19 +230,11 @@ impl World {
             is_reported == is_unreadable,
             "{volume} is unreadable: {is_unreadable}, and reported as that: {is_reported}"
         );
-        self.audit_copies(volume)
-    }
-
-    /// Erases those that are set aside and of no more use, as a controller's audit does.
-    pub fn audit_copies(&mut self, volume: VolumeId) -> Verdict {
-        self.controller.discard_redundant(volume, self.copies_of(volume));
-        self.wake_all();
-        self.run_for(ms(500))
-    }
-
-    /// Whether the volume went on from a whole copy of the first history that had this entry.
-    fn has_kept(&self, volume: VolumeId, needed: Stamp) -> bool {
-        let from = self.state(volume).and_then(|state| state.salvaged_from.as_ref());
-        from.is_some_and(|it| it.copy.salvages() == 0 && it.epoch_ends.last() >= Some(&needed))
+        if self.logbook.data_was_lost {
+            let size_blocks = self.state(volume).expect("it is running").size_blocks;
+            self.request(Verb::Trim, volume, 0..size_blocks * BLOCK_SECTORS);
+            self.run_for(ms(61_000))?;
+        }
+        Ok(())
     }
 }

@@ -77,11 +77,15 @@ impl World {
         };
         let may_found = shards.into_iter().all(is_known) && self.has_recovered();
         drop(catalog);
+        may_found.then(|| self.found_on(shards, host))?
+    }
+
+    pub(super) fn found_on(&mut self, shards: [Pid; REPLICAS], host: Pid) -> Option<VolumeId> {
         let shards = shards.map(|pid| self.layout.shard_of(pid));
-        let source = may_found.then(|| self.controller.found_clone(shards))??;
-        let (clone, id) = (source.clone, source.snapshot.id);
+        let source = self.controller.found_clone(shards)?;
+        let (clone, id) = (source.clone, source.snapshot);
         self.trace.note(self.now, format_args!("ACT found {clone} on {shards:?}, from {id}"));
-        let sectors = VOLUME_SECTORS.max(source.snapshot.size_blocks * BLOCK_SECTORS);
+        let sectors = VOLUME_SECTORS.max(source.size_blocks * BLOCK_SECTORS);
         self.logbook.history.add_clone(clone, sectors, id, source.volume);
         self.own_work.clones += 1;
         self.begin(self.vm_of(clone), host, Plan::Attach);
@@ -116,6 +120,10 @@ impl World {
                 history.end_snapshot(id);
             }
             Finding::Read(reading) => history.read_snapshot(&reading)?,
+            Finding::Frozen(reading, lost) => {
+                history.read_remnant(&reading, &lost)?;
+                self.logbook.data_was_lost |= !lost.is_empty();
+            }
             Finding::Changed(two, volume, runs) => history.read_changes(two, volume, &runs)?,
             // A controller that has restarted says these again.
             Finding::Reverting(generation, ..) if self.reverts.contains_key(&generation) => {}

@@ -54,7 +54,7 @@ static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 pub enum Task {
     Read(Ticket, Option<SnapshotId>, Blocks),
     Gather(Ticket, Want),
-    GatherSnapshot(Ticket, SnapshotId),
+    GatherSnapshot(Ticket, Option<SnapshotId>),
     Merge(Ticket, Patch),
     /// Reads these blocks for the sake of finding damage. All of them verify the extent.
     Check(Permit, Bits),
@@ -567,8 +567,9 @@ impl Jobs {
             ..Patch::default()
         };
         let versions = match job.task {
-            Task::Read(_, snapshot, _) => volume.versions_of(snapshot),
-            Task::GatherSnapshot(_, snapshot) => volume.versions_of(Some(snapshot)),
+            Task::Read(_, snapshot, _) | Task::GatherSnapshot(_, snapshot) => {
+                volume.versions_of(snapshot)
+            }
             _ => Some(ALL_VERSIONS),
         };
         let Some(versions) = versions else { return self.give_up(engine, job) };
@@ -830,9 +831,7 @@ impl Job {
                     .map(|(row, _)| row)
                     .collect()
             }
-            Task::GatherSnapshot(_, id) => {
-                holders(Some(*id), Bits::ALL).map(|(row, _)| row).collect()
-            }
+            Task::GatherSnapshot(_, id) => holders(*id, Bits::ALL).map(|(row, _)| row).collect(),
             Task::Gather(_, want) => {
                 let first = volume.spans_from(want.from).next().map_or(0, |span| span.start);
                 volume.rows(extent, first..Index::MAX).map(|(row, _)| row).collect()

@@ -268,27 +268,15 @@ fn a_shard_that_a_volume_is_moving_to_is_remembered_before_any_target_lists_it()
 }
 
 #[test]
-fn news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it() {
+fn no_history_that_version_18_has_ended_serves_an_agent() {
     let mut story = Story::owner(1);
-    let news = baton_proto::Salvaged { volume: VolumeId(1), count: 1 };
-    story.agent.handle_salvaged(story.now, news);
-    story.write(1, 0, 4 * KIB, 1);
-    let sent = story.lose_all();
-    assert!(!sent.is_empty() && sent.iter().all(|(_, it)| it.seen.epoch >= news.least_epoch()));
-}
-
-#[test]
-fn news_of_a_salvage_is_in_what_an_agent_saves_for_its_restart() {
-    let mut story = Story::owner(1);
-    let before = story.agent.exported(GRANT.generation);
-    story.agent.handle_salvaged(story.now, baton_proto::Salvaged { volume: VolumeId(1), count: 1 });
-    assert!(story.agent.exported(GRANT.generation) != before, "it is not saved");
-
     story.export = story.agent.exported(GRANT.generation).unwrap();
+    story.export.volumes[0].salvages = 1;
     story.lose_all();
     story.restart();
     let sent = story.lose_all();
     let mut requests = sent.iter().filter(|(_, it)| it.op != Op::Locate).peekable();
     let first = baton_proto::Salvaged { volume: VolumeId(1), count: 1 }.least_epoch();
     assert!(requests.peek().is_some() && requests.all(|(_, it)| it.seen.epoch >= first));
+    assert_eq!(story.agent.exported(GRANT.generation).unwrap().volumes[0].salvages, 1);
 }

@@ -45,6 +45,5 @@ pub fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
     if seen.epoch >= last.epoch || seen.index > last.index {
         return seen.epoch == last.epoch && seen.index <= last.index;
     }
-    // What was acknowledged before a salvage has been given up on purpose.
     group.epoch_at(cx, seen.index).is_none_or(|epoch| epoch == seen.epoch)
 }

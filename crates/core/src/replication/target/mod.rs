@@ -140,8 +140,7 @@ impl Target {
             {
                 group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
             }
-            // A later salvage may have granted it, and a refusal would end that grant for good.
-            // A new target may only have yet to apply the offer, and is asked again.
+            // A new target may have yet to apply the offer, and a refusal would end the grant for good.
             Op::Commit(Record::Open { grant, .. } | Record::Claim(grant))
                 if matches!(caller.party, Party::Host(_))
                     && grant.generation > group.state(cx).ownership.highest =>

@@ -500,7 +500,6 @@ impl Target {
                     let (bytes, next) = cx.store.held_alone(volume, snapshot, from);
                     Answer::HeldAlone { bytes, next }
                 }
-                // A salvage has lost it.
                 None => Answer::HeldAlone { bytes: 0, next: None },
             },
             Question::GrowthByRevert { snapshot, from } => {
@@ -539,7 +538,7 @@ fn access(state: &State, grant: Grant, blocks: Blocks) -> Result<Access<'_>, Ref
 }
 
 fn snapshot_of(access: Access) -> Option<SnapshotId> {
-    if let Access::Snapshot { snapshot, .. } = access { Some(snapshot.id) } else { None }
+    access.snapshot().map(|snapshot| snapshot.id)
 }
 
 fn read(cx: &mut Context, group: &Group, grant: Grant, blocks: Blocks, last_try: bool) -> Work {

@@ -13,6 +13,8 @@ use crate::guest::BLOCK_SECTORS;
 
 /// How many sectors are judged together. Few changes overlap so short a run.
 const PIECE_SECTORS: usize = 64;
+/// Stands for the span in which a salvaged copy was last up to date.
+const SALVAGE: SnapshotId = SnapshotId(0);
 
 pub(super) struct Frozen {
     call: Run,
@@ -48,6 +50,58 @@ impl History {
     }
 
     pub fn read_snapshot(&mut self, reading: &Reading) -> Verdict {
+        let &Reading { snapshot: id, volume, .. } = reading;
+        let found = self.writes_in(reading)?;
+        if let Some(first) = self.snapshots[&id].contents.get(&volume) {
+            let differs = (0..found.len()).find(|at| first.get(*at) != Some(&found[*at]));
+            let what = differs.map(|at| (at, first.get(at), found[at]));
+            require!(TrueSnapshots, what.is_none(), "{id} of {volume} has changed: {what:?}");
+            return Ok(());
+        }
+        let sectors: Vec<_> = (0..).zip(found.iter().copied().map(Some)).collect();
+        for piece in sectors.chunks(PIECE_SECTORS) {
+            self.judge_piece(id, volume, piece)?;
+        }
+        self.snapshots.get_mut(&id).expect("it was begun").contents.insert(volume, found.into());
+        Ok(())
+    }
+
+    pub fn begin_salvage(&mut self) {
+        self.begin_snapshot(SALVAGE);
+    }
+
+    /// No read of a clone may ever get the `lost` blocks.
+    pub fn read_remnant(&mut self, reading: &Reading, lost: &[Blocks]) -> Verdict {
+        let mut found = self.writes_in(reading)?;
+        for block in lost.iter().flat_map(|it| it.range()) {
+            found[(block * BLOCK_SECTORS) as usize..][..BLOCK_SECTORS as usize].fill(u64::MAX);
+        }
+        self.begin_snapshot(reading.snapshot);
+        let frozen = self.snapshots.get_mut(&reading.snapshot).expect("it was just begun");
+        frozen.contents.insert(reading.volume, found.into());
+        Ok(())
+    }
+
+    /// A remnant may have writes that its volume has yet to commit, so it is no evidence about that.
+    pub fn judge_whole_remnant(&mut self, head: SnapshotId, volume: VolumeId) -> Verdict {
+        if !self.snapshots.contains_key(&SALVAGE) {
+            return Ok(());
+        }
+        let found = self.snapshots[&head].contents[&volume].clone();
+        let (changes, sectors) =
+            (self.changes[&volume].clone(), (0..).zip(found.iter().copied().map(Some)));
+        self.end_snapshot(SALVAGE);
+        for piece in Vec::from_iter(sectors).chunks(PIECE_SECTORS) {
+            let verdict = self.judge_piece(SALVAGE, volume, piece);
+            verdict
+                .map_err(|violation| Violation { promise: Promise::SafeSalvage, ..violation })?;
+        }
+        self.changes.insert(volume, changes);
+        Ok(())
+    }
+
+    /// The write that each sector has, or 0.
+    fn writes_in(&self, reading: &Reading) -> Verdict<Vec<u64>> {
         let &Reading { snapshot: id, volume, size_blocks, .. } = reading;
         let mut found = vec![0; (size_blocks * BLOCK_SECTORS) as usize];
         for (blocks, data) in &reading.data {
@@ -62,18 +116,7 @@ impl History {
                 found[sector as usize] = write.expect("just required");
             }
         }
-        if let Some(first) = self.snapshots[&id].contents.get(&volume) {
-            let differs = (0..found.len()).find(|at| first.get(*at) != Some(&found[*at]));
-            let what = differs.map(|at| (at, first.get(at), found[at]));
-            require!(TrueSnapshots, what.is_none(), "{id} of {volume} has changed: {what:?}");
-            return Ok(());
-        }
-        let sectors: Vec<_> = (0..).zip(found.iter().copied().map(Some)).collect();
-        for piece in sectors.chunks(PIECE_SECTORS) {
-            self.judge_piece(id, volume, piece)?;
-        }
-        self.snapshots.get_mut(&id).expect("it was begun").contents.insert(volume, found.into());
-        Ok(())
+        Ok(found)
     }
 
     /// Every block that differs between two snapshots must be among those said to have changed.

@@ -1,71 +1,10 @@
-//! Salvage: a volume goes on from one copy alone, and so begins a new *history*.
-//!
-//! Histories are numbered by the salvage that began them, and the first is 0. A member's id holds
-//! that number, so every message between replicas says which history it belongs to.
+//! How complete one copy of a volume is.
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::EPOCH_LEAP;
-use crate::{
-    Epoch, Generation, Index, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, VolumeId,
-};
+use crate::{Generation, Index, ReplicaId, Stamp};
 
-/// The part of a member's id above this counts the volume's salvages.
-const SALVAGES_SHIFT: u32 = 32;
-
-impl ReplicaId {
-    /// The history that this member belongs to.
-    pub fn salvages(self) -> u16 {
-        (self.0 >> SALVAGES_SHIFT) as u16
-    }
-
-    pub(crate) fn after_salvages(self, count: u64) -> Self {
-        Self(self.0 + (count << SALVAGES_SHIFT))
-    }
-}
-
-/// An order to go on from one copy, with what that copy may have missed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvage {
-    pub copy: ReplicaId,
-    /// How many salvages have been ordered, with this one.
-    pub count: u16,
-    pub size_blocks: u64,
-    pub placement: Placement,
-    /// No generation up to this one may own the volume again.
-    pub highest: Generation,
-    /// Those of the clones that are filling from it. The new history begins with them, so that no
-    /// deletion of a snapshot can come first.
-    pub pins: Vec<Pin>,
-    /// The entry that took each snapshot which anyone has been told of. The copy's last entries may
-    /// never have been committed, and may have taken one of those at another instant.
-    pub snapshots: Vec<(SnapshotId, Stamp)>,
-}
-
-/// News that a salvage has been carried out, and so that all earlier histories are over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvaged {
-    pub volume: VolumeId,
-    pub count: u16,
-}
-
-impl Salvaged {
-    /// No earlier history gets as far as this epoch, and this one begins in it or later.
-    pub fn least_epoch(self) -> Epoch {
-        Epoch(EPOCH_LEAP * u64::from(self.count))
-    }
-}
-
-/// The copy that a history began with.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ancestor {
-    pub shard: ShardId,
-    pub copy: ReplicaId,
-    /// The last entry that it had of each recent epoch. Empty unless it was whole.
-    pub epoch_ends: Vec<Stamp>,
-}
-
-/// What one shard holds of a volume: its replica, or a former one that it has set aside.
+/// What one shard holds of a volume: its replica, or a [remnant](crate::Remnant).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeCopy {
     /// The member that it is, or was. No two copies on a shard have the same.
@@ -73,7 +12,7 @@ pub struct VolumeCopy {
     #[serde(rename = "is_set_aside")]
     pub is_remnant: bool,
     pub was_voter: bool,
-    /// It is a running member: neither set aside, nor in quarantine.
+    /// It is a running member: neither a remnant, nor in quarantine.
     pub is_member: bool,
     /// That member has yet to make good what it may have forgotten in a reboot.
     pub is_in_doubt: bool,

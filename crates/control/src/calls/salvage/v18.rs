@@ -1,0 +1,33 @@
+//! Ends a salvage that a controller of version 18 has ordered, and has left unfinished.
+
+use baton_proto::{Record, Salvaged};
+
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Volume, Work};
+use crate::controller::Controller;
+use crate::failure::{Failure, Result};
+
+/// If the order was carried out, that goes in the roster, so that replicas which return hear of it.
+pub async fn finish(
+    controller: &Controller,
+    mut transaction: Transaction,
+    mut volume: Volume,
+) -> Result<()> {
+    if let Some(order) = volume.salvaging.take() {
+        let sighting = controller.fleet.sighting(order.shard).filter(|it| it.up);
+        if sighting.is_some_and(|it| !order.report.is_stale_at(it.report.moment())) {
+            return Ok(());
+        }
+        let copies = controller.links.copies_on(order.shard, volume.id).await;
+        let copies = copies.ok_or_else(|| Failure::NoTarget(volume.name.clone()))?;
+        if let Some(count @ 1..) = copies.iter().map(|copy| copy.id.salvages()).max() {
+            controller.targets.commit(&volume, Record::Grow { blocks: volume.size_blocks }).await?;
+            let known = transaction.get::<Salvaged>(&volume.id.to_string()).await?;
+            let count = known.map_or(count, |it| it.count.max(count));
+            transaction.put(&Salvaged { volume: volume.id, count });
+        }
+    }
+    transaction.put(&volume);
+    transaction.delete(&Work::Salvage.on(&volume.id.to_string()));
+    controller.registrar.commit(transaction).await.map(drop)
+}
