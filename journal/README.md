@@ -61,7 +61,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
-- [Salvage](salvage.md): the best copy is taken, and the others are set aside.
+- [A salvage makes a new volume](salvage-makes-a-new-volume.md): a clone of a frozen copy takes the name. It replaces [histories](salvage.md).
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Sums in backups](backup-sums.md): of what a file's tables hold, in labels that go where the file goes.

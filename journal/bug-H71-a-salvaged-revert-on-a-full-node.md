@@ -1,4 +1,6 @@
-# H71: after a salvage from a full node's copy of a reverted volume, reads hang (open)
+# H71: after a salvage from a full node's copy of a reverted volume, reads hang
+
+**Status:** ended by [A salvage makes a new volume](salvage-makes-a-new-volume.md). What follows is from before that.
 
 ## How it showed
 

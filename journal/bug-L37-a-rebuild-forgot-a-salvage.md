@@ -1,5 +1,7 @@
 # L37: an incomplete rebuild forgot a salvage
 
+**Status:** ended by [A salvage makes a new volume](salvage-makes-a-new-volume.md).
+
 ## How it showed
 
 A volume had been salvaged, and had healed on other nodes. The catalog was rebuilt while those were down, and while two replicas from before the salvage were up.

@@ -1,6 +1,6 @@
 # W13: a salvage beside a living majority leaves two owners writing
 
-Not fixed, since no fix is possible. It is now hard to do by mistake.
+**Status:** ended by [A salvage makes a new volume](salvage-makes-a-new-volume.md). What follows is from when a salvage kept the id, and no fix was possible.
 
 ## How it showed
 

@@ -961,3 +961,23 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Five of `Migrations` in `test_cinder.py` | A busy VM wrote at its destination with no word from libvirt, which is now held. | A stand-in for libvirt reports the migration once the source has paused. Their assertions are the same. | |
 | `a_guest_that_might_have_gone_by_post_copy_writes_with_no_controller` | It was T29's known bug. | The source's agent can find its libvirt. Times and assertions are the same. | |
 | The benchmark and the independent check | Every move relied on writes not being held. | Most say `hold_writes: false`, and are judged as before. For held moves the check demands that no write passes the hold, and excuses the wait for `switch`, or for an idle VM's source. The benchmark excuses nothing new. | |
+
+## A salvage makes a new volume
+
+These demanded what [the new design](salvage-makes-a-new-volume.md) rules out.
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `replicas_that_return_after_a_salvage_give_up…`, `two_that_return_together_answer_nobody…`, `two_that_return_with_later_writes…`, `two_that_outlive_a_salvage_serve_no_vm…`, `…do_not_fence_its_new_owner`, `a_host_that_only_the_controller_can_tell…` | They demanded that the old majority stop. | The two `a_majority_that_is_cut_off_with_its_vm…` demand that it keep its writes, and that the volumes never mix. `…as_they_elect_a_target` stays. `an_earlier_history_serves_nobody…` keeps the old demand for a salvage by 0.1.0. | |
+| `a_host_has_saved_the_news_of_a_salvage…`, the two `news_of_a_salvage…` | Hosts get no such news. | `no_history_that_version_18_has_ended_serves_an_agent`, for the count in an export. | |
+| The two `…asks_for_more_if…`, and the three on successors in `replaced_machines.rs` | They tested `may_run_on`. | Gone with it. The majority's test covers the danger that it warned of. | |
+| `copies_that_have_nothing_more_than_the_salvaged_one_go…`, `a_copy_is_redundant_only_if…` | No remnant goes by itself. | Gone. `a_remnant_outlasts_a_late_removal_and_its_disks_new_identity` also replaces `a_leftover_from_before_a_salvage…` and `a_copy_that_is_set_aside_outlasts…`. | |
+| The two `a_backup_from_just_after_a_salvage…` | They tested an old disk under a lone voter. | Gone: there is no lone voter, so the other tests of old disks apply. | |
+| `a_replica_that_returns_after_a_second_salvage…`, and two unit tests of the plan | They numbered histories. | `two_salvages_of_one_volume_do_not_mix`, and unit tests of the same choices. | |
+| `a_survivor_that_missed_the_volumes_growth…` | The node grew the copy. | Gone from the simulator: the clone is created at the catalog's size. | |
+| The two `a_revert_ends_though_a_salvage…`, `a_gap_in_a_salvaged_revert_gets_eio_once_its_node_has_room` | A remnant's revert never ends, and needs no room. | H71's test has lost its mark. `a_remnant_of_a_revert_lends…` reads through the revert. | |
+| `a_snapshot_is_the_same_after_a_salvage_or_is_gone`, the two `a_clone_loses_nothing_by…that_is_undone` | They kept snapshots in the salvaged volume. | `a_remnant_that_took_a_snapshot_at_another_instant…`, `a_clone_fills_from_the_remnant_of_its_source`, `a_clone_loses_nothing_by_a_salvage_of_its_source_from…` | |
+| `a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…`, `a_clone_that_is_made_while_its_source_goes_back…`, `going_back_to_a_copy_keeps_its_snapshots…` | They needed an incomplete rebuild, or a source that changes its history. | `a_remnants_snapshots_can_be_cloned_and_deleted…`, `a_remnant_of_a_clone_keeps_the_snapshot…` | |
+| `a_salvage_whose_controller_died_is_recorded_all_the_same` | There is no order to record. | `a_salvage_whose_controller_dies_makes_one_new_volume` kills it after the freezing and after the commit. | |
+| The simulator's drill of a salvage | It judged one volume. | Half of its runs leave a living majority, and it judges both volumes. | |
+| Other tests that salvage, in `salvage.rs`, `salvaged_snapshots.rs`, `control_edges.rs`, `half_done.rs`, `stale_calls.rs`, `upkeep.rs`, `volumes.rs`, and the scenarios | They wrote to one node, expected the same id, or used a removed node's copy. | They start a second node first, expect a new id and one remnant, and use a leftover of a move. | |

@@ -1,6 +1,6 @@
 # Salvage sets the other copies aside
 
-**Status:** current.
+**Status:** replaced by [A salvage makes a new volume](salvage-makes-a-new-volume.md). The choice of the best copy still holds.
 
 ## Problem
 
