@@ -974,7 +974,7 @@ These demanded what [the new design](salvage-makes-a-new-volume.md) rules out.
 | `copies_that_have_nothing_more_than_the_salvaged_one_go…`, `a_copy_is_redundant_only_if…` | No remnant goes by itself. | Gone. `a_remnant_outlasts_a_late_removal_and_its_disks_new_identity` also replaces `a_leftover_from_before_a_salvage…` and `a_copy_that_is_set_aside_outlasts…`. | |
 | The two `a_backup_from_just_after_a_salvage…` | They tested an old disk under a lone voter. | Gone: there is no lone voter, so the other tests of old disks apply. | |
 | `a_replica_that_returns_after_a_second_salvage…`, and two unit tests of the plan | They numbered histories. | `two_salvages_of_one_volume_do_not_mix`, and unit tests of the same choices. | |
-| `a_survivor_that_missed_the_volumes_growth…` | The node grew the copy. | Gone from the simulator: the clone is created at the catalog's size. | |
+| `a_survivor_that_missed_the_volumes_growth…` | The node grew the copy. | The clone is created at the catalog's size, which `salvage.rs` checks on real processes. | |
 | The two `a_revert_ends_though_a_salvage…`, `a_gap_in_a_salvaged_revert_gets_eio_once_its_node_has_room` | A remnant's revert never ends, and needs no room. | H71's test has lost its mark. `a_remnant_of_a_revert_lends…` reads through the revert. | |
 | `a_snapshot_is_the_same_after_a_salvage_or_is_gone`, the two `a_clone_loses_nothing_by…that_is_undone` | They kept snapshots in the salvaged volume. | `a_remnant_that_took_a_snapshot_at_another_instant…`, `a_clone_fills_from_the_remnant_of_its_source`, `a_clone_loses_nothing_by_a_salvage_of_its_source_from…` | |
 | `a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…`, `a_clone_that_is_made_while_its_source_goes_back…`, `going_back_to_a_copy_keeps_its_snapshots…` | They needed an incomplete rebuild, or a source that changes its history. | `a_remnants_snapshots_can_be_cloned_and_deleted…`, `a_remnant_of_a_clone_keeps_the_snapshot…` | |

@@ -308,6 +308,9 @@ impl Replica {
                 repair.handle_borrowed(cx, group, extent, verdict, is_awaited);
             });
             self.settle(cx);
+        } else if cx.store.flaw(self.group.volume, extent).is_some() {
+            // The fill has brought damage, which a pass must see once this replica takes part.
+            self.group.repaired = false;
         }
     }
 
