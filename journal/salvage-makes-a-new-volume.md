@@ -45,6 +45,7 @@ A copy that 0.1.0 set aside is a remnant as it is.
 ## What went wrong
 
 - H71 came back in the new volume. It was placed on the full node too, and a read waited for that member to offer a block that no one could have. A block that the remnant lacks is now given up without it.
+- The new drill failed 6 of its first 600 seeds, for an older bug (H78). A fill brought damaged blocks to a replica that was in doubt, no repair ever looked at them, and the fill never ended.
 - A shard that lacked the remnant answered `Fenced` to an agent that was searching for it, which ended the export.
 - A frozen target's shard lives on, so its followers never missed it. Freezing now says farewell.
 - A remnant that had missed a deletion undid it at the next rebuild, and one with an open migration opened that again. A salvage now leaves tombstones, and a dormant disk leaves its migration.
