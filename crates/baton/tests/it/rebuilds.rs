@@ -369,6 +369,8 @@ fn a_volume_that_ends_with_its_expelled_nodes_keeps_its_remnant() {
     assert!(report.notes.iter().any(|it| it.contains("volume db has ended")), "{report:?}");
     assert_eq!((report.volumes, api.get("volumes/db").status), (0, 404));
     assert_eq!(api.get("volumes/db.v1/copies").body["copies"][0]["node"], own[2]);
+    cluster.baton("volume salvage db --accept-data-loss").ok();
+    assert_eq!(visiting(api, "db", first_byte), 1);
 }
 
 /// W62. Two rebuilds that shared no node could each undo what the other had confirmed.

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 
 use crate::catalog::Row;
-use crate::catalog::rows::{Deed, Unconfirmed};
+use crate::catalog::rows::{Unconfirmed, Unfinished, Work};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -29,7 +29,9 @@ async fn confirm(controller: &Controller, key: String) -> Result<()> {
     let Some(row) = transaction.get::<Unconfirmed>(&key).await? else { return Ok(()) };
     // An operator who salvages a volume gives up what its best copy lacks.
     let volume = controller.catalog.volume(row.id).await?;
-    if let Some(volume) = volume.filter(|it| !matches!(it.last_deed, Some(Deed::Salvage(..)))) {
+    let salvage = Work::Salvage.on(&row.id.to_string()).key();
+    let is_salvaged = controller.catalog.get::<Unfinished>(&salvage).await?.is_some();
+    if let Some(volume) = volume.filter(|_| !is_salvaged) {
         let state = controller.targets.describe(&volume).await?.description.state;
         if row.up_to.is_none_or(|entry| state.epoch_at(entry.index) != Some(entry.epoch)) {
             // Unless it has been rebuilt again meanwhile.

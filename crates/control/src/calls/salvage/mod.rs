@@ -88,7 +88,7 @@ impl Salvages<'_> {
         if volume.founders.is_some() {
             match self.0.finish_creation(name).await {
                 // The answer says what it waits for.
-                Ok(()) | Err(Failure::NoSecondNode(_)) => {}
+                Ok(()) | Err(Failure::NoSecondNode(_) | Failure::NoTarget(_)) => {}
                 Err(failure) => return Err(failure),
             }
         }
