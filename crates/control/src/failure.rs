@@ -329,11 +329,6 @@ pub enum Failure {
     #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
     Untold(String),
     #[error(
-        "it is {0}, but too few nodes have heard so, and a lost catalog could undo that; try again \
-         once nodes of two racks are up, or revoke those that are lost"
-    )]
-    Unrecorded(&'static str),
-    #[error(
         "it is revoked, and you can go on as if this call had succeeded. But too few nodes have \
          heard so, and a lost catalog could undo that; try again once nodes of two racks are up"
     )]
@@ -375,7 +370,7 @@ impl Failure {
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
-            HungUp | Overtaken(..) | Unconfirmed | Unrecorded(_) => Code::Unavailable,
+            HungUp | Overtaken(..) | Unconfirmed => Code::Unavailable,
             SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,

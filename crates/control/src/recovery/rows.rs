@@ -373,7 +373,7 @@ async fn write_migrations(
             _ if old.state == MigrationState::Switched => MigrationState::Finished,
             _ if old.state != MigrationState::Open => old.state,
             Some(lead) if lead.has_owned(old.generation) => MigrationState::Finished,
-            // A salvage forgets all owners, so only another disk can tell.
+            // A salvage of version 18 forgot all owners, so only another disk can tell.
             _ if is_salvaged && disks().any(|it| has_had(&it.id, old.generation)) => {
                 MigrationState::Finished
             }
