@@ -34,8 +34,8 @@ A chain without sums is summed as it is found when it is first continued. That w
 runs `qemu-img compare` against the snapshot. If others can write to the chain, qemu-img must not obey its headers, and a warning takes the place of that.
 
 What is not caught: data that is spoiled before the new file is first read back, and a medium that gives right bytes to the check and wrong ones to the copy.
-Damage that hides all of a full backup's labels leaves a plain image, so a second fault in its data would pass.
 
 ## What went wrong
 
 - The first plan was the sum of the file's bytes. An existing test, which reads a backup with `qemu-io` and then builds on it, ruled that out.
+- One changed byte in a header could hide all of a full backup's labels. It then passed for a plain image, and a second fault in its data went unseen (W98). The header has a flag that says that there are labels, and the two must now agree.

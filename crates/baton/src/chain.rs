@@ -292,6 +292,7 @@ impl Layer {
         const EXTERNAL_DATA: u64 = 1 << 2;
         const BACKING_FORMAT: u64 = 0xe279_2aca;
         const BITMAPS: u64 = 0x2385_2875;
+        const HAS_BITMAPS: u64 = 1;
         const IN_USE: u64 = 1;
         const BITMAPS_MAX: u64 = 65_535;
         const TEXT_BYTES_MAX: u64 = 1023;
@@ -333,6 +334,10 @@ impl Layer {
             at += 8 + length.next_multiple_of(8);
         }
         let (count, mut at) = directory.unwrap_or_default();
+        // A backup that has lost its labels must not pass for a plain image, whose data has no sum.
+        if version == 3 && number(88, 8)? & HAS_BITMAPS != 0 && count == 0 {
+            return None;
+        }
         for _ in 0..count.min(BITMAPS_MAX) {
             let (name_bytes, extra_bytes) = (number(at.checked_add(18)?, 2)?, number(at + 20, 4)?);
             let name = text(at + 24 + extra_bytes, name_bytes)?;

@@ -154,6 +154,21 @@ fn no_change_to_a_header_or_a_table_and_no_cut_restores_wrong_data() {
     rig.restore("c").ok();
 }
 
+/// W98
+#[test]
+fn a_full_backup_that_has_lost_its_labels_does_not_pass_for_a_plain_image() {
+    let rig = Rig::start();
+    rig.flip("a", rig.places("a", 0)[2], 1);
+    let whole = fs::read(rig.path("a")).unwrap();
+    let extension = whole.windows(4).position(|it| it == b"\x23\x85\x28\x75").unwrap();
+    for lost in [extension..extension + 1, 112..CLUSTER as usize] {
+        let mut damaged = whole.clone();
+        damaged[lost].fill(0);
+        fs::write(rig.path("a"), damaged).unwrap();
+        rig.restore("a").failed(2, "is damaged");
+    }
+}
+
 #[test]
 fn sums_go_with_a_file_that_is_copied_renamed_or_opened_by_qemu() {
     let rig = Rig::start();
