@@ -979,5 +979,6 @@ These demanded what [the new design](salvage-makes-a-new-volume.md) rules out.
 | `a_snapshot_is_the_same_after_a_salvage_or_is_gone`, the two `a_clone_loses_nothing_by…that_is_undone` | They kept snapshots in the salvaged volume. | `a_remnant_that_took_a_snapshot_at_another_instant…`, `a_clone_fills_from_the_remnant_of_its_source`, `a_clone_loses_nothing_by_a_salvage_of_its_source_from…` | |
 | `a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…`, `a_clone_that_is_made_while_its_source_goes_back…`, `going_back_to_a_copy_keeps_its_snapshots…` | They needed an incomplete rebuild, or a source that changes its history. | `a_remnants_snapshots_can_be_cloned_and_deleted…`, `a_remnant_of_a_clone_keeps_the_snapshot…` | |
 | `a_salvage_whose_controller_died_is_recorded_all_the_same` | There is no order to record. | `a_salvage_whose_controller_dies_makes_one_new_volume` kills it after the freezing and after the commit. | |
+| The simulator's judge of refusals | It blamed a part-built remnant for refusing blocks that it lacks, as if it had members (seed 1752). | A remnant may refuse a read in an extent that is flawed in its own store. All other refusals are judged as before. | |
 | The simulator's drill of a salvage | It judged one volume. | Half of its runs leave a living majority, and it judges both volumes. | |
 | Other tests that salvage, in `salvage.rs`, `salvaged_snapshots.rs`, `control_edges.rs`, `half_done.rs`, `stale_calls.rs`, `upkeep.rs`, `volumes.rs`, and the scenarios | They wrote to one node, expected the same id, or used a removed node's copy. | They start a second node first, expect a new id and one remnant, and use a leftover of a move. | |

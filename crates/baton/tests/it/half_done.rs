@@ -236,9 +236,11 @@ fn a_rebuild_after_a_salvage_keeps_the_limits_and_the_deletion_that_its_copy_had
     create(api, "db");
     let gone = create(api, "gone").id;
     api.snapshot("kept", &["gone"]);
+    api.snapshot("deleted", &["gone"]);
     crate::salvaged_snapshots::wait_until_level(api, "gone");
     api.wait_healthy("db");
     kill(&cluster, &["n3"]);
+    assert_eq!(api.delete("snapshots/deleted").status, 204);
     cluster.baton("volume limit db --iops 500").ok();
     assert_eq!(api.delete("volumes/gone").status, 204);
     kill(&cluster, &["n1", "n2"]);
@@ -253,6 +255,10 @@ fn a_rebuild_after_a_salvage_keeps_the_limits_and_the_deletion_that_its_copy_had
     lose_catalog(&cluster);
     rebuild(&cluster);
     assert_eq!((api.volume("db").limits.iops, api.get("volumes/gone").status), (Some(500), 404));
+    assert_eq!(
+        ["kept", "deleted"].map(|it| api.get(&format!("snapshots/{it}")).status),
+        [200, 404]
+    );
 }
 
 #[test]

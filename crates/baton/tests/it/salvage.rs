@@ -351,6 +351,9 @@ fn the_last_node_exports_a_salvaged_volume_which_takes_writes_once_there_is_a_se
     assert!(cluster.baton("volume salvage disk --accept-data-loss").ok().contains("second node"));
     let vm = json!({ "name": "new", "host": "h2", "volumes": ["disk"] }).to_string();
     assert_waits(api.send("POST", "attachments", &vm), "needs a second node");
+    wait_until("the status named it", || {
+        api.get("status").ok::<Status>().unavailable.first == ["disk"]
+    });
     assert!(["disk", &old].iter().all(|volume| exported(&cluster, volume, data.len()) == data));
     let copy = api.get("volumes/disk/copies").ok::<Copies>().copies[0].id;
     cluster.baton(&format!("volume discard disk --copy {copy}")).failed(4, "still copying");

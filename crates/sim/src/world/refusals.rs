@@ -82,6 +82,15 @@ impl World {
                 }
             }
             Message::Reply(reply) if reply.answer == Answer::Refused(Refusal::Damaged) => {
+                // A remnant has no members, so it refuses at once what it lacks itself.
+                if reply.volume.is_remnant()
+                    && let Some((_, blocks)) = self.refusals.reads.get(&(to, reply.tag))
+                    && self
+                        .store(from)
+                        .is_some_and(|it| it.flaw(reply.volume, blocks.extent()).is_some())
+                {
+                    return Ok(());
+                }
                 let Refusals { began_at, had_fast_clock, .. } = self.refusals;
                 let is_due = had_fast_clock || began_at.is_some_and(|at| self.now - at >= PATIENCE);
                 require!(TrueRefusals, is_due, "a read of {} was refused early", reply.volume);
