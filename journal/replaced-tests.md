@@ -982,3 +982,19 @@ These demanded what [the new design](salvage-makes-a-new-volume.md) rules out.
 | The simulator's judge of refusals | It blamed a part-built remnant for refusing blocks that it lacks, as if it had members (seed 1752). | A remnant may refuse a read in an extent that is flawed in its own store. All other refusals are judged as before. | |
 | The simulator's drill of a salvage | It judged one volume. | Half of its runs leave a living majority, and it judges both volumes. | |
 | Other tests that salvage, in `salvage.rs`, `salvaged_snapshots.rs`, `control_edges.rs`, `half_done.rs`, `stale_calls.rs`, `upkeep.rs`, `volumes.rs`, and the scenarios | They wrote to one node, expected the same id, or used a removed node's copy. | They start a second node first, expect a new id and one remnant, and use a leftover of a move. | |
+## The roster
+
+A join now needs a majority of the nodes, a rebuild needs all of them, and a removed node is expelled ([the roster](roster.md)).
+
+| Test | Why it changed | Now | Review |
+| --- | --- | --- | --- |
+| `a_shut_out_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild` (W66) | Its join, with one node of three up, now gets 503 | `a_join_is_answered_only_once_most_nodes_have_it…` demands that 503. `a_shut_out_outlasts_a_rebuild_without_one_of_the_nodes_that_confirmed_it` has the rest | |
+| `a_shut_out_that_a_rebuild_has_missed_is_back…` | The same join, and a rebuild without a node that returns | `a_shut_out_that_only_one_node_has_heard_of_outlasts_a_rebuild`: two nodes go after the join, and before the shut-out | |
+| `nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host` (W66) | The same join | The successor writes, and two nodes get their old rosters back. Only the volume's log can refuse the old host. The check is unchanged | |
+| `a_machine_that_has_its_name_back_stays_in…` (H58) | The same join and rebuild | The node that knows is expelled, and is then started. The machine must also write | |
+| `a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog` | It took any shut-out for that of the later key. The lost key is now rightly shut out | It looks for a refusal instead, and must still write | |
+| `a_replaced_controller_stops_and_its_successor_serves` | It waited for a table that has gone | It waits for the shut-out in a node's roster | |
+| The three tests of a salvage beside a successor | They joined with most nodes paused | They join before the pause | |
+| `the_removal_of_a_third_racks_last_node_says_that_two_racks_are_left` | It undrained a removed node | The node joins anew | |
+| `a_revocation_is_not_confirmed_until_a_rebuild_would_find_it`, `a_nodes_revocation_that_only_an_absent_node_has_heard_of…` | They rebuilt without a node | They expel it | |
+| `a_revocation_that_a_rebuild_has_missed_is_back…` | No rebuild can miss a node that returns | `a_rebuild_waits_for_the_one_node_that_knows_of_a_revocation` | |
