@@ -990,11 +990,12 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_shut_out_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild` (W66) | Its join, with one node of three up, now gets 503 | `a_join_is_answered_only_once_most_nodes_have_it…` demands that 503. `a_shut_out_outlasts_a_rebuild_without_one_of_the_nodes_that_confirmed_it` has the rest | |
 | `a_shut_out_that_a_rebuild_has_missed_is_back…` | The same join, and a rebuild without a node that returns | `a_shut_out_that_only_one_node_has_heard_of_outlasts_a_rebuild`: two nodes go after the join, and before the shut-out | |
-| `nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host` (W66) | The same join | The successor writes, and two nodes get their old rosters back. Only the volume's log can refuse the old host. The check is unchanged | |
+| `nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host` (W66) | The same join | The successor writes, and two nodes get their old rosters back. The old host's write must fail, which only the volume's log can bring about | |
 | `a_machine_that_has_its_name_back_stays_in…` (H58) | The same join and rebuild | The node that knows is expelled, and is then started. The machine must also write | |
 | `a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog` | It took any shut-out for that of the later key. The lost key is now rightly shut out | It looks for a refusal instead, and must still write | |
 | `a_replaced_controller_stops_and_its_successor_serves` | It waited for a table that has gone | It waits for the shut-out in a node's roster | |
-| The three tests of a salvage beside a successor | They joined with most nodes paused | They join before the pause | |
+| `a_rebuild_that_no_node_answers_says_how_to_mend…` | It waited for a final answer, and the dry run now gets 503 | It reads that 503, for the same remedy | |
 | `the_removal_of_a_third_racks_last_node_says_that_two_racks_are_left` | It undrained a removed node | The node joins anew | |
 | `a_revocation_is_not_confirmed_until_a_rebuild_would_find_it`, `a_nodes_revocation_that_only_an_absent_node_has_heard_of…` | They rebuilt without a node | They expel it | |
+| `revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebuild` (K18) | No node can miss a rebuild | `…_that_is_away_after_a_rebuild`: the node goes afterwards | |
 | `a_revocation_that_a_rebuild_has_missed_is_back…` | No rebuild can miss a node that returns | `a_rebuild_waits_for_the_one_node_that_knows_of_a_revocation` | |

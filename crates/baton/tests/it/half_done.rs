@@ -21,8 +21,12 @@ pub fn lose_catalog(cluster: &TestCluster) {
 }
 
 pub fn rebuild(cluster: &TestCluster) {
+    rebuild_with(cluster, "").ok();
+}
+
+pub fn rebuild_with(cluster: &TestCluster, options: &str) -> crate::harness::Ran {
     wait_until("the catalog was found out", || status(&cluster.api).catalog == CatalogState::Old);
-    cluster.baton("catalog rebuild").ok();
+    cluster.baton(&format!("catalog rebuild {options}"))
 }
 
 fn is_up(api: &Api, node: &str) -> bool {
@@ -144,26 +148,26 @@ fn a_revocation_is_not_confirmed_until_a_rebuild_would_find_it() {
     kill(&cluster, &["n1", "n2"]);
     lose_catalog(&cluster);
     revive(&cluster, &["n2", "n3"]);
-    rebuild(&cluster);
+    rebuild_with(&cluster, "--expel n1").ok();
     assert!(is_revoked(api, "h1"));
 }
 
-/// Only n1 hears that n3 is revoked, and it is away for a rebuild. Returns whether that was confirmed.
-fn rebuild_without_the_node_that_knows_of_a_revocation(cluster: &TestCluster) -> bool {
+/// Only n1 hears that n3 is revoked, and it is then away. Returns whether that was confirmed.
+fn lose_catalog_and_the_node_that_knows_of_a_revocation(cluster: &TestCluster) -> bool {
     create(&cluster.api, "disk");
     kill(cluster, &["n2", "n3"]);
     let is_confirmed = comes_true(|| revoke(&cluster.api, "node", "n3") == 200);
     kill(cluster, &["n1"]);
     lose_catalog(cluster);
     revive(cluster, &["n2", "n3"]);
-    rebuild(cluster);
     is_confirmed
 }
 
 #[test]
-fn a_revocation_that_a_rebuild_has_missed_is_back_with_the_node_that_knows_of_it() {
+fn a_rebuild_waits_for_the_one_node_that_knows_of_a_revocation() {
     let cluster = TestCluster::start();
-    rebuild_without_the_node_that_knows_of_a_revocation(&cluster);
+    lose_catalog_and_the_node_that_knows_of_a_revocation(&cluster);
+    rebuild_with(&cluster, "--retry-for 6").failed(7, "n1");
     cluster.revive("n1");
     rebuild(&cluster);
     assert!(is_revoked(&cluster.api, "n3"));
@@ -172,7 +176,8 @@ fn a_revocation_that_a_rebuild_has_missed_is_back_with_the_node_that_knows_of_it
 #[test]
 fn a_nodes_revocation_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild() {
     let cluster = TestCluster::start();
-    let is_confirmed = rebuild_without_the_node_that_knows_of_a_revocation(&cluster);
+    let is_confirmed = lose_catalog_and_the_node_that_knows_of_a_revocation(&cluster);
+    rebuild_with(&cluster, "--expel n1").ok();
     assert!(!is_confirmed || is_revoked(&cluster.api, "n3"), "it is let in again");
 }
 

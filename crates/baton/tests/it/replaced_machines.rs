@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::control_edges::{kill, revive};
 use crate::etcd::{Etcd, cluster_on};
-use crate::half_done::lose_catalog;
+use crate::half_done::{lose_catalog, rebuild_with};
 use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
 
 /// The new machine.
@@ -211,7 +211,7 @@ pub fn join_again_in_place(cluster: &TestCluster, name: &str) {
 fn rebuild_without_n3(cluster: &TestCluster) {
     cluster.process("c1").empty_data().unwrap();
     revive(cluster, &["c1", "n1", "n2"]);
-    rebuild(cluster);
+    rebuild_with(cluster, "--expel n3").ok();
 }
 
 #[test]
@@ -294,9 +294,8 @@ fn nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host() {
     ["n1", "n2", "h1"].iter().for_each(|name| cluster.process(name).start().unwrap());
     wait_until("it had its export", || Client::connect(&uri).is_ok());
     let write = thread::spawn(move || Client::connect(&uri).unwrap().write(0, &[1; 4096]));
-    let is_refused = || log(&cluster, "h1").contains("refused it: the key has");
-    wait_until("the old machine had dialled", || write.is_finished() || is_refused());
-    assert!(is_refused() || write.join().unwrap().is_err(), "the old machine is let in");
+    wait_until("the write was answered", || write.is_finished());
+    assert!(write.join().unwrap().is_err(), "the old machine is let in");
 }
 
 #[test]
@@ -304,7 +303,9 @@ fn a_rebuild_that_no_node_answers_says_how_to_mend_a_controller_whose_key_is_shu
     let cluster = TestCluster::start();
     kill(&cluster, &["n1", "n2", "n3"]);
     lose_catalog(&cluster);
-    let report = cluster.api.post("catalog/rebuild", json!({ "dry_run": true })).body.to_string();
+    let report =
+        cluster.api.send("POST", "catalog/rebuild", &json!({ "dry_run": true }).to_string());
+    let report = report.body.to_string();
     assert!(report.contains("baton cert issue"), "{report}");
 }
 
@@ -402,7 +403,9 @@ fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_l
     let is_refused = || log(&cluster, "c1").contains("refused it: the key has");
     wait_until("it had dialled", || is_up() || is_refused());
     assert!(!is_refused(), "the rightful machine is shut out");
-    let uri = &cluster.api.get("attachments/vm").ok::<baton_api::Attachment>().exports["disk"];
+    let exports = || cluster.api.get("attachments/vm").ok::<baton_api::Attachment>().exports;
+    wait_until("it had named its socket", || !exports().is_empty());
+    let uri = &exports()["disk"];
     let load = Load::start(uri);
     load.wait_for_writes(50);
     load.stop().assert_on(uri);

@@ -85,7 +85,6 @@ fn a_removed_node_is_expelled_and_comes_back_only_by_joining_with_empty_disks() 
     cluster.baton(&format!("node remove {name}")).ok();
     assert_expelled(&cluster, name);
     cluster.api.post(&format!("nodes/{name}/undrain"), Value::Null).refused(409, "join anew");
-    cluster.baton("cert replace-authority --timeout 40").ok();
     lose_catalog(&cluster);
     rebuild(&cluster);
     assert_expelled(&cluster, name);
@@ -103,6 +102,9 @@ fn a_removed_node_is_expelled_and_comes_back_only_by_joining_with_empty_disks() 
     let other = &cluster.api.volume("disk").replicas[0].node;
     cluster.baton(&format!("node remove {other}")).ok();
     cluster.api.wait_healthy("disk");
+    cluster.baton("cert replace-authority --timeout 40").ok();
+    lose_catalog(&cluster);
+    rebuild(&cluster);
     load.stop().assert_on(uri);
 }
 
