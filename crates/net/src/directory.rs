@@ -3,6 +3,7 @@
 //! restart while no controller runs.
 
 mod rosters;
+mod v18;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -13,10 +14,10 @@ use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
 use baton_proto::VolumeId;
-use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection};
+use baton_proto::admin::{CatalogMark, Listing, NodeMode};
 use baton_proto::admin::{CommandError, Done, Revocation, SignedRevocations};
 use baton_proto::roster::{Roster, RosterCommand, SignedRoster};
-use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
+use baton_proto::{NodeId, ShardId, UnknownVersion, Version, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -154,10 +155,6 @@ impl Directory {
         self.contents().machines.contains(&address)
     }
 
-    pub(crate) fn revoked(&self) -> Vec<Revocation> {
-        self.contents().revoked.iter().cloned().collect()
-    }
-
     pub(crate) fn is_informed(&self) -> bool {
         self.contents().is_informed
     }
@@ -169,58 +166,11 @@ impl Directory {
         contents.revision += 1;
     }
 
-    /// Returns whether any is news, and `is_genuine`. None shuts a controller out, since only a
-    /// controller could put that right if the signer's key had leaked.
-    pub(crate) fn note_proven(
-        &self,
-        members: &[Revocation],
-        is_genuine: impl Fn() -> bool,
-    ) -> bool {
-        let contents = self.contents();
-        let is_known =
-            |it: &Revocation| contents.revoked.contains(it) || contents.proven.contains(it);
-        let news = members.iter().filter(|it| it.member.role != Role::Control && !is_known(it));
-        let news: Vec<_> = news.cloned().collect();
-        drop(contents);
-        if news.is_empty() || !is_genuine() {
-            return false;
-        }
-        let mut contents = self.contents();
-        contents.proven.extend(news);
-        contents.revision += 1;
-        true
-    }
-
-    pub(crate) fn proven(&self) -> Vec<Revocation> {
-        self.contents().proven.iter().cloned().collect()
-    }
-
     pub(crate) fn forget_proven(&self) {
         let mut contents = self.contents();
         contents.proven.clear();
         contents.rosters.forget_proven();
         contents.revision += 1;
-    }
-
-    /// The signed lists that name a member for which `pick` holds.
-    pub(crate) fn signed(&self, pick: impl Fn(&Revocation) -> bool) -> Vec<SignedRevocations> {
-        self.contents().signed.iter().filter(|it| it.members.iter().any(&pick)).cloned().collect()
-    }
-
-    /// Takes a gateway's list, and drops those that then prove nothing more.
-    pub(crate) fn keep_signed(&self, list: SignedRevocations) {
-        let mut contents = self.contents();
-        if !contents.signed.contains(&list) {
-            let mut named = BTreeSet::new();
-            contents.signed.insert(0, list);
-            contents.signed.retain(|list| {
-                let before = named.len();
-                named.extend(list.members.iter().cloned());
-                named.len() > before
-            });
-            contents.unsaved = true;
-        }
-        self.save_soon(contents);
     }
 
     /// Whom to refuse, by a gateway's word and by what peers have proved.
@@ -297,27 +247,6 @@ impl Directory {
         self.save_soon(contents);
     }
 
-    pub(crate) fn revoke(&self, members: &[Revocation]) {
-        let mut contents = self.contents();
-        for member in members {
-            if contents.revoked.insert(member.clone()) {
-                contents.unsaved_revoked.insert(member.clone());
-                contents.note_change();
-            }
-        }
-        self.save_soon(contents);
-    }
-
-    /// If an earlier try to save it has failed, this begins another.
-    pub fn has_saved_revocation(&self, member: &Identity) -> bool {
-        let member = &Revocation::from(member.clone());
-        let contents = self.contents();
-        let is_saved =
-            contents.revoked.contains(member) && !contents.unsaved_revoked.contains(member);
-        self.save_soon(contents);
-        is_saved
-    }
-
     pub fn catalog_mark(&self) -> Option<CatalogMark> {
         self.contents().catalog_mark
     }
@@ -328,18 +257,6 @@ impl Directory {
         if is_new_run || contents.mark_saved_at.is_none_or(|at| at.elapsed() > MARK_SAVE_INTERVAL) {
             (contents.unsaved, contents.mark_saved_at) = (true, Some(Instant::now()));
             self.save_soon(contents);
-        }
-    }
-
-    /// All that it holds of the catalog.
-    pub fn recollect(&self) -> Recollection {
-        let contents = self.contents();
-        let (names, keys) = (contents.revoked.iter(), contents.revoked.iter());
-        Recollection {
-            mark: contents.catalog_mark,
-            nodes: contents.nodes.values().cloned().collect(),
-            revoked: names.filter(|it| it.key.is_none()).map(|it| it.member.clone()).collect(),
-            replaced: keys.filter_map(|it| Some((it.member.clone(), it.key?))).collect(),
         }
     }
 
