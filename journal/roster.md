@@ -52,7 +52,7 @@ of two confirmed rosters of one incarnation, the later has all of the earlier.
 | Two rules for when a revocation would outlast the catalog | About 55 |
 | The ten minutes in which an unknown host might be a forgotten one | About 20 |
 
-It is no net saving: it added about 2,200 lines and took out about 600, tests aside. Some 400 of the new ones are in `v18` modules, and go with that version.
+It is no net saving: it added about 2,200 lines and took out about 600, tests aside. Some 400 lines are in `v18` modules, and go with that version.
 
 ### What it costs
 
