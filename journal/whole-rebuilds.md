@@ -45,7 +45,7 @@ None of the losers was built. They differ in what they get wrong, and not in spe
 The price: one dead node holds up a rebuild until an operator names it. A deletion needs a majority, and takes one more question, one more entry and one more commit of the catalog.
 One more case loses its witness: if the catalog, one disk and the recent past of a second are all lost at once, only the marks that nodes remember can show it.
 
-**What it removed:** about 1,300 lines of the controller and the plan, tests apart, for about 1,200 new ones. Of those, 190 only read what version 18 has left (`v18.rs`). These rules went:
+**What it removed:** about 1,470 lines of the controller and the plan, for about 1,320 new ones. Of those, 190 only read what version 18 has left (`v18.rs`). These rules went:
 
 - `--accept-incomplete`, the blind spot of racks, and rebuilds that rested on hosts.
 - Tombstones for any two racks, their dating and backdating, and their handing on at a removal.
