@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 import urllib.request
 from pathlib import Path
@@ -106,6 +107,16 @@ class Process:
         self.reap()
         shutil.rmtree(self.data)
         self.data.mkdir()
+
+    def join_anew(self, token: str) -> None:
+        """Gives it an empty disk, and a new key in place of its old one."""
+        self.empty_disk()
+        with tempfile.TemporaryDirectory() as root:
+            link = Path(root, "var/lib/baton/credentials", self.role)
+            link.parent.mkdir(parents=True)
+            link.symlink_to(self.data.parent / "credentials" / self.name)
+            subprocess.run([self._argv[0], "join", token, "--root", root, "--address", self.address],
+                           stdout=subprocess.DEVNULL, check=True)
 
     def mount_device(self):
         """Replaces its disk with an empty one that is small enough to be filled."""

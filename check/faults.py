@@ -309,13 +309,19 @@ class Nemesis(Means):
 
     @fault(1)
     async def retire_dead_node(self):
-        """Its replicas are rebuilt on another node of its rack. It returns with the stale ones."""
+        """Its replicas are rebuilt on another node of its rack. It returns with the stale ones,
+        which is in vain, and then joins anew."""
         if not (spares := self._spares()):
             return []
         async with self._killed([self._rng.choice(spares)]) as (node,):
             await self._api.require("POST", f"/nodes/{node.name}/remove")
             await self._settle()
-        await self._api.require("POST", f"/nodes/{node.name}/undrain")
+        await self._watch.wait_removed(node.name)
+        await sleep(GLITCH_S)
+        async with self._killed([node]):
+            invitation = await self._api.require(
+                "POST", "/invitations", {"name": node.name, "roles": ["node"], "again": True})
+            await to_thread(node.join_anew, invitation["token"])
         return [node]
 
     @fault(1)

@@ -37,6 +37,9 @@ class Watch:
         await self._wait_for("unhealed", "/authority", lambda said: (
             said["number"] > authority and not said.get("replacing") and not said["behind"]))
 
+    async def wait_removed(self, node: str) -> None:
+        await self._wait_for("unhealed", f"/nodes/{node}", lambda said: said["mode"] == "removed")
+
     async def wait_no_snapshots(self):
         await self._wait_for("leftovers", "/snapshots", lambda page: not page["items"])
         await self._wait_for("leftovers", "/status", lambda status: not status["snapshots"])
