@@ -27,4 +27,8 @@ A held write is cancelled as soon as its client hangs up or disconnects. When th
 
 ## What went wrong
 
+At first that last look missed a client that had only shut its sending side, behind more writes than the agent had taken (L64).
+
 Nothing can order two connections that both wrote and both closed while the agent was stopped. The earlier connection goes first. Neither had an acknowledgement.
+
+A detach right after such a disconnect still cuts the writes short (W99). That is left so, and is in the limits: a detach is a fence, and waits for no host.

@@ -162,8 +162,17 @@ impl Client {
 
     /// Asks the kernel, since an event may be out of date.
     pub fn has_hung_up(&self) -> bool {
-        // With no flags, it reports only a hang-up or an error.
-        let mut socket = [PollFd::new(&self.stream, PollFlags::empty())];
+        self.socket_reports(PollFlags::HUP)
+    }
+
+    /// Whether an end of its requests lies among those that have yet to be taken.
+    pub fn has_end_unread(&self) -> bool {
+        !self.is_leaving && (self.socket_reports(PollFlags::RDHUP) || self.has_disconnect_unread())
+    }
+
+    /// A hang-up or an error counts too.
+    fn socket_reports(&self, flags: PollFlags) -> bool {
+        let mut socket = [PollFd::new(&self.stream, flags)];
         rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
     }
 
@@ -186,7 +195,7 @@ impl Client {
     }
 
     /// Looks ahead through all that it has sent, and takes none of it.
-    pub fn has_disconnect_unread(&self) -> bool {
+    fn has_disconnect_unread(&self) -> bool {
         let mut queued = vec![0; rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize];
         let length = recv(&self.stream, &mut queued[..], RecvFlags::PEEK).map_or(0, |it| it.0);
         let input = [&self.unread, &queued[..length]].concat();

@@ -229,7 +229,7 @@ impl Frontend {
 
     /// The generation's hold is lifted. Lets the writes go of those clients that are still there.
     pub fn release(&mut self, now: Time, generation: Generation, agent: &mut Agent) {
-        let has_left = |it: &Client| it.has_hung_up() || it.has_disconnect_unread();
+        let has_left = |it: &Client| it.has_hung_up() || it.has_end_unread();
         self.clients.retain(|_, it| it.generation != generation || !has_left(it));
         self.cancel_orphans(now, agent);
         agent.release(now, generation);

@@ -124,6 +124,23 @@ fn only_an_orderly_disconnect_has_its_writes_taken_and_those_go_before_any_newer
     }
 }
 
+/// L64.
+#[test]
+fn the_lifting_of_a_hold_drops_a_client_whose_end_has_yet_to_be_read() {
+    let ends: [fn(&mut UnixStream) -> io::Result<()>; 2] =
+        [|it| it.shutdown(Shutdown::Write), |it| it.write_all(DISCONNECT)];
+    for end in ends {
+        let mut host = Host::new();
+        let [mut leaving, mut staying] = [host.connect(), host.connect()];
+        leaving.write_all(&write(OLD_BYTES)).unwrap();
+        end(&mut leaving).unwrap();
+        staying.write_all(&write(NEW_BYTES)).unwrap();
+        host.frontend.release(Time(0), GRANT.generation, &mut host.agent);
+        host.turn(|| {});
+        assert_eq!(host.taken(), [NEW_BYTES]);
+    }
+}
+
 #[test]
 fn two_connections_to_one_disk_are_both_served_though_one_has_finished_sending() {
     let mut host = Host::new();
