@@ -960,6 +960,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | Five of `Migrations` in `test_cinder.py` | A busy VM wrote at its destination with no word from libvirt, which is now held. | A stand-in for libvirt reports the migration once the source has paused. Their assertions are the same. | |
 | `a_guest_that_might_have_gone_by_post_copy_writes_with_no_controller` | It was T29's known bug. | The source's agent can find its libvirt. Times and assertions are the same. | |
+| The check's `retire-dead-node` | It undrained a removed node, which is now expelled. | The node still returns with its stale replicas, for 3 s. Then it joins anew, with an empty disk. | |
 | The benchmark and the independent check | Every move relied on writes not being held. | Most say `hold_writes: false`, and are judged as before. For held moves the check demands that no write passes the hold, and excuses the wait for `switch`, or for an idle VM's source. The benchmark excuses nothing new. | |
 
 ## A salvage makes a new volume

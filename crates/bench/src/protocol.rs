@@ -119,6 +119,12 @@ pub struct Place {
     pub exports: Vec<String>,
 }
 
+impl Place {
+    pub fn socket(&self) -> String {
+        baton_api::socket_of(&self.exports[0]).unwrap_or_default().to_owned()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum ProcessState {
     #[default]

@@ -34,6 +34,8 @@ pub struct Vm {
     pub worker: usize,
     pub volumes: Vec<Volume>,
     pub host: Cell<usize>,
+    /// The one that it uses there.
+    pub socket: Cell<String>,
     /// The destination of the move under way.
     pub bound_for: Cell<Option<usize>>,
     /// Locked through each move. Its value is true once a move has failed; no other is then tried.
@@ -160,6 +162,7 @@ impl Run {
             let attach = api.attach(&vm.name, &self.stage.hosts[vm.host.get()], &volumes);
             let place =
                 vm.place(vm.host.get(), &self.call("attaching a VM", attach).await?.exports)?;
+            vm.socket.set(place.socket());
             let boot = Order::Boot { vm: vm.id, class: vm.class, per_s: vm.per_s, place };
             self.patiently("connecting a VM", self.workers.all()[vm.worker].order(boot))
                 .await

@@ -14,6 +14,7 @@ mod faults;
 mod fleet;
 mod holds;
 mod lag;
+mod libvirt;
 mod maintenance;
 mod moves;
 mod network;

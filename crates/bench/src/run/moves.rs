@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_api::NewMigration;
+use baton_local::Role;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -22,7 +23,7 @@ const ZOMBIE_LIFE: Duration = Duration::from_secs(1);
 /// One in so many moves takes the API's default, and has the destination's writes held. The others
 /// are those of an orchestrator that starts its destinations paused.
 const HELD_ONE_IN: usize = 10;
-/// How long an idle VM's agent is given to lift a hold, before the switch is called for.
+/// How long a source's agent is given to lift a hold, before the switch is called for.
 const YIELD_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -91,7 +92,7 @@ impl Run {
         let to = self.patiently("finding a destination", self.destination(vm, rng)).await?;
         vm.bound_for.set(Some(to));
         vm.moves.update(|moves| moves + 1);
-        // With no libvirt, held writes may wait for a controller. The stall check excuses no such wait.
+        // If the source fails too, held writes wait for a controller. The stall check excuses no such wait.
         let mut events = self.workload.events.iter();
         let is_held = (vm.id + vm.moves.get()).is_multiple_of(HELD_ONE_IN)
             && !events.any(|it| matches!(it.action, Action::KillControl { .. }));
@@ -141,6 +142,7 @@ impl Attempt<'_> {
         };
         let begin = api.create_migration(&new);
         let place = vm.place(to, &self.call("begin", begin).await?.exports)?;
+        let socket = place.socket();
 
         let (overlap, abort_share) = match manner {
             Manner::Live { overlap, abort_share } => (overlap, abort_share),
@@ -168,6 +170,7 @@ impl Attempt<'_> {
         self.step(if self.is_held { Step::Leave } else { Step::Switch }).await?;
         let has_yielded = self.is_held && self.lift_hold(manner).await?;
         vm.host.set(to);
+        vm.socket.set(socket);
         if let Manner::Forced = manner {
             let zombie = async {
                 until(|| run.holds.is_host_up(from)).await;
@@ -186,15 +189,15 @@ impl Attempt<'_> {
         Ok(Ending::Finished)
     }
 
-    /// Sees the destination's first writes through. Says whether the source's agent let go by itself,
-    /// which without libvirt it does only for a VM that has not written during the migration.
+    /// Sees the destination's first writes through. Says whether the source's agent let go by itself.
     async fn lift_hold(&mut self, manner: Manner) -> Result<bool, Error> {
         let (run, id) = (self.run, self.id.clone());
         let arrival = Order::Move { vm: self.vm.id, step: Step::Arrive };
         let arrival = run.workers.all()[self.vm.worker].order(arrival);
         let mut arrival = std::pin::pin!(run.patiently("waiting for its disks", arrival));
         if let Manner::Live { .. } = manner {
-            if self.vm.per_s == 0.0
+            // An idle VM's agent needs no word from libvirt.
+            if (self.vm.per_s == 0.0 || self.report_departure())
                 && let Ok(arrived) = tokio::time::timeout(YIELD_PATIENCE, &mut arrival).await
             {
                 return arrived.map(|_| true);
@@ -205,6 +208,12 @@ impl Attempt<'_> {
             self.spent += run.clock.now() - began;
         }
         arrival.await.map(|_| false)
+    }
+
+    fn report_departure(&self) -> bool {
+        let Some(local) = &self.run.stage.cluster else { return false };
+        let agent = local.process(Role::Host, self.vm.host.get()).entry().pid;
+        local.libvirt.as_ref().is_some_and(|it| it.report(agent, self.vm.socket.take()))
     }
 
     async fn call<T>(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_api::{Client, Node};
 use baton_local::{Cluster, Process, Program, Role, Shape};
 
+use super::libvirt::Libvirt;
 use super::scratch::Scratch;
 use super::workers::Workers;
 use super::{LocalSite, Options, Site};
@@ -26,6 +27,7 @@ pub struct Stage {
 /// The processes end before their folder is removed.
 pub struct Local {
     pub cluster: Cluster,
+    pub libvirt: Option<Libvirt>,
     pub scratch: Scratch,
 }
 
@@ -67,12 +69,14 @@ impl Stage {
         };
         let local = blocking(move || {
             let scratch = Scratch::new(dir, keep)?;
-            // Its VMs are scripted, so its many agents have nothing to ask this machine's libvirt.
-            let env =
-                vec![("LIBVIRT_DEFAULT_URI".into(), "qemu:///system?socket=/nonexistent".into())];
+            let socket = scratch.path().join("libvirt");
+            // If the path is too long for a socket, held moves are switched by a call.
+            let libvirt = Libvirt::listen(&socket).ok();
+            let uri = format!("qemu:///system?socket={}", socket.display());
+            let env = vec![("LIBVIRT_DEFAULT_URI".into(), uri)];
             let cluster =
                 Cluster::start(scratch.path(), &shape, &Program { env, ..Program::current()? })?;
-            Ok::<_, Error>(Arc::new(Local { cluster, scratch }))
+            Ok::<_, Error>(Arc::new(Local { cluster, libvirt, scratch }))
         });
         let local = local.await?;
         let cluster = &local.cluster;

@@ -111,6 +111,7 @@ fn zombies_are_fenced() {
 fn a_pileup_is_done_within_ten_seconds_and_changes_no_target() {
     let run = survives("pileup", 0..=0);
     assert_eq!(run.get("moves/finished"), 300.0);
+    assert!(run.get("moves/yielded") > 0.0 && run.get("moves/unheld") > 0.0);
     assert!(run.get("events/0/to_s") - run.get("events/0/from_s") <= 10.0);
 }
 
