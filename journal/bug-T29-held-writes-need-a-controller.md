@@ -1,4 +1,6 @@
-# T29: a controller's restart held a guest's writes for good, after a move with `--postcopy` (open in part)
+# T29: a controller's restart held a guest's writes for good, after a move with `--postcopy`
+
+**Status:** fixed by [held offers](held-offers.md) and [asking libvirt](asking-libvirt.md).
 
 ## How it showed
 
