@@ -66,3 +66,5 @@ write waits for a controller, and that only the destination remembers a hold.
 - The model gives the source one export. A real VM has one for each disk that was plugged in, and under Cinder that is every disk. So the source's state belongs to the offer, and not to an attachment.
 - In the model, libvirt speaks only once every disk is offered. A real one may speak sooner, and a disk with no offer would not wait for the lead after a restart. So no `Yield` is sent until every log has shown the offer.
 - A lead that refuses its owner has not always been claimed: after an abort it may have been unplugged. So the log says which generation came next, and any disk's log can tell of the abort.
+- The simulator's destination at first wrote as soon as it started, so few became stale. A planted agent that ignored the logs' writes passed 100 seeds. Once the steps were steered, it failed 10 of 150.
+  A yield that outlives a write fails 2 of those, and quiet that counts from libvirt's answer 1. Skipping the release fails none, and has only its own tests.

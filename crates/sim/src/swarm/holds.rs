@@ -63,6 +63,17 @@ impl Swarm {
         }
     }
 
+    /// What often follows a step.
+    fn take_some(&mut self, steps: &[Step]) -> Verdict {
+        for &step in steps {
+            if self.dice.percent(if matches!(step, Step::RestartAgent) { 25 } else { 65 }) {
+                self.take(step)?;
+                self.await_moment()?;
+            }
+        }
+        Ok(())
+    }
+
     fn take(&mut self, step: Step) -> Verdict {
         let Self { dice, world, .. } = self;
         let (vm, from, to) = (world.held().vm, world.held().from, world.held().to);
@@ -75,21 +86,27 @@ impl Swarm {
                 }
                 if world.run_until(ms(500), |world| world.may_start_copy())? {
                     world.start_copy();
-                    world.write_at(to, disk);
+                    if dice.percent(40) {
+                        world.write_at(to, disk);
+                    }
                     world.run_for(dice.span(us(10), ms(250)))?;
                     let is_known = matches!(step, Step::Migrate);
                     world.set_source(if is_known { Source::Left } else { Source::Runs });
-                    if dice.percent(70) {
-                        world.prompt_source();
-                    }
+                    use Step::*;
+                    self.take_some(&[Event, RestartAgent, SourceWrites, CopyWrites])?;
                 }
             }
             Step::AnnouncePostCopy if !world.held().has_copy() => {
                 world.set_source(Source::Left);
                 world.prompt_source();
+                self.await_moment()?;
+                self.take_some(&[Step::LoseAnswer])?;
             }
             Step::ResumeSource => world.set_source(Source::Runs),
-            Step::DestroyCopy => world.destroy_copy(dice.percent(50)),
+            Step::DestroyCopy => {
+                world.destroy_copy(dice.percent(50));
+                self.take_some(&[Step::Migrate])?;
+            }
             Step::SourceWrites => world.write_at(from, disk),
             Step::CopyWrites => world.write_at(to, disk),
             Step::RestartAgent => {
