@@ -54,10 +54,10 @@ They were first checked in a small exhaustive model, with two disks, late messag
 | After a yield the source's writes only wait | `an_abort_after_a_yield_leaves_the_source_its_disks` |
 | Every log enforces the hold | `a_yield_on_the_lead_frees_every_disk_though_the_news_of_it_is_lost` |
 
-Connections have two more rules. The end of the source's last one is refused, and finishes nothing, if the source has written since the offer and its libvirt says that the guest has not migrated.
+Connections have two more rules. The end of the source's last one is refused, and finishes nothing, if the source has written since the offer and its libvirt has not said that the guest has migrated.
 We refuse and don't abort, since an operator can still go either way. And a volume's second block device on a held destination begins a new migration, since the kernel's client outlives QEMU.
 
-**What it removed.** No lines yet: it adds about 900, and version 18's hold stays, in about 20, until that version is shed. Three rules went: that an orchestrator must ask for a hold, that a held
+**What it removed.** No lines yet: it adds about 1,000, and version 18's hold stays, in about 20, until that version is shed. Three rules went: that an orchestrator must ask for a hold, that a held
 write waits for a controller, and that only the destination remembers a hold.
 
 ## What went wrong
@@ -68,3 +68,7 @@ write waits for a controller, and that only the destination remembers a hold.
 - A lead that refuses its owner has not always been claimed: after an abort it may have been unplugged. So the log says which generation came next, and any disk's log can tell of the abort.
 - The simulator's destination at first wrote as soon as it started, so few became stale. A planted agent that ignored the logs' writes passed 100 seeds. Once the steps were steered, it failed 10 of 150.
   A yield that outlives a write fails 2 of those, and quiet that counts from libvirt's answer 1. Skipping the release fails none, and has only its own tests.
+- We first inferred a finish unless the source said that the guest had stayed. A tester paused its agent for 2.5 s, and slowed its libvirt by 1.2 s: each lost an acknowledged write (L63). Silence and
+  ignorance now refuse. The price is an operator's `finish` if a source dies in mid-move after it has written, or forgets a guest before it has yielded.
+- The agent asked libvirt only about the lead's generation. If the guest had unplugged that disk, a good move stayed held (T34). It now asks about all of them.
+- After a rebuild, the catalog showed a hold of version 18 as none, though the agent kept it (W100). The rebuild now takes it from the destination's exports.

@@ -928,6 +928,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- |
 | Those that use `Api::begin`; the moves in `power_loss_elsewhere.rs`, `upgrade.rs` and `guest/hypervisor.sh`; `the_first_write_takes_the_disks_that_have_yet_to_arrive`; the second try in `a_rollback_shuts_the_destination_out_…`; `whatever_the_race_and_wherever_the_controller_dies_…` | They say `hold_writes: false`, which was the default. The last also has a twin with the hold. | |
 | `a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy` | It was expected to fail, and demanded that the stale write be refused at once. That write must now wait, be named in the status, be refused at the rollback, and leave its block unwritten. | |
+| `a_daemon_that_hangs_keeps_no_question_beyond_its_deadline` | The answer that it demanded was L63. `a_daemon_that_hangs_holds_up_no_asker_and_gives_no_answer_until_it_goes_on` has the same hang and questions, and demands silence and then the true answer. | |
 
 ## Whole rebuilds
 

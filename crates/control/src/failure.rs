@@ -65,11 +65,16 @@ pub enum Failure {
     #[error("migration {0} of this attachment is under way: finish or abort it first")]
     Migrating(String),
     #[error(
-        "the guest has written on {1} during migration {0}, and has not migrated, so a copy of it at \
-         the destination would be stale. Destroy that copy, and then run `baton migration abort {0}`, \
-         or `baton migration finish {0}` to boot it there afresh"
+        "the guest has written on {1} during migration {0}, and has not migrated as far as its \
+         libvirt can say, so its copy at the destination may be stale. If it did move: `baton \
+         migration finish {0}`. Otherwise destroy that copy, and run `baton migration abort {0}`"
     )]
     GuestStayed(String, String),
+    #[error(
+        "host {1} has yet to say whether the guest of migration {0} has left it: try again. If that \
+         host is gone for good, run `baton migration finish {0}`"
+    )]
+    SourceSilent(String, String),
     #[error(
         "attachment {0} may have disks that the catalog's rebuild missed: bring their nodes and its \
          host back and run `baton catalog rebuild --force`, or detach it"
@@ -373,6 +378,7 @@ impl Failure {
             HungUp | Overtaken(..) | Unconfirmed => Code::Unavailable,
             SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) => Code::Unavailable,
+            SourceSilent(..) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,

@@ -121,6 +121,7 @@ impl Exports {
                     generation: export.grant.generation,
                     socket: frontend.socket(export.grant.generation).display().to_string(),
                     volumes: export.volumes.iter().map(|volume| volume.id).collect(),
+                    holds_writes: baton_proto::Since(export.holds_writes),
                 };
                 let exports = agent.generations().filter_map(|it| agent.exported(it));
                 Ok(Done::HeldExports(exports.map(held).collect()))

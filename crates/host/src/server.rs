@@ -28,11 +28,8 @@ const WAKER: Token = Token(0);
 const EVENTS_PER_TURN: usize = 256;
 /// How often the list of nodes is brought up to date while the agent searches for a volume.
 const CENSUS_INTERVAL: Duration = Duration::from_millis(150);
-/// How long a controller's question waits for libvirt.
-const LIBVIRT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Who wants to know where a guest is.
-#[derive(Clone, Copy, PartialEq)]
 enum Asker {
     Agent(agent::Question),
     Controller(Caller),
@@ -151,7 +148,7 @@ impl Server {
                     self.frontend.release(now, generation, &mut self.agent)
                 }
                 agent::Event::AskHypervisor { generation, question } => {
-                    self.libvirt.ask(Asker::Agent(question), generation, None)
+                    self.libvirt.ask(Asker::Agent(question), generation)
                 }
                 agent::Event::HeldLong(generation) => warn!(
                     %generation,
@@ -225,7 +222,7 @@ impl Server {
                     command: Command::Whereabouts { generation },
                 }) => {
                     let asker = Asker::Controller((controller, tag));
-                    self.libvirt.ask(asker, generation, Some(now + LIBVIRT_PATIENCE));
+                    self.libvirt.ask(asker, generation);
                 }
                 Message::Admin(AdminMessage::Command { tag, command }) => {
                     let (agent, frontend) = (&mut self.agent, &mut self.frontend);

@@ -170,6 +170,8 @@ pub struct HeldExport {
     pub generation: Generation,
     pub socket: String,
     pub volumes: Vec<VolumeId>,
+    /// As in [`Export`].
+    pub holds_writes: crate::Since<19, bool>,
 }
 
 impl HeldExport {
@@ -602,8 +604,10 @@ pub enum Whereabouts {
     Left,
     /// It runs there, is paused there, or has ended there.
     Stayed,
-    /// There is no hypervisor to ask, or it knows of no such guest.
+    /// The hypervisor is down, or knows of no such guest.
     Unknown,
+    /// The host has none that the agent could ever ask.
+    NoHypervisor,
 }
 
 /// One VM's volumes on one host, under one generation; or one snapshot's, under a pin's.

@@ -63,6 +63,14 @@ impl HeldOffer {
     }
 }
 
+impl Hold {
+    /// Of the hold in this volume's log. A disk that has taken a deleted lead's place never barred the
+    /// claim, and so can't show a yield.
+    pub fn is_yielded(&self, volume: VolumeId) -> bool {
+        !self.bars_claim && self.disks[0].0 == volume
+    }
+}
+
 impl HoldReport {
     pub fn hold(&self) -> Option<&Hold> {
         if let Self::Current { hold, .. } = self { hold.as_deref() } else { None }

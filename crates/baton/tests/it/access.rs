@@ -232,7 +232,13 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
         // First the controller asks which volumes that export has.
         assert_eq!(command, admin::Command::HeldExports);
         let (attachment, socket, volumes) = Default::default();
-        let held = vec![admin::HeldExport { attachment, generation, socket, volumes }];
+        let held = vec![admin::HeldExport {
+            holds_writes: Default::default(),
+            attachment,
+            generation,
+            socket,
+            volumes,
+        }];
         let result = Ok(admin::Done::HeldExports(held));
         intruder.endpoint.send(controller(), Message::Admin(AdminMessage::Done { tag, result }));
     }

@@ -429,6 +429,32 @@ fn a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy(
     assert!(writes(&source));
 }
 
+#[test]
+fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
+    for has_written in [true, false] {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        let (source, exports) = Stay::first(api);
+        Stay::new(api, "second", "h2").connect("a");
+        assert!(!has_written || writes(&exports[1]));
+        ["a", "b"].into_iter().for_each(|disk| source.disconnect(disk));
+        cluster.process("h1").pause().unwrap();
+        if has_written {
+            let assert_put_off = || {
+                let Answer { status, body } = api.send("DELETE", &source.path("c"), "");
+                assert!(status == 503 && body.to_string().contains("migration finish"), "{body}");
+            };
+            assert_put_off();
+            cluster.process("h1").kill().unwrap();
+            assert_put_off();
+            assert_eq!(owners(api), ["h1"; 3]);
+            cluster.revive("h1");
+        }
+        source.disconnect("c");
+        assert_eq!(owners(api)[0], "h2");
+    }
+}
+
 /// The agents here present no devices, so the calls that ask for one fail at their last step.
 #[test]
 fn each_attempt_through_a_block_device_has_a_generation_of_its_own() {

@@ -8,7 +8,7 @@
 //! | A volume's first connection | It joins the attachment. |
 //! | The VM's first on another host | A migration begins, of **all** of its disks. |
 //! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
-//! | The last on the source ends | The migration is finished, unless the source knows that the destination would be stale. |
+//! | The last on the source ends | The migration is finished, unless the destination may be stale. |
 //! | A volume's second device on a held destination | It is another attempt, so the migration is aborted and another begins. |
 //! | Any begins or ends after the switch | The migration is finished. |
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
@@ -195,7 +195,7 @@ impl Controller {
                 && migration.is_hold_logged.0
                 && open.held
                 && is_open_on(earlier, &new.host)
-                && holds::whereabouts(self, &migration).await != Whereabouts::Left
+                && holds::whereabouts(self, &migration).await != Some(Whereabouts::Left)
             {
                 return self.stay_open(&migration, Wish::Abort).await.and(Err(CONTENDED));
             }

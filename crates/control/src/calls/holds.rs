@@ -8,40 +8,52 @@ use baton_proto::admin::{Command, Done, Whereabouts};
 use baton_proto::{HostId, Party};
 use futures_util::future::{join_all, try_join_all};
 
-use super::exports::volumes_of;
+use super::exports::{generations, volumes_of};
 use super::status::{NAMED_MAX, warning};
 use crate::catalog::rows::{Attachment, Exported, Migration};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 
-/// An agent answers sooner, even if its hypervisor hangs.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// It leaves the call time to say what it waited for.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What the source's hypervisor says now of the guest.
-pub async fn whereabouts(controller: &Controller, migration: &Migration) -> Whereabouts {
-    let command = Command::Whereabouts { generation: migration.disks[0].generation };
+/// What the source's hypervisor says now of the guest, which may have any of the disks. `None` if the
+/// source does not answer.
+pub async fn whereabouts(controller: &Controller, migration: &Migration) -> Option<Whereabouts> {
+    use Whereabouts::{Left, NoHypervisor, Stayed, Unknown};
     let source = Party::Host(HostId::named(&migration.from));
-    let answer = controller.links.command_if_alive(source, command);
-    match tokio::time::timeout(SOURCE_TIMEOUT, answer).await {
-        Ok(Some(Ok(Done::Whereabouts(whereabouts)))) => whereabouts,
-        _ => Whereabouts::Unknown,
-    }
+    let ask = async |generation| {
+        let answer = controller.links.command_if_alive(source, Command::Whereabouts { generation });
+        match tokio::time::timeout(SOURCE_TIMEOUT, answer).await {
+            Ok(Some(Ok(Done::Whereabouts(whereabouts)))) => Ok(whereabouts),
+            _ => Err(()),
+        }
+    };
+    let asked: Vec<_> = generations(&migration.disks).into_iter().map(ask).collect();
+    let answers = try_join_all(asked).await.ok()?;
+    [Stayed, Left, Unknown, NoHypervisor].into_iter().find(|it| answers.contains(it))
 }
 
 /// Refuses to infer a finish that could hand the disks to a stale guest. Nova ends the source's
 /// connections whenever the guest is inactive there, even if it went on there and then powered off.
+/// Only on a host with no hypervisor to ask is their end taken at its word.
 pub async fn check_finish(controller: &Controller, migration: &Migration) -> Result<()> {
-    if !migration.is_hold_logged.0
-        || whereabouts(controller, migration).await != Whereabouts::Stayed
-    {
+    if !migration.is_hold_logged.0 {
         return Ok(());
     }
     let volumes = volumes_of(&mut controller.catalog.transaction(), &migration.disks).await?;
     let described = try_join_all(volumes.iter().map(|it| controller.targets.describe(it))).await?;
-    let mut holds = described.iter().filter_map(|it| it.description.state.ownership.hold());
-    match holds.any(|hold| hold.is_written) {
-        true => Err(Failure::GuestStayed(migration.id.clone(), migration.from.clone())),
-        false => Ok(()),
+    let holds = described.iter().map(|it| it.description.state.ownership.hold());
+    let holds: Vec<_> = holds.map(|it| it.filter(|it| it.offer == migration.generation)).collect();
+    let is_held = holds[0].is_some_and(|hold| !hold.is_yielded(volumes[0].id));
+    if !is_held || !holds.iter().flatten().any(|hold| hold.is_written) {
+        return Ok(());
+    }
+    let (id, from) = (migration.id.clone(), migration.from.clone());
+    match whereabouts(controller, migration).await {
+        Some(Whereabouts::Left | Whereabouts::NoHypervisor) => Ok(()),
+        Some(Whereabouts::Stayed | Whereabouts::Unknown) => Err(Failure::GuestStayed(id, from)),
+        None => Err(Failure::SourceSilent(id, from)),
     }
 }
 

@@ -183,7 +183,7 @@ impl Tables {
             state: if it.is_finished { MigrationState::Finished } else { MigrationState::Open },
             begun_ms: now_ms(),
             may_have_moved: false,
-            holds_writes: false,
+            holds_writes: it.is_held_by_export,
             is_hold_logged: baton_proto::Since(it.is_held),
         }));
         let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);

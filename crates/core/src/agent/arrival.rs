@@ -96,8 +96,7 @@ impl Arrival {
     /// Or has withdrawn the offer, and so will refuse the claim.
     fn has_lifted(&self, lead: &Disk) -> bool {
         let hold = lead.hold.report().map(|report| report.hold_on(self.generation));
-        // A disk that has taken a deleted lead's place never barred the claim, so only a switch counts.
-        let is_yielded = |hold: &Hold| !hold.bars_claim && hold.disks[0].0 == lead.volume();
+        let is_yielded = |hold: &Hold| hold.is_yielded(lead.volume());
         lead.is_decided || hold.is_some_and(|hold| hold.is_none_or(is_yielded))
     }
 }

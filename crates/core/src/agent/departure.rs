@@ -21,7 +21,7 @@
 //! disk is written until the lead's log has said that the offer is withdrawn. Nothing of this is saved:
 //! after a restart, a disk whose `Open` meets an offer waits for the lead's log to say how that stands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::planted::Bug;
 use baton_proto::{Generation, Hold, HoldReport};
@@ -149,8 +149,10 @@ impl Departure {
             cx.last_question += 1;
             let question = Question { offer: self.offer, number: cx.last_question };
             disks.iter_mut().for_each(|disk| disk.hold.ask_as(question.number));
-            let generation = self.disks[0].generation;
-            cx.events.push_back(Event::AskHypervisor { generation, question });
+            // The guest may have unplugged any of them, and is then known only by the others.
+            let generations = BTreeSet::from_iter(self.disks.iter().map(|key| key.generation));
+            let ask = |generation| Event::AskHypervisor { generation, question };
+            cx.events.extend(generations.into_iter().map(ask));
         }
     }
 

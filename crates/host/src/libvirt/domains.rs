@@ -22,6 +22,8 @@ pub enum Sighting {
     Migrated(Time),
     Stopped,
     None,
+    /// This machine shows no sign of having libvirt.
+    NoLibvirt,
 }
 
 struct Domain {

@@ -37,11 +37,11 @@ pub enum News<Asker> {
 
 pub struct Libvirt<Asker> {
     watcher: Watcher<Asker>,
-    /// Answers that are due at a later time, unless another comes first.
-    scheduled: VecDeque<(Time, Asker, Whereabouts)>,
+    /// Who is to be told of post-copy, and when.
+    draining: VecDeque<(Time, Asker)>,
 }
 
-impl<Asker: Copy + PartialEq + Send + 'static> Libvirt<Asker> {
+impl<Asker: Send + 'static> Libvirt<Asker> {
     /// `wake` is called whenever there may be more for [`poll_news`](Self::poll_news).
     pub fn start(
         addresses: Vec<Address>,
@@ -50,13 +50,12 @@ impl<Asker: Copy + PartialEq + Send + 'static> Libvirt<Asker> {
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
         let watcher = Watcher::start(addresses, sockets, is_connected, wake)?;
-        Ok(Self { watcher, scheduled: VecDeque::new() })
+        Ok(Self { watcher, draining: VecDeque::new() })
     }
 
-    /// If there is no answer by the deadline, `Unknown` is given first.
-    pub fn ask(&mut self, asker: Asker, generation: Generation, deadline: Option<Time>) {
+    /// There is no answer while libvirt hangs.
+    pub fn ask(&mut self, asker: Asker, generation: Generation) {
         self.watcher.ask(asker, generation);
-        self.scheduled.extend(deadline.map(|at| (at, asker, Whereabouts::Unknown)));
     }
 
     /// `written_at` says when a generation was last sent a write.
@@ -70,24 +69,24 @@ impl<Asker: Copy + PartialEq + Send + 'static> Libvirt<Asker> {
                 Report::Prompt(generation) => return Some(News::Prompt(generation)),
                 Report::Answer(asker, generation, sighting) => (asker, generation, sighting),
             };
-            self.scheduled.retain(|(_, other, _)| *other != asker);
             let whereabouts = match sighting {
                 Sighting::PostCopy => {
-                    self.scheduled.push_back((now + DRAIN_TIME, asker, Whereabouts::Left));
+                    self.draining.push_back((now + DRAIN_TIME, asker));
                     continue;
                 }
                 // A later write is from some other user of the disks, which may still be here.
                 Sighting::Migrated(at) if written_at(generation) < at => Whereabouts::Left,
                 Sighting::Migrated(_) | Sighting::None => Whereabouts::Unknown,
                 Sighting::Here | Sighting::Stopped => Whereabouts::Stayed,
+                Sighting::NoLibvirt => Whereabouts::NoHypervisor,
             };
             return Some(News::Answer(asker, whereabouts));
         }
-        let due = self.scheduled.iter().position(|(at, ..)| *at <= now)?;
-        self.scheduled.remove(due).map(|(_, asker, whereabouts)| News::Answer(asker, whereabouts))
+        let (_, asker) = self.draining.pop_front_if(|(at, _)| *at <= now)?;
+        Some(News::Answer(asker, Whereabouts::Left))
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.scheduled.iter().map(|(at, ..)| *at).fold(baton_net::NEVER, Time::min)
+        self.draining.front().map_or(baton_net::NEVER, |(at, _)| *at)
     }
 }

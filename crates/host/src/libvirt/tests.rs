@@ -114,7 +114,7 @@ impl Scene {
     }
 
     fn ask(&mut self) -> Whereabouts {
-        self.libvirt.ask((), GENERATION, None);
+        self.libvirt.ask((), GENERATION);
         loop {
             if let News::Answer((), whereabouts) = self.news() {
                 return whereabouts;
@@ -188,11 +188,12 @@ fn a_domain_is_matched_by_its_block_device_and_never_by_another_agents_disk() {
 }
 
 #[test]
-fn a_daemon_that_hangs_keeps_no_question_beyond_its_deadline() {
+fn a_daemon_that_hangs_holds_up_no_asker_and_gives_no_answer_until_it_goes_on() {
     let mut scene = Scene::start();
     let daemon = scene.daemon.clone();
-    let _hang = daemon.lock().unwrap();
-    (0..5000).for_each(|_| scene.libvirt.ask((), GENERATION, None));
-    scene.libvirt.ask((), GENERATION, Some(baton_net::now()));
-    assert_eq!(scene.news(), News::Answer((), Whereabouts::Unknown));
+    let hang = daemon.lock().unwrap();
+    (0..5000).for_each(|_| scene.libvirt.ask((), GENERATION));
+    assert_eq!(scene.libvirt.poll_news(baton_net::NEVER, |_| Time(0)), None);
+    drop(hang);
+    assert_eq!(scene.news(), News::Answer((), Whereabouts::Stayed));
 }

@@ -73,10 +73,14 @@ struct Link {
 
 impl Link {
     fn run<Asker>(mut self, inbox: &Receiver<(Asker, Generation)>, report: impl Fn(Report<Asker>)) {
+        let mut unanswerable = Sighting::NoLibvirt;
         loop {
             if self.domains.is_none() {
                 self.domains = self.connect();
                 self.is_connected.set(self.domains.is_some().into());
+            }
+            if self.domains.is_some() || self.problem.is_some() {
+                unanswerable = Sighting::None;
             }
             while let Some(generation) = self.domains.as_mut().and_then(Domains::poll_prompt) {
                 report(Report::Prompt(generation));
@@ -84,7 +88,7 @@ impl Link {
             match inbox.try_recv() {
                 Ok((asker, generation)) => {
                     let sighting = self.talk(|domains| domains.locate(generation));
-                    report(Report::Answer(asker, generation, sighting.unwrap_or(Sighting::None)));
+                    report(Report::Answer(asker, generation, sighting.unwrap_or(unanswerable)));
                 }
                 Err(TryRecvError::Empty) => self.wait(),
                 Err(TryRecvError::Disconnected) => return,

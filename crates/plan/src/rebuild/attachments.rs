@@ -38,6 +38,8 @@ pub struct Migration {
     pub socket: Socket,
     pub is_finished: bool,
     pub is_held: bool,
+    /// As in version 18, which logged no hold.
+    pub is_held_by_export: bool,
 }
 
 /// What one volume's log says of its attachment.
@@ -198,6 +200,7 @@ fn assemble(
             socket,
             is_finished: under_way.is_none(),
             is_held: is_held.0,
+            is_held_by_export: sockets.holds_writes(label),
         })
     });
     Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration }

@@ -319,6 +319,11 @@ impl Sockets<'_> {
         Some(exports.any(|it| it.generation == grant.generation && it.volumes.contains(&volume)))
     }
 
+    fn holds_writes(self, grant: &baton_proto::GrantLabel) -> bool {
+        let mut exports = self.0.get(&grant.grant().host).into_iter().flatten();
+        exports.any(|it| it.generation == grant.generation && it.holds_writes.0)
+    }
+
     fn of(self, host: &str, generation: Generation) -> Socket {
         let Some(exports) = self.0.get(&HostId::named(host)) else { return Socket::Unknown };
         let export = exports.iter().find(|export| export.generation == generation);

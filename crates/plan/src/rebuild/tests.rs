@@ -339,6 +339,7 @@ fn a_volume_that_no_node_has_is_reported_and_never_taken_for_deleted() {
     let mut survey = survey(&[]);
     survey.add_remembered(VolumeId(1), "a".into());
     let export = HeldExport {
+        holds_writes: Default::default(),
         attachment: String::new(),
         generation: Generation(1),
         socket: "s".into(),

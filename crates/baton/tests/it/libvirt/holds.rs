@@ -98,5 +98,9 @@ fn the_end_of_a_guest_that_never_left_finishes_no_migration() {
     Client::connect(source.trim()).unwrap().write(0, &[1; 4096]).unwrap();
     h1.virsh(&format!("destroy {VM}")).ok();
     baton("attachment disconnect plugged old").failed(4, "has not migrated");
+    // Nor does it once nobody remembers that guest.
+    scene.cluster.process("h1").kill().unwrap();
+    scene.cluster.revive("h1");
+    baton("attachment disconnect plugged old").failed(4, "has not migrated");
     assert_eq!(scene.cluster.api.volume("plugged").owner.as_deref(), Some("h1"));
 }

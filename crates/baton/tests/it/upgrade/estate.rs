@@ -149,7 +149,7 @@ fn migrations_a_filling_clone_a_salvage_and_a_revocation_outlast_a_roll_a_rollba
     estate.assert_whole(6);
     for name in ["moving", "held"] {
         let migration = api.get(&format!("migrations/{name}")).ok::<Migration>();
-        assert_eq!(migration.state, MigrationState::Open);
+        assert_eq!((migration.state, migration.held), (MigrationState::Open, name == "held"));
         api.step(name, "finish").ok::<Migration>();
         assert_eq!(api.volume(name).owner.as_deref(), Some("h2"));
     }

@@ -331,6 +331,10 @@ fn a_disk_that_was_plugged_in_later_is_one_of_the_vms() {
     story.destination_waits();
     story.serve_all();
     assert!(!story.is_held());
+    for asked in [GRANT.generation, plugged.generation] {
+        let is_about = |it: &Event| matches!(it, Event::AskHypervisor { generation, .. } if *generation == asked);
+        assert!(story.events.iter().any(is_about), "the guest may have that disk alone");
+    }
 
     let key = DiskKey { volume: VolumeId(2), generation: plugged.generation };
     story.agent.submit(story.now, 99, key, Io::Write { offset: 0, data: vec![8; 4096].into() });
