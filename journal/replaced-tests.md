@@ -1001,3 +1001,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `a_revocation_is_not_confirmed_until_a_rebuild_would_find_it`, `a_nodes_revocation_that_only_an_absent_node_has_heard_of…` | They rebuilt without a node | They expel it | |
 | `revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebuild` (K18) | No node can miss a rebuild | `…_that_is_away_after_a_rebuild`: the node goes afterwards | |
 | `a_revocation_that_a_rebuild_has_missed_is_back…` | No rebuild can miss a node that returns | `a_rebuild_waits_for_the_one_node_that_knows_of_a_revocation` | |
+
+## A removed node as a directory
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `an_owner_whose_replicas_have_all_moved_to_nodes_that_it_never_heard_of_needs_no_controller` | It kept replicas off the one node that the host knew by removing that. A removed node is now expelled, and nobody talks to it. | It drains that node instead, and checks that the replicas ended on the newcomers alone. | |
