@@ -68,6 +68,19 @@ fn writes_that_cannot_commit_do_not_stop_the_other_volumes_on_their_shard() {
 }
 
 #[test]
+fn committed_writes_that_a_follower_never_takes_do_not_stop_the_other_volumes_on_their_shard() {
+    hold_beside_a_neighbour(Verb::Write, |world| {
+        // Node 2 misses a write in a reboot, and takes none until it has heard from node 1.
+        world.inflict(Fault::PowerOff(2), ms(20));
+        world.request(Verb::Write, LEAD, 0..128);
+        world.run_for(ms(1))?;
+        drain(world, ms(15))?;
+        world.inflict(Fault::PowerOff(1), FOREVER);
+        Ok(())
+    });
+}
+
+#[test]
 fn reads_that_cannot_be_confirmed_do_not_stop_the_other_volumes_on_their_shard() {
     hold_beside_a_neighbour(Verb::Read, |world| {
         // Node 2 is back with too few witnesses for the lead, and enough for the neighbour.

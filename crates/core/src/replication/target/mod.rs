@@ -47,7 +47,7 @@ pub struct Target {
     proposed: VecDeque<(Index, Caller)>,
     /// The last copy of one of these that was dropped.
     dropped_copy: Option<Caller>,
-    /// The entry that is next to be committed, and since when it has been seen to wait.
+    /// The entry that is next to be committed, and since when the log has been held without that.
     awaited: Option<(Index, Time)>,
     /// Since when writes of each [`Need`](writes::Need) have found no room.
     cramped_since: [Option<Time>; 2],

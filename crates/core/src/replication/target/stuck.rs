@@ -12,9 +12,10 @@ use crate::tuning::STUCK_AFTER;
 impl Target {
     /// Called each second. Whatever it drops, the sender inquires about, and repeats.
     pub fn watch_progress(&mut self, cx: &mut Context, group: &mut Group) {
-        if self.awaited.is_none_or(|(index, _)| index <= group.applied) {
-            let has_unapplied = group.applied < group.log().last().index;
-            self.awaited = has_unapplied.then_some((group.applied + 1, cx.now));
+        // Committed entries count too: a follower that they are kept for may never take them.
+        let has_entries = group.applied < group.log().last().index || group.log().weight() > 0;
+        if !has_entries || self.awaited.is_none_or(|(index, _)| index <= group.applied) {
+            self.awaited = has_entries.then_some((group.applied + 1, cx.now));
         }
         self.charge(cx, group);
         if !cx.budget().can_spare(0) {
