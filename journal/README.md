@@ -60,6 +60,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Whole rebuilds](whole-rebuilds.md): every node answers, and a deletion lives in its volume's log.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
+- [The account of room](room.md): each node reserves room for its copies, and keeps the rest for guests.
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [A salvage makes a new volume](salvage-makes-a-new-volume.md): a clone of a frozen copy takes the name. It replaces [histories](salvage.md).
 - [Operating](operating.md): what an operator sees, and what trying it found.

@@ -1,6 +1,6 @@
 # Relieving full nodes
 
-**Status:** current.
+**Status:** current, but for what fits on a destination, which [the account of room](room.md) now decides.
 
 ## Problem
 

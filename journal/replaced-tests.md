@@ -1007,3 +1007,11 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `an_owner_whose_replicas_have_all_moved_to_nodes_that_it_never_heard_of_needs_no_controller` | It kept replicas off the one node that the host knew by removing that. A removed node is now expelled, and nobody talks to it. | It drains that node instead, and checks that the replicas ended on the newcomers alone. | |
+## The account of room
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_clone_that_does_not_fit_is_read_all_the_same`, `a_clone_that_does_not_fit_is_read_after_each_of_its_nodes_has_been_away`, `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` | They needed a clone that does not fit to be accepted, which is H75. | The clones are made while the nodes are larger, and the nodes then restart at the old size. Fills no longer fill a node, so in the third a guest does. The requests and checks are the same. | Not yet reviewed. |
+| `a_full_volume_takes_trims_that_cover_only_part_of_a_block` | The write that it expects to be refused lay in a unit that had data, and now succeeds. | It writes as much to the next unit. | Not yet reviewed. |
+| `one_full_disk_stops_nothing_and_two_give_a_clear_error` | It expected a refusal from a load that may only overwrite. | It adds one write to a new place, within the same 4 s. | Not yet reviewed. |
+| The planner's model of a cluster | It demanded that every new placement be on a node that is up and active. A copy that gives way goes back to the lost or leaving one. | It allows just that: a starved copy's return to a member that still votes. Its new replicas also stop at the headroom. | Not yet reviewed. |

@@ -267,7 +267,7 @@ pub fn fail_first_drive(cluster: &TestCluster, node: &str) {
     crate::harness::post(&cluster.process(node).url("/fault/drive?index=0"));
 }
 
-fn empty(folder: &Path) {
+pub fn empty(folder: &Path) {
     fs::remove_dir_all(folder).and_then(|()| fs::create_dir(folder)).unwrap();
 }
 

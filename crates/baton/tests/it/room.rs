@@ -12,11 +12,11 @@ use crate::failure_domains::delay_disk;
 use crate::harness::{Answer, Api, GIB, MIB, TestCluster, noise, wait_until};
 use crate::tight_pools::{configure, disk};
 
-const CAPACITY: u64 = 400 * MIB;
+pub const CAPACITY: u64 = 400 * MIB;
 const UNIT: u64 = 64 << 10;
 const BLOCK: usize = 4096;
 /// Half of the room that is kept for guests on each node.
-const GROWTH: u64 = CAPACITY / 50;
+pub const GROWTH: u64 = CAPACITY / 50;
 
 fn shape(nodes: usize) -> Shape {
     let (capacity_bytes, repair_grace_s) = (Some(CAPACITY), Some(2));
@@ -27,12 +27,12 @@ fn status(api: &Api) -> Status {
     api.get("status").ok()
 }
 
-fn fill(disk: &mut Client, from: u64, bytes: u64) {
+pub fn fill(disk: &mut Client, from: u64, bytes: u64) {
     let write = |at| disk.write(at, &noise(at, MIB as usize)).unwrap();
     (from..from + bytes).step_by(MIB as usize).for_each(write);
 }
 
-fn try_to_clone(api: &Api, name: &str) -> Answer {
+pub fn try_to_clone(api: &Api, name: &str) -> Answer {
     api.post("volumes", json!({ "name": name, "from": { "snapshot": "base", "volume": "image" } }))
 }
 
@@ -198,6 +198,31 @@ fn a_node_that_is_refilled_on_a_smaller_disk_keeps_the_guests_room_with_no_contr
     configure(n1, |config| config.capacity = Some(CAPACITY));
     cluster.revive("n1");
     (0..4).for_each(|it| cluster.api.wait_healthy(&format!("v{it}")));
+}
+
+#[test]
+fn a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_meanwhile() {
+    let cluster = TestCluster::with(Shape { drives_per_node: 2, ..shape(3) });
+    for node in ["n2", "n3"] {
+        cluster.process(node).kill().unwrap();
+        configure(cluster.process(node), |config| config.capacity = Some(GIB));
+        cluster.revive(node);
+    }
+    fill(&mut disk(&cluster, "image", GIB), 0, 40 * MIB);
+    fill(&mut disk(&cluster, "rest", GIB), 0, 300 * MIB);
+    cluster.api.snapshot("base", &["image"]);
+    let n1 = cluster.process("n1");
+    n1.kill().unwrap();
+    crate::drives::empty(&n1.entry().drives[1]);
+    ["n2", "n3"].into_iter().for_each(|node| delay_disk(&cluster, node, 100));
+    cluster.revive("n1");
+    wait_until("it had reserved room for what it lost", || {
+        let Node { used_bytes, reserved_bytes, .. } = cluster.api.get("nodes/n1").ok();
+        reserved_bytes > 0 && used_bytes + reserved_bytes >= 330 * MIB
+    });
+    try_to_clone(&cluster.api, "clone").refused(507, "needs 41 MiB");
+    ["n2", "n3"].into_iter().for_each(|node| delay_disk(&cluster, node, 0));
+    ["image", "rest"].into_iter().for_each(|volume| cluster.api.wait_healthy(volume));
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod estate;
 mod histories;
 mod holds;
 mod members;
+mod room;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -44,15 +45,19 @@ impl Site {
         Self::with_hosts(folder, etcd, 2)
     }
 
-    /// The last release founds the cluster, so that it makes the certificates too.
     fn with_hosts(folder: &Path, etcd: &Etcd, hosts: usize) -> Self {
+        Self::with_flags(folder, etcd, &format!("--hosts {hosts}"))
+    }
+
+    /// The last release founds the cluster, so that it makes the certificates too.
+    fn with_flags(folder: &Path, etcd: &Etcd, flags: &str) -> Self {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
         let old = Ran::from(&mut Command::new(script)).ok().trim().to_owned();
         let (link, builds) = (folder.join("baton"), [(OLD, (&old).into()), (NEW, BATON.into())]);
         std::os::unix::fs::symlink(&old, &link).unwrap();
 
         let (dir, urls) = (temporary_folder(), etcd.urls());
-        let up = format!("up --controllers 3 --cores-per-node 2 --hosts {hosts} --etcd");
+        let up = format!("up --controllers 3 --cores-per-node 2 {flags} --etcd");
         let up = format!("{} {up} {} --dir", link.display(), urls.join(","));
         let founder = Background::spawn(Background::command(&up).arg(dir.path()));
         wait_until("the cluster was up", || dir.path().join("cluster.json").exists());

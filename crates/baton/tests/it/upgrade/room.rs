@@ -1,0 +1,34 @@
+//! The account of room, in a cluster that has yet to be finalised.
+
+use super::*;
+use crate::harness::MIB;
+use crate::room::{CAPACITY, GROWTH, fill, try_to_clone};
+use crate::tight_pools::disk;
+
+/// Version 18's messages show a sixteenth of what this image takes, so too many clones are admitted.
+#[test]
+fn nodes_keep_the_guests_room_from_clones_and_take_overwrites_before_finalising() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::with_flags(folder.path(), &etcd, &format!("--capacity {CAPACITY}"));
+    let (cluster, api) = (&site.cluster, &site.apis[0]);
+    site.install(NEW);
+    for process in cluster.processes() {
+        process.stop().unwrap();
+        cluster.revive(process.name());
+    }
+    let (mut image, mut vm) = (disk(cluster, "image", GIB), disk(cluster, "vm", GIB));
+    (0..100 * MIB).step_by(64 << 10).for_each(|at| image.write(at, &[1; 4096]).unwrap());
+    api.snapshot("base", &["image"]);
+    (0..5).for_each(|it| _ = try_to_clone(api, &format!("c{it}")).ok::<Volume>());
+    wait_until("the fills had stalled", || {
+        api.volume("c4").reason.is_some_and(|it| it.contains("the rest of the snapshot"))
+    });
+    fill(&mut vm, 0, GROWTH);
+    assert!(
+        (GROWTH..GIB)
+            .step_by(MIB as usize)
+            .any(|at| vm.write(at, &noise(at, MIB as usize)).is_err())
+    );
+    fill(&mut vm, 0, GROWTH);
+    assert_eq!(api.get("status").ok::<Status>().versions.cluster, OLD);
+}

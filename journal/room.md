@@ -1,0 +1,68 @@
+# The account of room
+
+**Status:** current.
+
+## Problem
+
+Background work could stop every guest.
+
+- One of four nodes died at 72% full. The rebuild filled the others, and guests got ENOSPC even for overwrites (H74).
+- Twenty unused clones of a 100 MiB image did the same to nodes of 512 MiB (H75).
+
+The planner sent a lost replica to any node that stayed under 100%, though a node refuses writes at 92%. It took a volume's data for its size,
+though the store allocates units of sixteen blocks. Nothing counted what a fill had yet to copy. And a node copied until it was full.
+
+## Options
+
+**Who grants room.** Only the third was built.
+
+| Option | Calls that race, and restarts | Cost |
+| --- | --- | --- |
+| Each controller counts in memory | Three controllers promise the same room three times, and a restart forgets it | None. It is what version 18 gets |
+| A row for each node in the catalog | Right | Every clone contends for three rows. A fill counts twice, as used and as promised, until the reconciler sees its end some 3 s later |
+| The node's ledger, which its shards share | Right, and no figure is stale | Three round trips for each clone or revert |
+
+**Where copies stop.** These follow by arithmetic, for equal racks. A node is full at 92%.
+
+| Copies are admitted up to | Left for guests | The most at which one rack of ten is rebuilt in full | A replaced disk at 85% |
+| --- | --- | --- | --- |
+| 85% | 7% | 76% | May not be refilled |
+| 87% | 5% | 78% | Is refilled |
+| 90% | 2% | 81% | Is refilled. But 90% is also where a node begins to shed replicas |
+
+**How a copy gives way.** To pause it keeps a part-built replica, which is of no use, in room that guests could have. A learner can't erase itself, since it may
+hold a block that the voters have lost. So the controller puts the placement back, even onto the lost node, and the target removes the learner by its usual rules.
+
+## Decision
+
+- **The node keeps the account** ([`proto/room.rs`](../crates/proto/src/room.rs)). Every replica with gaps reserves its expected size less what it holds. That is
+  one more figure in the index's tally, so it falls as `used` rises, and a deletion ends it. The size comes from the target's snapshot or from the
+  controller's `Reserve`. After a restart, each extent with a gap counts as a whole one. So a replaced disk or drive is counted with no word from a controller.
+- **Reservations bind only other copies.** A guest may take reserved room. The node stops its copies at 88%, and the target then sends the learner no
+  writes, since to it even an overwrite is new data. Writes that a replica has merely missed are the guests' own, and are fetched up to 92%.
+- **Clones and reverts ask their nodes in one order.** Of 18 calls that raced through three controllers, the 3 that fitted were accepted.
+- **The planner goes by [`Account`](../crates/plan/src/room/mod.rs).** It books room ahead for the volumes that wait, and keeps that from any at less
+  risk. `status` makes the same forecast to say what would end the wait.
+- **An overwrite needs only the log,** if each of its units has data in the top layer. A full node writes it back in place, and fetches those that it has
+  missed until a patch needs room. It is admitted by the same `takes_writes` as any write, so H1's invariant is untouched.
+
+On four nodes of 1,500 MiB at 72%, six of the lost node's twelve replicas are now rebuilt, the nodes end at 84%, and `status` asks for 414 MiB.
+RACKRESULT
+
+It removed the planner's three limits by cause, `WRITABLE`, the revert's check that reserved nothing, and seven tests of `Space` in repair and
+fills, which are now one question to the store. It added about LINES lines, tests aside.
+
+## What went wrong
+
+- A follower over 94% was sent no writes and no snapshot. That was harmless while a full volume took none. With overwrites, one restart left it behind for
+  good. It is now spared only while the volume can still grow, or once it says that its repair needs room.
+- Overwrites were at first kept out of fresh homes on any node that was not `Ample`. That made a node at 78% with a failing drive `Exhausted`: it was short of whole
+  slabs and not of units, and the log needs slabs. Only `Low` and `Scarce` nodes do so now.
+- Balancing had relied on the too low size. With the true one, two nodes with the same volumes differed by a few pages, and the last move was not made.
+
+## Still open
+
+- An overwrite that is in flight behind a refused write of its disk gets ENOSPC with it.
+- A finished copy never gives way. After a rebuild, guests can count on 5% of each node and no more.
+- A read of what a target has lost with a drive is stored, up to 92%.
+- H28 and H63: a replica that is full and behind is not yet dropped and rebuilt.
