@@ -1015,3 +1015,6 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `a_full_volume_takes_trims_that_cover_only_part_of_a_block` | The write that it expects to be refused lay in a unit that had data, and now succeeds. | It writes as much to the next unit. | Not yet reviewed. |
 | `one_full_disk_stops_nothing_and_two_give_a_clear_error` | It expected a refusal from a load that may only overwrite. | It adds one write to a new place, within the same 4 s. | Not yet reviewed. |
 | The planner's model of a cluster | It demanded that every new placement be on a node that is up and active. A copy that gives way goes back to the lost or leaving one. | It allows just that: a starved copy's return to a member that still votes. Its new replicas also stop at the headroom. | Not yet reviewed. |
+| `a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again`, `a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing` | They demanded that a write behind a refused one fail too, which is H77. | `…_and_those_behind_it_are_tried_again` and `…_lands_on_top_of_it` have the same steps, and demand that it land, in order. The refused one must still leave nothing. | Not yet reviewed. |
+| `a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_meanwhile` | It demanded some reserved bytes. A lost unit whose page is left counts as used, so there may be none. | It demands only the sum. The clone must still get 507, and the refill must end. | Not yet reviewed. |
+| The simulator's drill of tight room | It blamed copies for a node that became full because a dead drive was written off meanwhile (seeds 91, 711476). | The drill ends at a write-off. The checks of every run's end still follow. | Not yet reviewed. |

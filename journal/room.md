@@ -37,7 +37,7 @@ hold a block that the voters have lost. So the controller puts the placement bac
 
 - **The node keeps the account** ([`proto/room.rs`](../crates/proto/src/room.rs)). Every replica with gaps reserves its expected size less what it holds. That is
   one more figure in the index's tally, so it falls as `used` rises, and a deletion ends it. The size comes from the target's snapshot or from the
-  controller's `Reserve`. After a restart, each extent with a gap counts as a whole one. So a replaced disk or drive is counted with no word from a controller.
+  controller's `Reserve`, or is what it held before a drive was lost, and it is logged. So a replaced disk or drive is counted with no word from a controller.
 - **Reservations bind only other copies.** A guest may take reserved room. The node stops its copies at 88%, and the target then sends the learner no
   writes, since to it even an overwrite is new data. Writes that a replica has merely missed are the guests' own, and are fetched up to 92%.
 - **Clones and reverts ask their nodes in one order.** Of 18 calls that raced through three controllers, the 3 that fitted were accepted.
@@ -47,10 +47,11 @@ hold a block that the voters have lost. So the controller puts the placement bac
   missed until a patch needs room. It is admitted by the same `takes_writes` as any write, so H1's invariant is untouched.
 
 On four nodes of 1,500 MiB at 72%, six of the lost node's twelve replicas are now rebuilt, the nodes end at 84%, and `status` asks for 414 MiB.
-RACKRESULT
+`workloads/rack-lost-when-full.toml` loses one rack of four at 80%. At half its load, about 1,850 of the 3,000 degraded volumes were rebuilt, the nodes that took
+them ended at 87 to 88.5% with the guests' own growth, and no guest got an error. With half the data and the whole load they ended at 89 to 90%, also with no error.
 
 It removed the planner's three limits by cause, `WRITABLE`, the revert's check that reserved nothing, and seven tests of `Space` in repair and
-fills, which are now one question to the store. It added about LINES lines, tests aside.
+fills, which are now one question to the store. It added about 1,300 lines, tests aside.
 
 ## What went wrong
 
@@ -59,10 +60,17 @@ fills, which are now one question to the store. It added about LINES lines, test
 - Overwrites were at first kept out of fresh homes on any node that was not `Ample`. That made a node at 78% with a failing drive `Exhausted`: it was short of whole
   slabs and not of units, and the log needs slabs. Only `Low` and `Scarce` nodes do so now.
 - Balancing had relied on the too low size. With the true one, two nodes with the same volumes differed by a few pages, and the last move was not made.
+- The agent failed every write that was in flight behind a refused one, so a guest with a deep queue gained nothing (H77). They are now sent again.
+- The expected size was at first only in memory. After a restart, a node that was 12% full counted 1,411 MiB of its 800 as reserved for sparse clones (W97).
+- `status` scaled up the sizes of the first 50 volumes, which were the largest, and asked for 5.2 GiB after the loss of a rack that held 3.2. Reports now carry each size.
+- Copies filled a small node in seeds 571 and 4211217. The first guess was a patch of sparse blocks from under many snapshots, which can take 16 MiB and is now counted.
+  The cause was a part-built replica that was asked to lend to a clone, and fetched what it lacked as if for a read.
+- The simulator's new judge blamed copies when a dead drive was written off during its drill (seed 91).
+- A learner said that it waited for room only once it had declined a patch. On a busy machine the log's writes came first, and took a node to 91.7%.
+- Overwrites had a 3 s wait of their own for an absent peer, and began it anew whenever a full node had had room for a moment.
 
 ## Still open
 
-- An overwrite that is in flight behind a refused write of its disk gets ENOSPC with it.
 - A finished copy never gives way. After a rebuild, guests can count on 5% of each node and no more.
-- A read of what a target has lost with a drive is stored, up to 92%.
+- What a voter has lost with a drive is stored beyond 88% if a guest reads it, or a clone borrows it.
 - H28 and H63: a replica that is full and behind is not yet dropped and rebuilt.

@@ -306,6 +306,8 @@ pub struct Served {
     pub volume: VolumeId,
     pub snapshots: u32,
     pub is_filling: bool,
+    /// The room that a whole copy takes.
+    pub footprint_bytes: u64,
 }
 
 /// A time by a shard's own clock, which means nothing in another boot.

@@ -148,6 +148,16 @@ impl<Q: Queue> ShardStore<Q> {
         }
     }
 
+    /// Whether what the extent lacks could be stored, if this many more units were in use.
+    fn has_room_beyond(&self, volume: VolumeId, extent: Extent, units: u64) -> bool {
+        let outlook = self.engine.lease().outlook();
+        // Every other shard may have as many under way.
+        let merging = self.jobs.merges() * outlook.shards * EXTENT_UNITS as u64;
+        let taken = outlook.charged_units + merging + units;
+        let may_copy = taken + outlook.headroom_units < outlook.capacity_units;
+        outlook.space == Space::Ample && (may_copy || !self.volume(volume).lacks_a_copy_of(extent))
+    }
+
     fn patch_of_origin(&self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) -> Patch {
         let (version, needed) = self.volume(volume).needed_of_origin(extent);
         let flaw = self.jobs.want(&self.engine, volume, extent);
@@ -572,12 +582,7 @@ impl<Q: Queue> Room for ShardStore<Q> {
     }
 
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool {
-        let outlook = self.engine.lease().outlook();
-        // Every other shard may have as many under way.
-        let merging = self.jobs.merges() * outlook.shards * EXTENT_UNITS as u64;
-        let may_copy =
-            outlook.charged_units + merging + outlook.headroom_units < outlook.capacity_units;
-        outlook.space == Space::Ample && (may_copy || !self.volume(volume).lacks_a_copy_of(extent))
+        self.has_room_beyond(volume, extent, 0)
     }
 
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool {
@@ -585,10 +590,11 @@ impl<Q: Queue> Room for ShardStore<Q> {
         within(blocks, extent).all(|block| volume.has_unit_for(extent, block, Index::MAX))
     }
 
-    fn merges_in_place(&self, volume: VolumeId, patch: &Patch) -> bool {
-        let (volume, extent) = (self.volume(volume), patch.want.extent);
-        let mut data = patch.blocks.iter().filter(|it| it.content != Content::Zeros);
-        data.all(|it| volume.has_unit_for(extent, it.block, it.version))
+    fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool {
+        // Sparse blocks from under many snapshots take more than one extent would.
+        let units = self.volume(volume).growth_by_patch(patch);
+        let excess = units.saturating_sub(EXTENT_UNITS as u64);
+        units == 0 || self.has_room_beyond(volume, patch.want.extent, excess)
     }
 }
 

@@ -216,9 +216,10 @@ fn a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_
     crate::drives::empty(&n1.entry().drives[1]);
     ["n2", "n3"].into_iter().for_each(|node| delay_disk(&cluster, node, 100));
     cluster.revive("n1");
-    wait_until("it had reserved room for what it lost", || {
+    // A lost unit counts as used while its page is left, and as reserved if that is lost too.
+    wait_until("it counted what it had lost", || {
         let Node { used_bytes, reserved_bytes, .. } = cluster.api.get("nodes/n1").ok();
-        reserved_bytes > 0 && used_bytes + reserved_bytes >= 330 * MIB
+        used_bytes + reserved_bytes >= 330 * MIB
     });
     try_to_clone(&cluster.api, "clone").refused(507, "needs 41 MiB");
     ["n2", "n3"].into_iter().for_each(|node| delay_disk(&cluster, node, 0));
@@ -257,6 +258,25 @@ fn clones_that_race_through_three_controllers_and_their_restarts_get_only_the_ro
     fill(&mut vm, 0, GROWTH);
     assert_eq!(cluster.api.delete(&format!("volumes/{}", volumes()[0].name)).status, 204);
     wait_until("another had its room", || try_to_clone(&cluster.api, "late").status < 300);
+}
+
+#[test]
+fn a_node_remembers_through_a_restart_how_much_a_sparse_clone_needs() {
+    let cluster = TestCluster::with(shape(3));
+    let mut image = disk(&cluster, "image", GIB);
+    (0..GIB).step_by(MIB as usize).for_each(|at| image.write(at, &[1; BLOCK]).unwrap());
+    cluster.api.snapshot("base", &["image"]);
+    delay_disk(&cluster, "n1", 100);
+    try_to_clone(&cluster.api, "clone").ok::<Volume>();
+    let n1 = || cluster.api.get("nodes/n1").ok::<Node>();
+    wait_until("it had begun to fill", || n1().used_bytes > 69 * MIB);
+    // Each takes 68 MiB, so there is no longer room for both.
+    cluster.process("n1").kill().unwrap();
+    configure(cluster.process("n1"), |config| config.capacity = Some(120 * MIB));
+    cluster.revive("n1");
+    wait_until("the fill waited", || status(&cluster.api).waiting_for_room.first == ["clone"]);
+    let Node { used_bytes, reserved_bytes, .. } = n1();
+    assert!((125..=137).contains(&((used_bytes + reserved_bytes) / MIB)), "{:?}", n1());
 }
 
 #[test]
@@ -302,5 +322,11 @@ fn full_nodes_take_overwrites_without_end_and_catch_up_on_those_that_they_miss()
             hog.read(turn * MIB + 512, 3 * UNIT as u32).unwrap() == noise(turn, 3 * UNIT as usize)
         );
     }
-    assert!(hog.write(GIB / 2, &[1; BLOCK]).is_err());
+    // The first of these needs room, and the others are in flight behind it.
+    [GIB / 2, 0, MIB, 2 * MIB]
+        .into_iter()
+        .for_each(|at| _ = hog.send_write(at, &[1; BLOCK]).unwrap());
+    for (request, answer) in (0..4).map(|_| hog.receive().unwrap()) {
+        assert_eq!(answer.is_err(), request.offset == GIB / 2);
+    }
 }

@@ -144,7 +144,12 @@ mod tests {
     #[test]
     fn a_volume_counts_once_while_its_old_and_new_targets_both_report_it() {
         let reports = reports(2, |report, volume, _| {
-            report.add_served(Served { volume, snapshots: 2, is_filling: volume.0 < 7 });
+            report.add_served(Served {
+                volume,
+                snapshots: 2,
+                is_filling: volume.0 < 7,
+                footprint_bytes: 0,
+            });
         });
         let Service { served, snapshots, filling, .. } = reports.service(BTreeSet::new());
         assert_eq!([served, snapshots, filling], [VOLUMES, 2 * VOLUMES, 7]);
@@ -155,7 +160,12 @@ mod tests {
     fn a_healthy_volume_is_not_unavailable_for_a_leftover_replica_that_knows_of_no_target() {
         let reports = reports(2, |report, volume, rank| match rank {
             0 if volume.0 >= 5 => {
-                report.add_served(Served { volume, snapshots: 0, is_filling: false });
+                report.add_served(Served {
+                    volume,
+                    snapshots: 0,
+                    is_filling: false,
+                    footprint_bytes: 0,
+                });
             }
             _ => report.leaderless.add(volume),
         });

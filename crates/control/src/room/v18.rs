@@ -6,15 +6,19 @@ use std::time::{Duration, Instant};
 
 use baton_plan::room::Account;
 use baton_proto::limits::EXTENT_BYTES;
-use baton_proto::{NodeId, SnapshotId};
+use baton_proto::{NodeId, SnapshotId, VolumeId};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
-use crate::catalog::rows::Volume;
+use super::Room;
+use crate::catalog::rows::{Placed, Volume};
 use crate::failure::Result;
 use crate::members::Targets;
 
 /// After this long without a promise, the node's reports are believed again.
 const MEMORY: Duration = Duration::from_secs(30);
+const ASKED_MAX: usize = 64;
 
 /// What each node will hold once its fills are over, and when it was last promised one.
 #[derive(Default)]
@@ -41,4 +45,20 @@ impl Promises {
 pub async fn growth_by_clone(targets: &Targets, source: &Volume, id: SnapshotId) -> Result<u64> {
     let data_bytes = targets.describe(source).await?.description.used_bytes;
     Ok(data_bytes.min(targets.extents(source, id).await?.0.len() * EXTENT_BYTES as u64))
+}
+
+/// Reports have no sizes. So some of the volumes are asked, and each stands for those next to it.
+pub async fn sizes(
+    room: Room<'_>,
+    placed: &[Placed],
+    patience: Duration,
+) -> HashMap<VolumeId, u64> {
+    let ask = async |alike: &[Placed]| {
+        let volume = room.catalog.get::<Volume>(&alike[0].name).await.ok()??;
+        let bytes = room.targets.describe(&volume).await.ok()?.description.used_bytes;
+        Some(Vec::from_iter(alike.iter().map(|it| (it.id, bytes))))
+    };
+    let groups = placed.chunks(placed.len().div_ceil(ASKED_MAX).max(1));
+    let asked: Vec<_> = groups.map(|alike| timeout(patience, ask(alike))).collect();
+    join_all(asked).await.into_iter().flatten().flatten().flatten().collect()
 }

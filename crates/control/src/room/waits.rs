@@ -1,20 +1,19 @@
 //! The volumes that wait for room, and how much would end the wait.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::{self as api, Problem, Severity};
-use baton_plan::room::{Need, Shortfall, footprint_bytes};
-use baton_proto::VolumeId;
+use baton_plan::room::{Need, Shortfall};
+use baton_proto::{Version, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{Room, mib};
-use crate::catalog::rows::{Placed, Volume, VolumeName};
+use super::{Room, mib, v18};
+use crate::catalog::rows::{Placed, VolumeName};
 use crate::controller::Controller;
 use crate::failure::Result;
 
-/// The most volumes that are listed, and that are asked for their sizes.
 const LISTED_MAX: usize = 50;
 const NAMED_MAX: usize = 8;
 /// For each step. Status must answer even if the catalog or a volume does not.
@@ -91,24 +90,21 @@ impl Room<'_> {
         Waits { volumes: api::Sample { count, first }, needed_bytes }
     }
 
-    /// The replicas that are still placed on lost or leaving shards. Those that are not asked for
-    /// their sizes are taken to be like those that are.
+    /// The replicas that are still placed on lost or leaving shards, and whose volumes have targets.
     async fn needs(self) -> Vec<(VolumeId, Need)> {
-        let Ok(Ok(placed)) = timeout(PATIENCE, self.leaving()).await else { return Vec::new() };
-        let size = async |placed: &Placed| {
-            let volume = self.catalog.get::<Volume>(&placed.name).await.ok()??;
-            Some(footprint_bytes(&self.targets.describe(&volume).await.ok()?.description))
+        let placed = timeout(PATIENCE, self.leaving()).await.ok().and_then(Result::ok);
+        let Some(placed) = placed.filter(|it| !it.is_empty()) else { return Vec::new() };
+        let sizes: HashMap<_, _> = if self.version >= Version::RESERVED_ROOM {
+            let sightings = self.fleet.sightings();
+            let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
+            served.map(|it| (it.volume, it.footprint_bytes)).collect()
+        } else {
+            v18::sizes(self, &placed, PATIENCE).await
         };
-        let asked = placed.iter().take(LISTED_MAX).map(|it| timeout(PATIENCE, size(it)));
-        let sizes = join_all(asked.collect::<Vec<_>>()).await;
-        let sizes = Vec::from_iter(sizes.into_iter().map(|it| it.ok().flatten()));
-        let known = || sizes.iter().flatten();
-        let mean = known().sum::<u64>().checked_div(known().count() as u64);
-        let sizes = sizes.iter().copied().chain(std::iter::repeat(mean));
-        let need = |(it, bytes): (&Placed, Option<u64>)| {
-            Some((it.id, Need { from: it.shard, shards: it.shards, bytes: bytes? }))
+        let need = |it: Placed| {
+            Some((it.id, Need { from: it.shard, shards: it.shards, bytes: *sizes.get(&it.id)? }))
         };
-        placed.iter().zip(sizes).filter_map(need).collect()
+        placed.into_iter().filter_map(need).collect()
     }
 
     async fn leaving(self) -> Result<Vec<Placed>> {

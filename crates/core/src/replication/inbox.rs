@@ -7,6 +7,7 @@ use baton_proto::{Blocks, Entry, Index, Member, MemberRole, Record, ReplicaId, S
 
 use super::doubt::{self, Doubt};
 use super::group::Group;
+use super::repair::Repair;
 use super::source::Source;
 use super::{Fate, Replica, catch_up};
 use crate::context::Context;
@@ -231,6 +232,9 @@ impl Replica {
             self.election.note_activity(cx.now);
         }
         self.group.floor = *floor;
+        if !self.group.repaired {
+            Repair::check_room_to_build(cx, &mut self.group);
+        }
         let from = envelope.from;
         self.group.receive(cx, envelope);
         self.election.hear_target(cx, &self.group, from, sender);

@@ -397,6 +397,7 @@ impl Replica {
                 volume: group.volume,
                 snapshots: snapshots.live().count() as u32,
                 is_filling: snapshots.origin().is_some(),
+                footprint_bytes: cx.store.footprint_bytes(group.volume),
             });
         }
         if self.is_at_rest {
@@ -410,8 +411,7 @@ impl Replica {
             || unfilled.is_some_and(|extent| !cx.store.has_room_to_fetch(group.volume, extent))
         {
             report.room.0.get_or_insert_default().waiting.add(group.volume);
-        }
-        if group.is_fill_stalled(cx) {
+        } else if group.is_fill_stalled(cx) {
             report.stalled_fills.add(group.volume);
         }
         let applied =

@@ -282,6 +282,16 @@ impl Repair {
         }
     }
 
+    /// The log's writes fill a replica that is being built, even while no patch comes. So it says that
+    /// it waits for room as soon as there is none, and the target then spares it those.
+    pub fn check_room_to_build(cx: &Context, group: &mut Group) {
+        if group.member(group.me).is_some_and(is_learner)
+            && let Some(want) = cx.store.next_flaw(group.volume, 0)
+        {
+            group.waits_for_room |= !cx.store.has_room_to_fetch(group.volume, want.extent);
+        }
+    }
+
     /// A read waits for this extent, so it is fetched at once.
     pub fn fetch_now(&mut self, cx: &mut Context, group: &mut Group, extent: Extent) {
         self.start(cx, group, Job { is_awaited: true, ..Job::new(extent) });
@@ -318,10 +328,9 @@ impl Repair {
             return group.tell(cx, from, decline);
         };
         let job = &mut self.jobs[at];
-        if job.paced
-            && !cx.store.has_room_to_fetch(group.volume, patch.want.extent)
-            && !cx.store.merges_in_place(group.volume, &patch)
-        {
+        // A learner serves no read, and a clone that waits for it has other lenders.
+        let can_wait = job.paced || group.member(group.me).is_some_and(is_learner);
+        if can_wait && !cx.store.has_room_to_merge(group.volume, &patch) {
             group.waits_for_room = true;
             group.tell(cx, from, decline);
             let job = self.jobs.swap_remove(at);

@@ -6,7 +6,7 @@ use baton_proto::{Blocks, Extent, Snapshot, Time, VolumeId};
 /// The store's side of the account of room. Admission, repair and fills ask.
 ///
 /// Room is reserved for every replica that has gaps: its expected size less what it holds, or a whole
-/// extent for each gap if the store has been told no size since it opened.
+/// extent for each gap if the store has been told no size.
 pub trait Room {
     /// The room that the replica takes, with what is reserved for it.
     fn footprint_bytes(&self, volume: VolumeId) -> u64;
@@ -17,11 +17,11 @@ pub trait Room {
     /// The same for a fill that will begin before `until`, but only if it fits. The store may lack
     /// the volume. Returns how many bytes the node lacks, and reserves nothing unless that is 0.
     fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64;
-    /// Whether what the extent lacks may be stored, however much room that takes. Writes that the
+    /// Whether what the extent lacks may be stored. Writes that the
     /// replica has missed are the guests' own, and may take their room. A copy may not.
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
     /// Whether a write of these blocks, which lie in one extent, would take no more room.
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
-    /// The same for a merge.
-    fn merges_in_place(&self, volume: VolumeId, patch: &Patch) -> bool;
+    /// Whether the patch takes no more room, or may take what it does.
+    fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
 }

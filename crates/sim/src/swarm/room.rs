@@ -20,6 +20,7 @@ impl TightRoom {
     pub fn drill(mut self, world: &mut World) -> Verdict {
         world.set_load(Load::IDLE);
         self.write_data(world)?;
+        let write_offs = world.work().write_offs;
         let dice = &mut self.0;
         let left = world.node_pids().map(|node| (node, dice.within(1..=8) as i64 * (512 << 10)));
         world.leave_for_copies(&Vec::from_iter(left))?;
@@ -33,6 +34,10 @@ impl TightRoom {
             self.order_a_copy(world);
             overwritten.iter().for_each(|&it| world.offer(Verb::Write, it, 0..BLOCK_SECTORS));
             world.run_for(self.0.span(ms(10), ms(1000)))?;
+            // A drive that died before the drill has only now been given up, and its room with it.
+            if world.work().write_offs > write_offs {
+                return Ok(());
+            }
             world.judge_room(&judged)?;
         }
         let is_excused = judged.len() < world.node_pids().len();

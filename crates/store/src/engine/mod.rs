@@ -400,8 +400,11 @@ impl<Q: Queue> Engine<Q> {
     }
 
     pub fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
-        self.index.expect_size(volume, bytes);
-        self.tell();
+        let has_gaps = self.index.volume(volume).replica().flaws.has_any_gap();
+        if has_gaps && self.lease.version() >= Version::RESERVED_ROOM {
+            self.record(Change::Expect { volume, bytes });
+            self.tell();
+        }
     }
 
     /// Returns the bytes that the node lacks for it. See [`Room`](baton_core::store::Room).
@@ -684,7 +687,9 @@ impl<Q: Queue> Engine<Q> {
     pub fn submit(&mut self, now: Time) -> Option<Time> {
         let collect_at = self.collect_garbage(now);
         self.trim_cache();
-        self.reservations.review(now, &mut self.index);
+        for (volume, bytes) in self.reservations.take_begun(now, &self.index) {
+            self.expect_size(volume, bytes);
+        }
         self.log.step(now, &mut self.io, &mut self.lease);
         let demand = self.demand();
         self.told = (demand.promised_slabs, demand.owed_units);

@@ -24,15 +24,11 @@ impl Reservations {
         self.0.iter().map(|(&volume, (bytes, _))| bytes.saturating_sub(held(volume))).sum()
     }
 
-    /// Hands those whose fills have begun to the index, and drops those that are overdue.
-    pub fn review(&mut self, now: Time, index: &mut Index) {
-        self.0.retain(|&volume, &mut (bytes, until)| {
-            let is_filling = |it: &Volume| it.replica().state.snapshots.origin().is_some();
-            let has_begun = index.get(volume).is_some_and(is_filling);
-            if has_begun {
-                index.expect_size(volume, bytes);
-            }
-            !has_begun && now < until
-        });
+    /// Those whose fills have begun, with their sizes. Those that are overdue are dropped.
+    pub fn take_begun(&mut self, now: Time, index: &Index) -> Vec<(VolumeId, u64)> {
+        self.0.retain(|_, (_, until)| now < *until);
+        let is_filling = |it: &Volume| it.replica().state.snapshots.origin().is_some();
+        let begun = self.0.extract_if(.., |&volume, _| index.get(volume).is_some_and(is_filling));
+        begun.map(|(volume, (bytes, _))| (volume, bytes)).collect()
     }
 }

@@ -110,6 +110,11 @@ pub enum Change {
         key: ExtentKey,
         blocks: Bits,
     },
+    /// The room that the volume will take once its gaps are closed.
+    Expect {
+        volume: VolumeId,
+        bytes: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

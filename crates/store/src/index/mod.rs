@@ -155,6 +155,7 @@ impl Index {
                 self.drives.retain(|number, _| !loss.drives.contains(number));
                 self.edit_all(|it| it.lose(&loss, garbage));
             }
+            Change::Expect { volume, bytes } => self.edit(volume, |it| it.expect_size(bytes))?,
             Change::Distrust => self.edit_all(Volume::distrust),
             Change::Verified((volume, extent)) => {
                 self.edit(volume, |it| it.set_verified(extent))?
@@ -165,11 +166,6 @@ impl Index {
             }
         }
         None
-    }
-
-    /// It changes only what is reserved, and so needs no record.
-    pub fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
-        self.edit(volume, |it| it.expect_size(bytes));
     }
 
     /// Takes it apart, a piece at a time, so that what has been imaged is no longer shared.

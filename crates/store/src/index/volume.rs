@@ -16,7 +16,7 @@ use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::Gaps;
 use baton_proto::planted::Bug;
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, Snapshot, SnapshotId};
-use baton_proto::{State, union};
+use baton_proto::{Since, State, union};
 use bytes::Bytes;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
@@ -42,8 +42,6 @@ pub struct Volume {
     /// The sum of the unapplied entries'.
     entries: Tally,
     sinking_layers: u64,
-    /// The room that it will take once its present gaps are closed. A restart forgets it.
-    expected_bytes: Option<u64>,
 }
 
 /// All of a volume but its map.
@@ -56,6 +54,8 @@ pub struct Replica {
     /// Rows whose blocks may have changed on the drives, and have yet to be read and checked.
     pub unverified: RoaringTreemap,
     pub layers: Layers,
+    /// The room that it will take once its present gaps are closed.
+    expected_bytes: Since<19, Option<u64>>,
 }
 
 /// An entry that has yet to be applied. A write's data is held apart from it.
@@ -101,8 +101,8 @@ impl Volume {
     pub fn new(vote: Vote, state: State, changed: RoaringBitmap) -> Self {
         // A clone lacks its origin's version from the start.
         let last = state.snapshots.origin().map_or(0, |it| it.version).max(state.applied.index);
-        let (unapplied, flaws, unverified, layers) = Default::default();
-        let replica = Replica { vote, state, unapplied, flaws, unverified, layers };
+        let (unapplied, flaws, unverified, layers, expected_bytes) = Default::default();
+        let replica = Replica { vote, state, unapplied, flaws, unverified, layers, expected_bytes };
         let mut volume = Self::from_parts(replica, Map::default());
         volume.follow_snapshots();
         volume.replica.flaws.add_gap(1..last + 1, changed);
@@ -113,7 +113,7 @@ impl Volume {
         let mut entries = Tally::default();
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
         let sinking_layers = replica.layers.sinking().count() as u64;
-        Self { replica, map, entries, sinking_layers, expected_bytes: None }
+        Self { replica, map, entries, sinking_layers }
     }
 
     pub fn into_parts(self) -> (Replica, Map) {
@@ -457,7 +457,7 @@ impl Volume {
 
     pub fn set_gaps(&mut self, extent: Extent, gaps: Gaps) {
         self.replica.flaws.set_gaps(extent, gaps);
-        self.expected_bytes.take_if(|_| !self.replica.flaws.has_any_gap());
+        self.replica.expected_bytes.0.take_if(|_| !self.replica.flaws.has_any_gap());
     }
 
     /// The page holds what these blocks' deltas say.
@@ -515,6 +515,11 @@ impl Volume {
 
     /// No unapplied entry may have data there.
     pub fn lose(&mut self, loss: &Loss, garbage: &mut Vec<Garbage>) {
+        let expected = self
+            .replica
+            .expected_bytes
+            .0
+            .or(Some(self.held_bytes()).filter(|_| !self.replica.flaws.has_any_gap()));
         let is_hit = |(_, extent): &(RowId, ExtentRef)| {
             extent.row.homes.iter().flatten().any(|unit| loss.has_unit(*unit))
                 || extent.row.page.is_some_and(|page| loss.has_unit(page.unit))
@@ -548,6 +553,7 @@ impl Volume {
                 }
             });
         }
+        expected.inspect(|&bytes| self.expect_size(bytes));
     }
 
     pub fn distrust(&mut self) {

@@ -13,11 +13,11 @@
 use baton_proto::{Answer, Grant, Op, Outcome, Record, SessionId, Writer};
 use rand::RngExt;
 
-use super::writes::{Sent, Write, leaves_doubt};
+use super::writes::{Sent, leaves_doubt};
 use super::{Claim, Disk, Errand};
 use crate::agent::job::Part;
-use crate::agent::piece::{self, Contents, bytes_of, intersection};
 use crate::agent::{Context, IoError, Standing};
+use crate::tuning::RECENT;
 
 pub struct Session {
     id: SessionId,
@@ -135,7 +135,7 @@ impl Disk {
             _ => {
                 let error =
                     if leaves_doubt(answer) { IoError::Unconfirmed } else { IoError::Fenced };
-                for write in self.session.abandoned.drain(..) {
+                for Sent { write, .. } in self.session.abandoned.drain(..) {
                     self.jobs.finish_piece(cx, write.job, Err(error));
                 }
                 self.session.is_fenced = true;
@@ -163,25 +163,27 @@ impl Disk {
         }
     }
 
-    /// Those numbered below `next_sequence` have landed after all, and the others never will. Of
-    /// these a trim is tried again, since that is how room is freed.
+    /// Those numbered below `next_sequence` have landed after all, and the others never will. Those
+    /// that were only behind the refused one are tried again: a trim or an overwrite needs no room.
     fn settle_abandoned(&mut self, cx: &mut Context, next_sequence: u64) {
         let Phase::Reopening(error) = self.session.phase else { return };
-        while let Some(Sent { job, blocks, sequence }) = self.session.abandoned.pop() {
-            // An edge that is itself refused gets one more try: it may have been widened from a
-            // write that the target had yet to apply. So each is cut afresh.
-            let was_refused = self.session.abandoned.is_empty();
-            let is_hopeless =
-                was_refused && (self.jobs[job].is_retried || error != IoError::NoSpace);
+        let refused_job = self.session.abandoned.first().map(|it| it.write.job);
+        while let Some(Sent { write, sequence }) = self.session.abandoned.pop() {
+            let (was_refused, job) = (self.session.abandoned.is_empty(), &mut self.jobs[write.job]);
+            let is_hopeless = match job.is_trim() {
+                // An edge that is itself refused gets one more try: it may have been widened from a
+                // write that the target had yet to apply.
+                true => was_refused && (job.is_retried || error != IoError::NoSpace),
+                // Each refusal costs a new session, so a deep queue of them must not take its turns for ever.
+                false => Some(write.job) == refused_job || cx.now - job.issued_at >= RECENT / 2,
+            };
             if sequence < next_sequence {
-                self.jobs.finish_piece(cx, job, Ok(Part::Changed));
-            } else if self.jobs[job].is_trim() && !is_hopeless {
-                self.jobs[job].is_retried |= was_refused;
-                let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
-                let retry = |blocks, change| self.writes.push_front(Write { job, blocks, change });
-                piece::changes(&bytes, Contents::Hole, retry);
+                self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));
+            } else if is_hopeless {
+                self.jobs.finish_piece(cx, write.job, Err(error));
             } else {
-                self.jobs.finish_piece(cx, job, Err(error));
+                job.is_retried |= was_refused;
+                self.writes.push_front(write);
             }
         }
     }

@@ -25,28 +25,38 @@ pub struct Write {
     pub change: Change,
 }
 
-/// A piece that has been given a number.
+/// A piece that has been given a number, as it was before that.
 pub struct Sent {
-    pub job: JobKey,
-    pub blocks: Blocks,
+    pub write: Write,
     pub sequence: u64,
 }
 
 impl Sent {
-    fn of(flight: &Flight<Errand>) -> Self {
-        match (&flight.errand, &flight.op) {
-            (
-                &Errand::Write(job),
-                &Op::Commit(Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks }),
-            ) => Self { job, blocks, sequence: writer.sequence },
+    fn of(flight: Flight<Errand>) -> Self {
+        let (Errand::Write(job, partial), Op::Commit(record)) = (flight.errand, flight.op) else {
+            unreachable!("the flight is a write")
+        };
+        let (writer, blocks, whole) = match record {
+            Record::Write { writer, blocks, payload, .. } => {
+                (writer, blocks, Change::Write(payload))
+            }
+            Record::Zero { writer, blocks } => (writer, blocks, Change::Zero),
             _ => unreachable!("the flight is a write"),
-        }
+        };
+        // The rest of its block may have come from a write that is never to land.
+        let change = partial.map_or(whole, Change::Partial);
+        Self { write: Write { job, blocks, change }, sequence: writer.sequence }
     }
+}
+
+fn job_of(flight: &Flight<Errand>) -> JobKey {
+    let Errand::Write(job, _) = flight.errand else { unreachable!("the flight is a write") };
+    job
 }
 
 impl Errand {
     pub(super) fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_))
+        matches!(self, Self::Write(..))
     }
 }
 
@@ -103,9 +113,9 @@ impl Disk {
         self.widening.retain(|&block| block != blocks.first);
         let was_read = base.is_ok();
         match base.and_then(|base| self.check_writable().map(|()| base)) {
-            Ok(base) => self.number(job, blocks, partial.widen(Some(&base))),
+            Ok(base) => self.number(job, blocks, partial.widen(Some(&base)), Some(partial)),
             // Another write was refused meanwhile.
-            Err(IoError::NoSpace) if was_read && self.jobs[job].is_trim() => {
+            Err(IoError::NoSpace) if was_read => {
                 self.writes.push_front(Write { job, blocks, change: Change::Partial(partial) });
             }
             Err(error) => self.jobs.finish_piece(cx, job, Err(error)),
@@ -122,27 +132,28 @@ impl Disk {
         answer: &Answer,
     ) {
         let number = flight.number;
-        if !self.jobs[Sent::of(&flight).job].is_trim() {
+        if !self.jobs[job_of(&flight)].is_trim() {
             self.lacks_room = matches!(answer, Answer::Refused(Refusal::NoSpace));
         }
         if took_effect(answer) {
             let earlier = self.queue.recall(0..number, Errand::is_write);
-            for write in earlier.iter().chain([&flight]).map(Sent::of) {
-                self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));
+            for job in earlier.iter().chain([&flight]).map(job_of) {
+                self.jobs.finish_piece(cx, job, Ok(Part::Changed));
             }
             return;
         }
         let may_have_landed = flight.is_resent && leaves_doubt(answer);
         let later = self.queue.recall(number..u64::MAX, Errand::is_write);
-        let stopped = [&flight].into_iter().chain(&later).map(Sent::of);
+        let stopped = [flight].into_iter().chain(later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
+                self.recall_zeroing();
                 self.session.abandon(stopped, (*refusal).into());
             }
             _ => {
                 self.session.is_fenced = true;
                 let error = if may_have_landed { IoError::Unconfirmed } else { IoError::Fenced };
-                stopped.for_each(|write| self.jobs.finish_piece(cx, write.job, Err(error)));
+                stopped.for_each(|sent| self.jobs.finish_piece(cx, sent.write.job, Err(error)));
             }
         }
     }
@@ -177,27 +188,33 @@ impl Disk {
 
     fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
         match change {
-            Change::Write(payload) => self.number(job, blocks, Some(payload)),
+            Change::Write(payload) => self.number(job, blocks, Some(payload), None),
             Change::WriteZeros => {
-                self.number(job, blocks, Some(Payload::new(zeros(blocks.bytes()))))
+                self.number(job, blocks, Some(Payload::new(zeros(blocks.bytes()))), None)
             }
-            Change::Zero => self.number(job, blocks, None),
+            Change::Zero => self.number(job, blocks, None, None),
             Change::ZeroInPlace => self.ask_allocation(job, blocks),
             Change::Partial(partial) => match self.base_in_flight(blocks.first) {
-                Some(base) => self.number(job, blocks, partial.widen(base)),
+                Some(base) => self.number(job, blocks, partial.widen(base), Some(partial)),
                 None => self.start_widening(cx, job, blocks, partial),
             },
         }
     }
 
     /// Gives a piece the session's next number, and sends it. No `payload` is zeros.
-    fn number(&mut self, job: JobKey, blocks: Blocks, payload: Option<Payload>) {
+    fn number(
+        &mut self,
+        job: JobKey,
+        blocks: Blocks,
+        payload: Option<Payload>,
+        widened: Option<Partial>,
+    ) {
         let (writer, is_edge) = (self.session.next_writer(self.grant), self.jobs[job].is_trim());
         let record = match payload {
             Some(payload) => Record::Write { writer, blocks, payload, is_edge },
             None => Record::Zero { writer, blocks },
         };
-        self.queue.post(Op::Commit(record), Errand::Write(job));
+        self.queue.post(Op::Commit(record), Errand::Write(job, widened));
     }
 
     fn start_widening(&mut self, cx: &mut Context, job: JobKey, blocks: Blocks, partial: Partial) {

@@ -12,7 +12,7 @@ use baton_proto::{Answer, Blocks, Op};
 use super::writes::Write;
 use super::{Disk, Errand};
 use crate::agent::job::{JobKey, Part};
-use crate::agent::piece::{self, Contents, bytes_of, intersection};
+use crate::agent::piece::{self, Change, Contents, bytes_of, intersection};
 use crate::agent::{Context, IoError};
 
 /// A shorter hole between two allocated runs is written with them, which saves two requests. Nodes
@@ -24,6 +24,16 @@ impl Disk {
     pub(super) fn ask_allocation(&mut self, job: JobKey, blocks: Blocks) {
         self.awaits_allocation = true;
         self.queue.post(Op::Allocation { grant: self.grant, blocks }, Errand::Zeroing(job, blocks));
+    }
+
+    /// Earlier writes are about to be tried again, and a zeroing that waits for its answer must stay behind them.
+    pub(super) fn recall_zeroing(&mut self) {
+        for flight in self.queue.recall(0..u64::MAX, |it| matches!(it, Errand::Zeroing(..))) {
+            if let Errand::Zeroing(job, blocks) = flight.errand {
+                self.awaits_allocation = false;
+                self.writes.push_front(Write { job, blocks, change: Change::ZeroInPlace });
+            }
+        }
     }
 
     /// Puts the writes and trims that zero `blocks` at the head of the queue.

@@ -96,7 +96,7 @@ fn a_full_volume_is_reported_only_once_the_write_can_no_longer_land() {
 }
 
 #[test]
-fn a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again() {
+fn a_write_ahead_of_a_refused_one_succeeds_and_those_behind_it_are_tried_again() {
     let mut story = Story::owner(1);
     let ahead = story.write(1, 0, 4 * KIB, 1);
     let refused = story.write(1, 4 * KIB, 4 * KIB, 2);
@@ -108,10 +108,23 @@ fn a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again()
     story.serve();
     assert_eq!(story.sent(), ["n1: v1 open"]);
     story.serve();
-    assert_eq!(story.sent(), ["n1: v1 zero#1 256+256", "n1: v1 write#2 3+1"]);
+    assert_eq!(story.sent(), ["n1: v1 zero#1 256+256", "n1: v1 write#2 2+1", "n1: v1 write#3 3+1"]);
     story.serve();
-    assert!([ahead, trim, meanwhile].iter().all(|&id| story.is_acknowledged(id)));
-    assert!([refused, behind].iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
+    assert!([ahead, trim, behind, meanwhile].iter().all(|&id| story.is_acknowledged(id)));
+    assert_eq!(story.result(refused), Some(Err(IoError::NoSpace)));
+}
+
+#[test]
+fn a_partial_write_behind_a_refused_one_brings_back_none_of_its_data() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    story.write(1, 0, 4 * KIB, 2);
+    let behind = story.write(1, 512, 512, 3);
+    story.answer_one(0, NO_SPACE);
+    story.serve_all();
+    assert!(story.is_acknowledged(behind));
+    assert_eq!(story.sectors(1, 3), [1, 3, 1]);
 }
 
 #[test]
@@ -142,7 +155,7 @@ fn a_trims_refused_edge_gets_another_try_though_its_other_edge_was_behind_it() {
 }
 
 #[test]
-fn a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing() {
+fn a_write_that_was_sent_behind_a_retried_trim_lands_on_top_of_it() {
     let mut story = Story::owner(1);
     story.write(1, 0, 12 * KIB, 1);
     story.serve();
@@ -153,8 +166,8 @@ fn a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing() {
     story.answer_one(0, NO_SPACE);
     story.serve_all();
     assert!(story.is_acknowledged(trim));
-    assert!([refused, later].iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
-    assert_eq!(story.sectors(1, 18), [1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    assert!(story.is_acknowledged(later) && story.result(refused) == Some(Err(IoError::NoSpace)));
+    assert_eq!(story.sectors(1, 18), [1, 1, 1, 1, 1, 1, 1, 0, 3, 3, 3, 3, 3, 3, 3, 3, 0, 1]);
 }
 
 #[test]

@@ -61,3 +61,16 @@ fn a_former_owner_is_refused_zeros_even_over_a_hole() {
     story.serve_all();
     requests.into_iter().for_each(|id| assert_eq!(story.result(id), Some(Err(IoError::Fenced))));
 }
+
+#[test]
+fn zeros_stay_behind_a_write_that_is_tried_again() {
+    let mut story = Story::owner(1);
+    story.write(1, MIB, 4 * KIB, 1);
+    let requests = [story.write(1, 0, 4 * KIB, 2), zero_in_place(&mut story, 0, 4 * KIB)];
+    story.answer_one(0, Answer::Refused(Refusal::NoSpace));
+    // The new session opens before the question of what is allocated has its answer.
+    story.serve_one(story.wire.len() - 1);
+    story.serve_all();
+    assert!(requests.into_iter().all(|id| story.is_acknowledged(id)));
+    assert_eq!(story.sectors(1, 1), [0]);
+}

@@ -110,6 +110,8 @@ impl Target {
     /// write is dropped, for its host to repeat once a silent peer is back or we have handed over.
     fn may_find_room(&mut self, cx: &Context, group: &Group, need: Need) -> bool {
         let since = *self.cramped_since[need as usize].get_or_insert(cx.now);
+        // An overwrite does not begin anew a wait that the volume's growth has had already.
+        let since = self.cramped_since[Need::Growth as usize].map_or(since, |it| it.min(since));
         need.is_met(cx, group, true) && cx.now - since < STUCK_AFTER
     }
 

@@ -1,6 +1,9 @@
 //! The room that a volume takes, and what each kind of change would add to that.
 
+use std::collections::BTreeSet;
+
 use baton_proto::limits::EXTENT_BYTES;
+use baton_proto::peer::{Content, Patch};
 use baton_proto::{Extent, Index};
 
 use super::{COUNTED_EXTENTS, Volume, unit_of};
@@ -15,7 +18,7 @@ impl Volume {
     /// What its gaps will add to that.
     pub fn reserved_bytes(&self) -> u64 {
         let flaws = &self.replica.flaws;
-        match self.expected_bytes {
+        match self.replica.expected_bytes.0 {
             _ if !flaws.has_any_gap() => 0,
             Some(expected) => expected.saturating_sub(self.held_bytes()),
             None => (flaws.extents().len() + flaws.unfilled().len()) * EXTENT_BYTES as u64,
@@ -23,12 +26,21 @@ impl Volume {
     }
 
     pub fn expect_size(&mut self, bytes: u64) {
-        self.expected_bytes = self.replica.flaws.has_any_gap().then_some(bytes);
+        self.replica.expected_bytes.0 = self.replica.flaws.has_any_gap().then_some(bytes);
     }
 
     /// Whether this version of a block would lie in a unit that has data already.
     pub fn has_unit_for(&self, extent: Extent, block: u8, version: Index) -> bool {
         self.map.extent(self.row_for(extent, version)).row.data.has_any_of_group(unit_of(block))
+    }
+
+    /// In units.
+    pub fn growth_by_patch(&self, patch: &Patch) -> u64 {
+        let extent = patch.want.extent;
+        let data = patch.blocks.iter().filter(|it| it.content != Content::Zeros);
+        let new = data.filter(|it| !self.has_unit_for(extent, it.block, it.version));
+        let units = new.map(|it| (self.row_for(extent, it.version), unit_of(it.block)));
+        BTreeSet::from_iter(units).len() as u64
     }
 
     /// Whether the extent lacks a copy's worth: a layer from its very start, as after a move or the loss
