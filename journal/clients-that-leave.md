@@ -31,4 +31,5 @@ At first that last look missed a client that had only shut its sending side, beh
 
 Nothing can order two connections that both wrote and both closed while the agent was stopped. The earlier connection goes first. Neither had an acknowledgement.
 
-A detach right after such a disconnect still cuts the writes short (W99). That is left so, and is in the limits: a detach is a fence, and waits for no host.
+A detach right after such a disconnect cut an 8 MiB write short in 18 runs of 20 (W99). A controller now asks a live host to finish them before it fences.
+It waits for a second at most, since a detach must also work on a host that is stuck. Sending `Unexport` first would have needed no new command, but a disk that leaves a running VM gets none.

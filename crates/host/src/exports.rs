@@ -5,7 +5,7 @@ use std::io;
 
 use baton_core::agent::{Agent, DiskKey, Standing};
 use baton_proto::admin::{Command, CommandError, Done, Export, HeldExport};
-use baton_proto::{Generation, HostId, Party, Time};
+use baton_proto::{Generation, HostId, Party, Time, VolumeId};
 use tracing::error;
 
 use crate::archive::{Archive, News, Revision};
@@ -45,6 +45,8 @@ pub struct Exports {
     /// Who waits for each order's markers.
     marking: BTreeMap<u64, Caller>,
     last_order: u64,
+    /// Who waits for the writes that each disk's clients have left.
+    finishing: BTreeMap<(Generation, VolumeId), Vec<Caller>>,
     answers: VecDeque<(Caller, Result<Done, CommandError>)>,
 }
 
@@ -60,6 +62,7 @@ impl Exports {
             unconfirmed: BTreeSet::new(),
             marking: BTreeMap::new(),
             last_order: 0,
+            finishing: BTreeMap::new(),
             answers: VecDeque::new(),
         }
     }
@@ -110,6 +113,11 @@ impl Exports {
             Command::Unexport { generation } => {
                 self.remove(generation, agent, frontend);
                 Ok(Done::Ok)
+            }
+            Command::FinishWrites { volume, generation } => {
+                let callers = self.finishing.entry((generation, volume)).or_default();
+                callers.insert(0, caller);
+                return callers.truncate(WAITING_PER_GENERATION_MAX);
             }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
             Command::HeldExports => {
@@ -167,6 +175,7 @@ impl Exports {
     pub fn forget(&mut self, controller: Party) {
         self.waiting.retain(|waiting| waiting.caller.0 != controller);
         self.marking.retain(|_, caller| caller.0 != controller);
+        self.finishing.values_mut().for_each(|it| it.retain(|caller| caller.0 != controller));
     }
 
     /// Answers the commands that need wait no longer.
@@ -199,6 +208,10 @@ impl Exports {
             };
             self.answers.push_back((waiting.caller, result));
         }
+        let finished = self.finishing.extract_if(.., |&(generation, volume), _| {
+            !frontend.has_writes_left(DiskKey { volume, generation })
+        });
+        self.answers.extend(finished.flat_map(|it| it.1).map(|caller| (caller, Ok(Done::Ok))));
     }
 
     pub fn poll_answer(&mut self) -> Option<(Caller, Result<Done, CommandError>)> {

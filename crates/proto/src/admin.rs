@@ -538,6 +538,9 @@ pub enum Command {
     Inventory { after: VolumeId },
     /// To a shard: the highest member of the volume that it has erased.
     LastErased { volume: VolumeId },
+    /// To a host, before a detach. It is answered once the writes are done that the disk's clients
+    /// have left behind them.
+    FinishWrites { volume: VolumeId, generation: Generation },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

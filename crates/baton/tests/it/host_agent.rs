@@ -84,6 +84,33 @@ fn a_held_write_ends_with_its_client() {
     assert!(living.read(0, 5 * 4096).unwrap() == [&[3; 4 * 4096][..], &[2; 4096]].concat());
 }
 
+/// W99. The limit keeps the writes in the agent until well after the call has come.
+#[test]
+fn a_detach_lets_the_writes_before_an_orderly_disconnect_finish_but_does_not_wait_for_long() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let exports = api.vm("vm", "h1", &["root", "data", "slow"], GIB).exports;
+    let data = noise(1, 16 * 4096);
+    let leave_and_delete = |volume: &str, limit: &str, path: &str| {
+        cluster.baton(&format!("volume limit {volume} --iops {limit}")).ok();
+        let mut client = Client::connect(&exports[volume]).unwrap();
+        for (index, sectors) in data.chunks(1024).enumerate() {
+            client.send_write(index as u64 * 1024, sectors).unwrap();
+        }
+        client.send_disconnect().unwrap();
+        drop(client);
+        assert!(api.delete(path).status < 300);
+    };
+    leave_and_delete("slow", "1", "attachments/vm/volumes/slow");
+    leave_and_delete("data", "200", "attachments/vm/volumes/data");
+    leave_and_delete("root", "200", "attachments/vm");
+
+    cluster.baton("attachment create next --host h2 root data").ok();
+    for uri in api.get("attachments/next").ok::<Attachment>().exports.values() {
+        assert!(Client::connect(uri).unwrap().read(0, data.len() as u32).unwrap() == data);
+    }
+}
+
 /// Moves a VM from h1 to h2, short of the switch. Returns its exports there, a disk that is not its
 /// lead, and two nodes which that disk's majority needs and the lead's does not.
 fn begin_with_disks_apart(cluster: &TestCluster) -> (Exports, String, Vec<String>) {

@@ -280,6 +280,7 @@ impl Controller {
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;
+        self.finish_writes(&attachment.host, &leaving).await;
         let joined = match attachment.is_partial {
             true => Ok(()),
             false => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_api::{Exports, MigrationState};
 use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume, HeldExport};
-use baton_proto::{Generation, Grant, HostId, Party};
+use baton_proto::{Generation, Grant, HostId, Party, Version};
 use futures_util::future::{join_all, join3};
 
 use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume};
@@ -111,6 +111,20 @@ impl Controller {
             Some(Err(error)) => Err(Failure::Command(name(), error)),
             _ => Err(Failure::Silent(name())),
         }
+    }
+
+    /// A client may disconnect without waiting for its writes, and a fence would cut those short. This
+    /// waits only briefly, and for a live host: a detach must work whatever state that is in.
+    pub(super) async fn finish_writes(&self, host: &str, disks: &[Disk]) {
+        if self.versions.in_force() < Version::ORDERLY_DETACH {
+            return;
+        }
+        let ask = |&Disk { id: volume, generation, .. }| {
+            let command = Command::FinishWrites { volume, generation };
+            self.links.command_if_alive(Party::Host(HostId::named(host)), command)
+        };
+        let answers = join_all(disks.iter().map(ask).collect::<Vec<_>>());
+        drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answers).await);
     }
 
     /// Waits for a live host only. Any other is reconciled when it is back.

@@ -235,6 +235,19 @@ impl Frontend {
         agent.release(now, generation);
     }
 
+    /// Whether a client that has left may have a write to the disk that is not done yet.
+    pub fn has_writes_left(&self, key: DiskKey) -> bool {
+        let Some(door) = self.doors.get(&key.generation) else { return false };
+        let mut clients = door.clients.iter().filter_map(|it| self.clients.get(it));
+        let is_left = |it: &Pending| {
+            it.key == key
+                && it.request.command.changes_data()
+                && self.clients.get(&it.client).is_none_or(Client::has_disconnected)
+        };
+        clients.any(|it| it.volume() == Some(key.volume) && it.has_end_unread())
+            || self.requests.pending.values().any(is_left)
+    }
+
     pub fn written_at(&self, generation: Generation) -> Time {
         self.doors.get(&generation).map_or(Time(0), |door| door.written_at)
     }
