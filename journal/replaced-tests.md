@@ -1017,4 +1017,5 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | The planner's model of a cluster | It demanded that every new placement be on a node that is up and active. A copy that gives way goes back to the lost or leaving one. | It allows just that: a starved copy's return to a member that still votes. Its new replicas also stop at the headroom. | Not yet reviewed. |
 | `a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again`, `a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing` | They demanded that a write behind a refused one fail too, which is H77. | `…_and_those_behind_it_are_tried_again` and `…_lands_on_top_of_it` have the same steps, and demand that it land, in order. The refused one must still leave nothing. | Not yet reviewed. |
 | `a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_meanwhile` | It demanded some reserved bytes. A lost unit whose page is left counts as used, so there may be none. | It demands only the sum. The clone must still get 507, and the refill must end. | Not yet reviewed. |
+| `what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage` | Its full node had to lack an overwrite, which it now fetches in place. | One more snapshot before the revert makes that write need room. The rest is unchanged. | Not yet reviewed. |
 | The simulator's drill of tight room | It blamed copies for a node that became full because a dead drive was written off meanwhile (seeds 91, 711476). | The drill ends at a write-off. The checks of every run's end still follow. | Not yet reviewed. |

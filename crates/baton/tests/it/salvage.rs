@@ -443,6 +443,8 @@ fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() 
     connect(&cluster, "disk").write(0, &vec![1; 2 * MIB as usize]).unwrap();
     api.snapshot("first", &["disk"]);
     connect(&cluster, "disk").write(0, &vec![2; 2 * MIB as usize]).unwrap();
+    // Otherwise n1 could repair these blocks in place, which needs no room.
+    api.snapshot("between", &["disk"]);
     wait_until_level(api, "disk");
     let mut ballast = connect(&cluster, "ballast");
     mebibytes().for_each(|at| ballast.write(at, &noise(at, MIB as usize)).unwrap());
