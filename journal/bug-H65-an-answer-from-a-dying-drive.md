@@ -18,7 +18,8 @@ A peer that had flushed nothing for 3 s counted as away too. That could [lose a 
 
 ## Test
 
-Expected to fail: `an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer`, and `one_rebooted_node_says_that_it_waits…`, which run those seeds. A change that re-rolls the seeds voids them.
+Expected to fail: `an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer`, and `one_rebooted_node_says_that_it_waits…`. They ran those seeds until a change re-rolled one, and now stage the same faults.
+`nodes_that_have_only_restarted_do_not_wait…` tells the same story without a reboot, and passes.
 
 ## Review
 

@@ -1019,3 +1019,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_meanwhile` | It demanded some reserved bytes. A lost unit whose page is left counts as used, so there may be none. | It demands only the sum. The clone must still get 507, and the refill must end. | Not yet reviewed. |
 | `what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage` | Its full node had to lack an overwrite, which it now fetches in place. | One more snapshot before the revert makes that write need room. The rest is unchanged. | Not yet reviewed. |
 | The simulator's drill of tight room | It blamed copies for a node that became full because a dead drive was written off meanwhile (seeds 91, 711476). | The drill ends at a write-off. The checks of every run's end still follow. | Not yet reviewed. |
+
+## H65's seeds
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | Each ran one random seed. New acts re-rolled 1800007851, which no longer meets H65, though that is still open. | Each is a scenario that stages its seed's faults. The node must go on or report its doubt within 10 s, and go on within 10 s of the operator's word. The same story without a reboot passes. | |

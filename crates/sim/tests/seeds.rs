@@ -197,15 +197,3 @@ fn a_disk_that_is_trusted_after_a_reboot_is_caught() {
 fn a_disk_that_goes_on_behind_its_bookmark_is_caught() {
     assert_caught(Bug::BookmarkIsIgnored, Promise::NoAmnesia);
 }
-
-#[test]
-fn an_operators_word_ends_the_wait_for_a_node_whose_drive_died_after_its_answer() {
-    baton_known_bug::known_bug!("H65" fails with "a move has not ended");
-    assert_all_hold(Clusters::Any, [1700018684].into_par_iter());
-}
-
-#[test]
-fn one_rebooted_node_says_that_it_waits_for_a_node_whose_drive_died_as_it_answered() {
-    baton_known_bug::known_bug!("H65" fails with "a move has not ended");
-    assert_all_hold(Clusters::Any, [1800007851].into_par_iter());
-}
