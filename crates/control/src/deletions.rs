@@ -88,7 +88,10 @@ impl Deletions<'_> {
         let commit = self.targets.commit(volume, record.clone());
         let Some(keepers) = self.unless_ended(volume, commit).await? else { return Ok(()) };
         let deletion = match record {
-            Record::Label(label) if *label == Label::Deleted => Deletion::Name(volume.id),
+            Record::Label(label) if *label == Label::Deleted => match volume.is_unplaced() {
+                true => Deletion::Volume(volume.id),
+                false => Deletion::Name(volume.id),
+            },
             Record::DeleteSnapshot(snapshot) | Record::DeleteClonedSnapshot { snapshot, .. } => {
                 Deletion::Snapshot(snapshot)
             }
@@ -141,8 +144,12 @@ impl Deletions<'_> {
         volume: &Volume,
         request: impl Future<Output = Result<T>>,
     ) -> Result<Option<Vec<ShardId>>> {
-        if volume.is_unplaced() {
-            return Ok(Some(Vec::new()));
+        if let Some(shard) = volume.placement.remnant() {
+            // It has no log yet, but a rebuild would find its pin on the remnant.
+            return match self.fleet.roster().is_expelled(shard.node) {
+                true => Ok(Some(Vec::new())),
+                false => self.reach(shard, volume.id).await.map(|_| Some(vec![shard])),
+            };
         }
         let ended = async {
             sleep(HEAD_START).await;

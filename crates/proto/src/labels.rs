@@ -167,6 +167,16 @@ impl Labels {
         Outcome::Applied
     }
 
+    /// For a remnant, where a snapshot can also be renamed.
+    pub(crate) fn amend(&mut self, label: &Label) -> Outcome {
+        if let Label::Snapshot(new) = label
+            && let Some(old) = self.snapshots.iter_mut().find(|it| it.id == new.id)
+        {
+            old.name.clone_from(&new.name);
+        }
+        self.add(label)
+    }
+
     pub(crate) fn add_grant(&mut self, label: &GrantLabel) {
         self.grants.push(label.clone());
     }

@@ -188,7 +188,7 @@ impl State {
     /// `None` if it is not a record that a remnant takes.
     pub fn amend(&mut self, record: &Record) -> Option<Outcome> {
         let outcome = match record {
-            Record::Label(label) => self.labels.add(label),
+            Record::Label(label) => self.labels.amend(label),
             Record::Withdraw(generation) => self.ownership.withdraw(*generation),
             Record::Release(generation) => self.ownership.release(*generation),
             record => self.snapshots.amend(record)?,

@@ -82,6 +82,8 @@ pub struct Logbook {
     pub refused_for_space: u64,
     /// Every copy of some block has been spoiled, so a request may be refused for that.
     pub data_was_lost: bool,
+    /// These have lost nothing, whatever a salvaged volume lacks.
+    pub intact: Vec<VolumeId>,
     /// In these spans, drives have failed to read every copy of some block for longer than any wait.
     pub unreadable: Vec<Range<Time>>,
     pub refused_for_damage: u64,
@@ -236,7 +238,8 @@ impl Guest {
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
                 let was_unreadable = |span: &Range<Time>| span.start <= now && issued_at < span.end;
                 let is_lost = *error == IoError::Damaged
-                    && (logbook.data_was_lost || logbook.unreadable.iter().any(was_unreadable));
+                    && ((logbook.data_was_lost && !logbook.intact.contains(&operation.volume))
+                        || logbook.unreadable.iter().any(was_unreadable));
                 let is_true = is_fenced || is_full || is_lost;
                 require!(TrueRefusals, is_true, "#{id}, {operation:?}: {error}");
                 logbook.refused_for_damage += u64::from(is_lost);

@@ -419,6 +419,10 @@ fn a_rebuild_without_a_majority_is_refused_and_is_whole_when_the_nodes_return() 
     // A host's exports are compared with the catalog each time that it joins.
     cluster.process("h1").kill().unwrap();
     cluster.revive("h1");
+    wait_until("h1 had connected", || {
+        let report = api.post("catalog/rebuild", json!({ "dry_run": true })).ok::<Rebuild>();
+        !report.absent.contains(&"host h1".into())
+    });
 
     ["n2", "n3"].into_iter().for_each(|name| cluster.revive(name));
     assert_held(api);

@@ -1,10 +1,13 @@
 //! Changes of members wait for a majority of the nodes, and a node that is removed stays out.
 
-use baton_api::{Joined, Node, NodeMode, Status};
+use std::thread;
+
+use baton_api::{Joined, Node, NodeMode, Rebuild, Status};
 use baton_local::Shape;
 use serde_json::{Value, json};
 
 use crate::control_edges::kill;
+use crate::etcd::{Etcd, cluster_on};
 use crate::half_done::{lose_catalog, rebuild};
 use crate::harness::{GIB, Load, TestCluster, wait_until};
 use crate::joining::{invite, join, new_key};
@@ -119,4 +122,23 @@ fn a_backup_of_the_catalog_does_not_bar_a_node_that_has_joined_anew_since() {
     rebuild(&cluster);
     wait_until("it was up", || node(&cluster, "n3").up);
     assert_eq!(node(&cluster, "n3").mode, NodeMode::Active);
+}
+
+/// T35.
+#[test]
+fn members_can_change_after_three_controllers_have_rebuilt_the_catalog_at_once() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    for round in 0..4 {
+        etcd.control("del --prefix baton/");
+        let is_old = || apis.iter().all(|api| api.get("status").body["catalog"] == "old");
+        wait_until("the catalog was found out", is_old);
+        thread::scope(|scope| {
+            for api in &apis {
+                scope.spawn(|| api.post("catalog/rebuild", Value::Null).ok::<Rebuild>());
+            }
+        });
+        cluster.baton(&format!("cert revoke host gone{round}")).ok();
+    }
 }

@@ -245,32 +245,33 @@ impl Controller {
 }
 
 /// Takes a volume that is being deleted out of its VM's migration, which can then end without it.
+/// Returns the grants that have no disk left.
 pub(super) async fn drop_disk(
     transaction: &mut Transaction,
     mut attachment: Attachment,
     volume: &Volume,
-) -> Result<()> {
+) -> Result<Vec<Grant>> {
     let id = attachment.migration.clone().expect("it is migrating");
     let mut migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
     let exported = |grant| Exported { grant, attachment: attachment.name.clone() };
     let before = generations(&migration.disks);
     migration.disks.retain(|disk| disk.id != volume.id);
-    for &generation in before.difference(&generations(&migration.disks)) {
-        transaction.delete(&exported(grant(&migration.from, generation)));
-    }
+    let unused = &before - &generations(&migration.disks);
+    let mut ended = Vec::from_iter(unused.into_iter().map(|it| grant(&migration.from, it)));
+    ended.extend(migration.disks.is_empty().then(|| grant(&migration.to, migration.generation)));
+    ended.iter().for_each(|&grant| transaction.delete(&exported(grant)));
     if migration.disks.is_empty() {
-        transaction.delete(&exported(grant(&migration.to, migration.generation)));
         transaction.delete(&attachment);
         // Nobody can say any more how it ended.
         transaction.delete(&migration);
         transaction.delete(&Work::Migration.on(&id));
-        return Ok(());
+        return Ok(ended);
     }
     attachment.disks.retain(|disk| disk.id != volume.id);
     attachment.connections.retain(|connection| connection.volume != volume.name);
     transaction.put(&attachment);
     transaction.put(&migration);
-    Ok(())
+    Ok(ended)
 }
 
 /// A migration that is under way, with all that it moves.

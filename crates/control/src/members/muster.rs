@@ -18,21 +18,13 @@ use crate::failure::{Failure, Result};
 use crate::recovery::Rewrite;
 
 pub struct Mustered {
-    /// The newest that any node has, as the first of a new era.
-    pub roster: Roster,
-    /// Those of its nodes that have not answered.
-    pub absent: BTreeSet<NodeId>,
-    pub is_new_incarnation: bool,
+    pub muster: Muster,
+    shown: BTreeMap<NodeId, Register>,
 }
 
-/// If none is absent, and this is no dry run, every node has promised the roster's era.
-pub async fn muster(
-    catalog: &Catalog,
-    links: &Links,
-    expel: &[String],
-    dry_run: bool,
-) -> Result<Mustered> {
-    let mut reached = links.nodes();
+/// It changes nothing.
+pub async fn muster(catalog: &Catalog, links: &Links, expel: &[String]) -> Result<Mustered> {
+    let reached = links.nodes();
     let shown = registers(links, &reached, RosterCommand::Show).await;
     let header = catalog.get::<RosterHead>("").await?.map(|it| it.header).unwrap_or_default();
     let mut left = Roster { header, members: super::Roster::read(catalog).await?.entries() };
@@ -46,32 +38,35 @@ pub async fn muster(
 
     let expelled = expel.iter().map(|name| NodeId::named(name)).collect();
     let muster = Muster::new(&shown, &left, &expelled, rand::random());
-    let mut muster = muster.map_err(|Rivals(some, others)| {
+    let muster = muster.map_err(|Rivals(some, others)| {
         let own_name = |node| shown[&node].held.as_ref().map(|it| name(&it.roster, node));
         let names = |nodes: BTreeSet<_>| Vec::from_iter(nodes.into_iter().filter_map(own_name));
         Failure::Rivals(names(some).join(", "), names(others).join(", "))
     })?;
     let is_known = |id| muster.roster.node(id).is_some() || shown.contains_key(&id);
-    let nodes = muster.roster.nodes();
-    if nodes.is_empty() {
+    if muster.roster.nodes().is_empty() {
         return Err(Failure::NoRoster);
     } else if let Some(name) = expel.iter().find(|name| !is_known(NodeId::named(name))) {
         return Err(Failure::Unknown("node", name.clone()));
     }
-    if muster.absent.is_empty() && !dry_run {
-        reached.retain(|node, _| nodes.contains(node));
-        let now =
-            registers(links, &reached, RosterCommand::Promise(muster.roster.header.era)).await;
-        if now.iter().any(|(node, now)| !muster.is_promised(&shown[node], now)) {
-            return Err(Failure::Rebuilding);
-        }
-        muster.absent = &nodes - &now.into_keys().collect();
-    }
-    let Muster { roster, absent, is_new_incarnation } = muster;
-    Ok(Mustered { roster, absent, is_new_incarnation })
+    Ok(Mustered { muster, shown })
 }
 
 impl Mustered {
+    /// Has every node promise the roster's era. Only the rebuild that has claimed the catalog may ask:
+    /// a loser's promise would make the nodes refuse the winner's rosters.
+    pub async fn promise(&self, links: &Links) -> Result<()> {
+        let Self { muster, shown } = self;
+        let (nodes, mut reached) = (muster.roster.nodes(), links.nodes());
+        reached.retain(|node, _| nodes.contains(node));
+        let now =
+            registers(links, &reached, RosterCommand::Promise(muster.roster.header.era)).await;
+        let has_promised = |node| {
+            shown.get(node).zip(now.get(node)).is_some_and(|it| muster.is_promised(it.0, it.1))
+        };
+        if nodes.iter().all(has_promised) { Ok(()) } else { Err(Failure::Rebuilding) }
+    }
+
     /// Has the nodes confirm the roster, and makes the catalog's members the same. `complete` adds
     /// to a node's row what only its volumes can tell.
     pub async fn write(
@@ -80,8 +75,8 @@ impl Mustered {
         rewrite: &mut Rewrite,
         complete: impl Fn(&mut Node),
     ) -> Result<()> {
-        let roster = &self.roster;
-        assert!(self.absent.is_empty(), "a rebuild needs every node");
+        let Muster { roster, absent, .. } = &self.muster;
+        assert!(absent.is_empty(), "a rebuild needs every node");
         Edition::new(links, roster.clone()).confirm(links).await?;
 
         let old = rewrite.catalog().all::<Node>("").await?;

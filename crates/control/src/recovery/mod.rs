@@ -148,6 +148,7 @@ impl Parts {
         let Some(mut rewrite) = rewrite else { return Ok(report) };
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
+        surveyed.mustered.promise(&self.links).await?;
         rows::write(&mut rewrite, &self, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");

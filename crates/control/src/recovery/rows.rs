@@ -76,7 +76,7 @@ pub(super) async fn write(
     rewrite.replace(&tables.holds).await?;
     rewrite.replace(&tables.releases).await?;
     rewrite.replace(&tables.unfinished).await?;
-    let behind = surveyed.mustered.roster.nodes().into_iter();
+    let behind = surveyed.mustered.muster.roster.nodes().into_iter();
     let behind = behind.filter(|_| contents.has_stale_tombstones).collect();
     rewrite.put(&[Rebuilt { report: report.clone(), behind, ..Rebuilt::default() }]).await
 }
@@ -231,8 +231,14 @@ impl Tables {
                 let state = &contents.volumes[&volume].state;
                 let entry = state.snapshots.get(*id).map(|it| it.entry());
                 let label = &state.labels.volume;
+                // A snapshot that has its successor too was taken after it had given up its name.
+                let is_successor = |(other, _): &(VolumeId, u64)| {
+                    contents.volumes[other].state.labels.volume.lineage.0.replaces.contains(&volume)
+                };
+                let former = label.lineage.0.former_name.as_ref();
+                let former = former.filter(|_| !disks.iter().any(is_successor));
                 SnapshotDisk {
-                    volume: label.lineage.0.former_name.as_ref().unwrap_or(&label.name).clone(),
+                    volume: former.unwrap_or(&label.name).clone(),
                     id: volume,
                     size_blocks,
                     entry,

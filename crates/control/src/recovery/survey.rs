@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Attendance, Contents, Obstacle, Standing, Survey};
+use baton_plan::roster::Muster;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::Roster;
 use baton_proto::{HostId, NodeId, Party, ShardId, VolumeId};
@@ -38,17 +39,17 @@ impl Surveyed {
     /// Unless it is a dry run, this fails if the catalog could not be rebuilt whole.
     pub(super) async fn gather(parts: &Parts, options: &api::RebuildOptions) -> Result<Self> {
         let Parts { catalog, links, targets, write_offs, .. } = parts;
-        let mustered = muster(catalog, links, &options.expel, options.dry_run).await?;
-        let (roster, absent) = (&mustered.roster, mustered.absent.clone());
+        let mustered = muster(catalog, links, &options.expel).await?;
+        let Muster { roster, absent, .. } = &mustered.muster;
         let check = |obstacle: Option<Obstacle>| match obstacle {
             Some(obstacle) if !options.dry_run => Err(refusal(&obstacle, roster)),
             obstacle => Ok(obstacle),
         };
-        let absence = check((!absent.is_empty()).then_some(Obstacle::Absent(absent)))?;
+        let absence = check((!absent.is_empty()).then_some(Obstacle::Absent(absent.clone())))?;
 
         let survey = Mutex::new(Survey::new(attendance(roster)));
         let mut shards = Vec::from_iter(survey.lock().attendance().shards());
-        shards.retain(|shard| !mustered.absent.contains(&shard.node));
+        shards.retain(|shard| !absent.contains(&shard.node));
         in_turn(shards.into_iter().map(|shard| ask_shard(links, shard, &survey)).collect()).await;
         let waiting = write_offs.all().iter().map(|wanted| wanted.from.node).collect();
         let obstacle = check(absence.or(survey.lock().attendance().obstacle(&waiting)))?;
@@ -88,7 +89,8 @@ impl Surveyed {
     }
 
     pub fn report(&self, expel: &[String]) -> api::Rebuild {
-        let Self { mustered: Mustered { roster, is_new_incarnation, .. }, contents, .. } = self;
+        let (Muster { roster, is_new_incarnation, .. }, contents) =
+            (&self.mustered.muster, &self.contents);
         let nodes = names(&self.silent, roster).into_iter().map(|name| format!("node {name}"));
         let hosts = self.silent_hosts.iter().map(|name| format!("host {name}"));
         let volumes = contents.volumes.values().filter(|it| !it.state.labels.is_deleted);

@@ -150,14 +150,8 @@ fn assemble(
         Some(position) => (Generation::default(), position),
         None => (part.holder.generation, part.holder.position),
     };
+    // A lead that is missing has been salvaged, deleted or lost, and the next disk then decides.
     parts.sort_by_key(place);
-    // No other volume may decide whether it has switched.
-    let has_lead = !is_offered_whole || place(&parts[0]).1 == 0;
-    if !has_lead {
-        notes.push(format!(
-            "the migration of attachment {name} is left out, since its first volume is missing"
-        ));
-    }
     let is_unclaimed = |generation| {
         parts.iter().any(|part| part.holder.generation == generation && !part.is_claimed)
     };
@@ -183,16 +177,15 @@ fn assemble(
     if disks.iter().any(|disk| !disk.is_claimed) {
         notes.push(format!("a call that added disks to attachment {name} is undone: repeat it"));
     }
-    let latest = under_way.or(Some(parts[0].holder)).filter(|_| has_lead);
-    let migration = latest.and_then(|label| {
-        let MigrationLabel { id, from, is_held, .. } = label.migration.clone()?;
+    let label = under_way.unwrap_or(parts[0].holder);
+    let migration = label.migration.clone().map(|MigrationLabel { id, from, is_held, .. }| {
         let socket = match sockets.of(&label.host, label.generation) {
             // No export comes before all of its offers.
             Socket::Unknown if under_way.is_some() && !is_offered_whole => Socket::NotExported,
             socket => socket,
         };
         let (to, generation) = (label.host.clone(), label.generation);
-        Some(Migration {
+        Migration {
             id,
             from,
             to,
@@ -201,7 +194,7 @@ fn assemble(
             is_finished: under_way.is_none(),
             is_held: is_held.0,
             is_held_by_export: sockets.holds_writes(label),
-        })
+        }
     });
     Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration }
 }

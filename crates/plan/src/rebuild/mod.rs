@@ -225,7 +225,7 @@ impl Survey {
                     "volume {old} has ended, by its deletion or with its nodes, and its remnants are \
                      listed as {name}: `baton volume salvage {old}`, or delete {name}"
                 )),
-                Standing::Stranded => Some(format!(
+                Standing::Stranded if !is_salvaged => Some(format!(
                     "volume {name} has too few disks left for a majority, so it is as its best copy \
                      has it: bring those disks back, or salvage it"
                 )),

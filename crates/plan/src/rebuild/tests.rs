@@ -134,11 +134,12 @@ fn a_migration_is_recovered_with_its_lead_and_its_source_wherever_each_disk_was_
 }
 
 #[test]
-fn no_other_disk_stands_in_for_a_migrations_missing_lead() {
+fn a_migration_goes_on_without_a_lead_that_no_node_has() {
     let offer = Record::LabelledOffer(grant(9, "h2", 1, Some(4)).into());
     let contents =
         conclude(survey(&[log("b", own(grant(4, "h1", 1, None)).into_iter().chain([offer]))]));
-    assert_eq!((&contents.attachments[0].migration, contents.notes.len()), (&None, 1));
+    let migration = contents.attachments[0].migration.as_ref().unwrap();
+    assert_eq!((&*migration.from, &*migration.to, migration.is_finished), ("h1", "h2", false));
 }
 
 #[test]

@@ -96,6 +96,9 @@ impl World {
         let volume = dice.pick(&self.volumes());
         let survivor = dice.pick(&self.placement(volume));
         self.expect_remnant_from_now();
+        if !self.logbook.data_was_lost {
+            self.logbook.intact = self.volumes();
+        }
         self.weaken(dice, load, volume, survivor)?;
 
         // Every write that has been acknowledged so far is at or before this entry.

@@ -114,3 +114,48 @@ fn no_deletion_is_confirmed_of_what_an_incomplete_rebuild_may_have_left_out() {
     revive(cluster, &["n1", "n2"]);
     wait_until("their return was noticed", || status(api).catalog == CatalogState::Old);
 }
+
+/// K18. The last release's rebuild lists a node that is away, and knows nothing of its key.
+#[test]
+fn revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebuild() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::start(folder.path(), &etcd);
+    let api = &site.cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    kill(&site.cluster, &["n3"]);
+    lose_catalog(&site, &etcd);
+    site.baton("catalog rebuild").ok();
+    restart_on(&site, NEW, &CONTROLLERS);
+    let name = crate::hostile::grants::name_with_the_id_of("n3");
+    api.post("revocations", json!({ "name": name, "role": "node" }))
+        .refused(409, "has the id of n3");
+}
+
+#[test]
+fn a_catalog_that_is_lost_before_any_node_has_a_roster_is_rebuilt_whole() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::with_hosts(folder.path(), &etcd, 3);
+    let (cluster, nodes) = (&site.cluster, ["n1", "n2", "n3"]);
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    write(uri, 1);
+    roll_all(&site, |_| ());
+    site.baton("cert revoke host h3").ok();
+    let paths = nodes.map(|name| cluster.process(name).entry().data.join("directory"));
+    let without_rosters = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    site.baton("upgrade finalise").ok();
+    wait_until("the nodes had heard of that", || {
+        let metrics = |name| fetch(&cluster.process(name).url("/metrics")).unwrap();
+        nodes.into_iter().all(|it| metrics(it).contains(&format!("baton_cluster_version {NEW}\n")))
+    });
+
+    kill(cluster, &[CONTROLLERS, nodes].concat());
+    paths.iter().zip(without_rosters).for_each(|(path, it)| std::fs::write(path, it).unwrap());
+    etcd.control("del --prefix baton/");
+    revive(cluster, &["c1", "c2", "c3", "n1", "n2"]);
+    crate::half_done::rebuild_with(cluster, "--retry-for 8").failed(7, "--expel n3");
+    cluster.revive("n3");
+    crate::half_done::rebuild(cluster);
+    assert!(site.baton("cert revoked").ok().contains("h3"));
+    assert_eq!(cluster.api.volume("disk").attachment.as_deref(), Some("vm"));
+    assert_eq!(first_byte(uri), 1);
+}

@@ -15,6 +15,8 @@ mod exports;
 mod replaced;
 mod v18;
 
+use std::collections::BTreeMap;
+
 use baton_api::{self as api, Change};
 use baton_plan::salvage::{self, Plan, Refusal};
 use baton_proto::{
@@ -262,7 +264,7 @@ impl Salvages<'_> {
             transaction.put(&Volume { has_had_snapshots: true, ..row.ok_or(CONTENDED)? });
         }
         let before = old.clone();
-        self.replace(&mut transaction, &mut old, name).await?;
+        let ended = self.replace(&mut transaction, &mut old, name).await?;
         let mut new = None;
         if !is_nameless(name) {
             let (id, pin) = match pinned {
@@ -280,6 +282,7 @@ impl Salvages<'_> {
         crate::http::Caller::check_current()?;
         transaction.commit().await?;
         tracing::warn!(volume = name, old = old.name, from = ?remnant.id(), "salvaged by an operator");
+        self.close(ended).await;
         Ok(new.unwrap_or(old))
     }
 
@@ -309,15 +312,26 @@ impl Salvages<'_> {
     }
 
     /// A salvaged volume that had yet to be founded is in no log, so a rebuilt catalog lacks it. Its pin
-    /// on the remnant tells of it.
-    async fn recover_successor(&self, old: &Volume, remnant: &Remnant) -> Result<()> {
-        for pin in remnant.state.snapshots.pins() {
-            if let (Reader::Clone(id), Some(name)) = (pin.reader, &old.lineage.0.former_name)
-                && pin.snapshot == SnapshotId::head_of(remnant.copy.id)
-                && self.0.catalog.get::<VolumeName>(&id.to_string()).await?.is_none()
-                && self.0.catalog.get::<Volume>(name).await?.is_none()
-            {
-                self.record(name, old, remnant, Some((id, pin.generation))).await?;
+    /// on a remnant tells of it, and those salvages are recorded again in their order.
+    async fn recover_successors(&self, old: &Volume, remnants: &[Remnant]) -> Result<()> {
+        let Some(name) = &old.lineage.0.former_name else { return Ok(()) };
+        let mut successors = BTreeMap::new();
+        for remnant in remnants {
+            for pin in remnant.state.snapshots.pins() {
+                if let Reader::Clone(id) = pin.reader
+                    && pin.snapshot == SnapshotId::head_of(remnant.copy.id)
+                {
+                    successors.insert(id, (remnant, pin.generation));
+                }
+            }
+        }
+        for (id, (remnant, pin)) in successors {
+            if self.0.catalog.get::<VolumeName>(&id.to_string()).await?.is_none() {
+                let named = self.0.catalog.get::<Volume>(name).await?;
+                let before = named.as_ref().unwrap_or(old);
+                if before.id < id {
+                    self.record(name, before, remnant, Some((id, pin))).await?;
+                }
             }
         }
         Ok(())

@@ -7,8 +7,9 @@
 
 use baton_api::MigrationState;
 use baton_proto::admin::Deletion;
+use baton_proto::{Grant, Remnant, SnapshotId};
 use baton_proto::{Label, Record, State, VolumeId, VolumeLabel, name_with_id, with_suffix};
-use baton_proto::{Remnant, SnapshotId};
+use futures_util::future::join_all;
 
 use super::Salvages;
 use crate::calls::migrations::drop_disk;
@@ -21,14 +22,15 @@ use crate::controller::repeat;
 use crate::failure::{CONTENDED, Result};
 
 impl Salvages<'_> {
-    /// Frees the name, in every row that has it. The volume keeps its attachment.
+    /// Frees the name, in every row that has it. The volume keeps its attachment, unless that is
+    /// migrating. Returns the grants to [`close`](Self::close) after the commit.
     pub(super) async fn replace(
         &self,
         transaction: &mut Transaction,
         volume: &mut Volume,
         name: &str,
-    ) -> Result<()> {
-        let id = volume.id;
+    ) -> Result<Vec<Grant>> {
+        let (id, mut ended) = (volume.id, Vec::new());
         if volume.name == name && !is_nameless(name) {
             transaction.delete(volume);
             transaction.delete(&Work::Creation.on(name));
@@ -42,14 +44,19 @@ impl Salvages<'_> {
             let row: VolumeName = transaction.get(&id.to_string()).await?.ok_or(CONTENDED)?;
             transaction.put(&VolumeName { name: volume.name.clone(), ..row });
             volume.founders.iter().for_each(|_| transaction.put(&Work::Creation.on(&volume.name)));
-            rename_disk(transaction, volume, name).await?;
+            ended = rename_disk(transaction, volume, name).await?;
         }
         volume.lineage.0.former_name = Some(name_before_deletion(name).to_owned());
         volume.revise(None);
         transaction.put(volume);
         transaction.put(&Work::Salvage.on(&id.to_string()));
         set_dormant(transaction, volume, !self.0.targets.is_served(volume).await);
-        Ok(())
+        Ok(ended)
+    }
+
+    /// No log tells the hosts of a dormant volume that these are over, so they would hold its I/O for ever.
+    pub(super) async fn close(&self, grants: Vec<Grant>) {
+        join_all(grants.into_iter().map(|it| self.0.unexport(it)).collect::<Vec<_>>()).await;
     }
 
     /// Labels them, so that a rebuild of the catalog finds that the volume has given up its name.
@@ -57,15 +64,18 @@ impl Salvages<'_> {
         let Some(volume) = self.0.catalog.volume(id).await?.filter(Volume::is_replaced) else {
             return Ok(());
         };
-        for remnant in self.0.remnants().of(&volume).await {
-            let mut labels = self.snapshot_labels(id, &remnant.state).await?;
-            labels.extend(new_label(&volume, &remnant.state));
-            for label in labels {
-                self.0.remnants().amend(remnant.id(), label).await?;
+        let remnants = self.0.remnants().of(&volume).await;
+        for remnant @ Remnant { state, .. } in &remnants {
+            let renaming = new_label(&volume, state);
+            let are_labelled =
+                state.snapshots.live().all(|it| state.labels.snapshot(it.id).is_some());
+            if renaming.is_some() || !are_labelled {
+                for label in self.snapshot_labels(id, state).await?.into_iter().chain(renaming) {
+                    self.0.remnants().amend(remnant.id(), label).await?;
+                }
             }
-            self.recover_successor(&volume, &remnant).await?;
         }
-        Ok(())
+        self.recover_successors(&volume, &remnants).await
     }
 
     /// The copies that had heard of a deletion may all be gone, and a rebuild would then undo it. Of a
@@ -98,9 +108,10 @@ impl Salvages<'_> {
         let mut transaction = self.0.catalog.transaction();
         let mut volume: Volume = transaction.get(&name).await?.ok_or(CONTENDED)?;
         if volume.attachment.is_some() && self.0.targets.is_dormant(&volume).await {
-            rename_disk(&mut transaction, &mut volume, &name).await?;
+            let ended = rename_disk(&mut transaction, &mut volume, &name).await?;
             transaction.put(&volume);
             transaction.commit().await?;
+            self.close(ended).await;
         }
         Ok(())
     }
@@ -147,12 +158,9 @@ impl Salvages<'_> {
         Ok(earlier.filter(|it| it.attachment.is_some()).map(|it| it.name).collect())
     }
 
-    /// Those that a remnant lacks. Without its label, a rebuild would take a snapshot for one that was
-    /// never whole.
+    /// Without its label, a rebuild would take a snapshot for one that was never whole. And an earlier
+    /// rebuild may have renamed it.
     async fn snapshot_labels(&self, id: VolumeId, state: &State) -> Result<Vec<Record>> {
-        if state.snapshots.live().all(|it| state.labels.snapshot(it.id).is_some()) {
-            return Ok(Vec::new());
-        }
         let label = |row: &Snapshot| {
             let entry = state.snapshots.get(row.id)?.entry();
             let position =
@@ -209,17 +217,18 @@ fn set_dormant(transaction: &mut Transaction, volume: &Volume, is_dormant: bool)
 }
 
 /// A migration can't end without all of its disks, so a disk that is in one leaves its VM instead.
+/// Returns the grants that this ends.
 async fn rename_disk(
     transaction: &mut Transaction,
     volume: &mut Volume,
     former: &str,
-) -> Result<()> {
-    let Some(vm) = volume.attachment.clone() else { return Ok(()) };
+) -> Result<Vec<Grant>> {
+    let Some(vm) = volume.attachment.clone() else { return Ok(Vec::new()) };
     let mut attachment: Attachment = transaction.get(&vm).await?.ok_or(CONTENDED)?;
     if let Some(id) = attachment.migration.clone() {
         let migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
         (volume.attachment, volume.highest) = (None, attachment.highest);
-        drop_disk(transaction, attachment, volume).await?;
+        let ended = drop_disk(transaction, attachment, volume).await?;
         if let [_] = migration.disks[..] {
             let state = match migration.state {
                 MigrationState::Switched => MigrationState::Finished,
@@ -230,11 +239,11 @@ async fn rename_disk(
         } else {
             transaction.put(&Work::Update.on(&vm));
         }
-        return Ok(());
+        return Ok(ended);
     }
     let disks = attachment.disks.iter_mut().map(|disk| &mut disk.name);
     let names = disks.chain(attachment.connections.iter_mut().map(|it| &mut it.volume));
     names.filter(|name| *name == former).for_each(|name| name.clone_from(&volume.name));
     transaction.put(&attachment);
-    Ok(())
+    Ok(Vec::new())
 }
