@@ -107,6 +107,15 @@ impl Deletions<'_> {
         try_join_all(notes).await.map(drop)
     }
 
+    /// Comes before a salvaged volume is erased. A shard that misses this keeps the log that says the same.
+    pub async fn note_replaced(&self, volume: &Volume) -> Result<()> {
+        for &old in &volume.lineage.0.replaces {
+            let command = Deletion::SuccessorOf(old).command(self.catalog.era().await?);
+            join_all(volume.placement.shards.map(|it| self.command(it, command.clone()))).await;
+        }
+        Ok(())
+    }
+
     /// The Withdraw stops an Offer or a Claim that is still on its way.
     pub async fn end_grant(&self, volume: &Volume, generation: Generation) -> Result<()> {
         self.commit(volume, Record::Withdraw(generation)).await?;

@@ -664,10 +664,14 @@ pub enum Deletion {
     /// The volume is kept only for its snapshots and clones.
     Name(VolumeId),
     Snapshot(SnapshotId),
+    /// The volume to which this one has lost its name in a salvage, and which may have been the last to
+    /// know of that. Since version 19.
+    SuccessorOf(VolumeId),
 }
 
 impl Deletion {
     /// Ids are below 2^48. A store uses the ranges just above that for remnants.
+    const SUCCESSORS: u64 = 0xfffd << 48;
     const NAMES: u64 = 0xfffe << 48;
     const SNAPSHOTS: u64 = 0xffff << 48;
 
@@ -675,6 +679,7 @@ impl Deletion {
     pub fn tombstone(self) -> VolumeId {
         match self {
             Self::Volume(id) => id,
+            Self::SuccessorOf(id) => VolumeId(Self::SUCCESSORS.saturating_add(id.0)),
             Self::Name(id) => VolumeId(Self::NAMES.saturating_add(id.0)),
             Self::Snapshot(id) => VolumeId(Self::SNAPSHOTS.saturating_add(id.0)),
         }
@@ -684,6 +689,7 @@ impl Deletion {
         match tombstone.0 {
             id @ Self::SNAPSHOTS.. => Self::Snapshot(SnapshotId(id - Self::SNAPSHOTS)),
             id @ Self::NAMES.. => Self::Name(VolumeId(id - Self::NAMES)),
+            id @ Self::SUCCESSORS.. => Self::SuccessorOf(VolumeId(id - Self::SUCCESSORS)),
             _ => Self::Volume(tombstone),
         }
     }

@@ -143,3 +143,28 @@ fn a_snapshot_of_a_salvaged_volume_and_the_old_one_keeps_them_apart() {
     api.clone_of("both", "disk", "clone");
     assert_eq!(visiting(api, "clone", first_byte), 2);
 }
+
+/// W108, H81.
+#[test]
+fn a_deleted_volumes_name_goes_back_to_the_old_data_only_by_another_salvage() {
+    let cluster = TestCluster::with(baton_local::Shape { nodes: 6, ..Default::default() });
+    let api = &cluster.api;
+    create(api, "disk");
+    visiting(api, "disk", |uri| write(uri, 1));
+    wait_until_level(api, "disk");
+    let nodes = crate::control_edges::nodes_of(api, "disk");
+    kill_until_missed(&cluster, &[&nodes[0], &nodes[1]]);
+    salvage(api, "disk", &nodes[2]);
+    wait_until("the remnant was gone", || {
+        !cluster.baton("volume discard disk").ok().contains("remnant")
+    });
+    assert_eq!(api.delete("volumes/disk").status, 204);
+
+    kill(&cluster, &["c1"]);
+    cluster.process("c1").empty_data().unwrap();
+    revive(&cluster, &["c1", &nodes[0], &nodes[1]]);
+    rebuild(&cluster);
+    assert_eq!(api.get("volumes/disk").status, 404);
+    salvage(api, "disk", &nodes[0]);
+    assert_eq!(visiting(api, "disk", first_byte), 1);
+}

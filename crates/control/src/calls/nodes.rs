@@ -143,7 +143,11 @@ impl Controller {
             ));
         }
         let roster = self.fleet.roster();
-        if node.mode == NodeMode::Removed && !roster.is_expelled(node.id()) {
+        let is_down = |it: &Node| !it.running_shards().any(|shard| self.fleet.is_up(shard));
+        if node.mode == NodeMode::Removed
+            && !roster.is_expelled(node.id())
+            && roster.nodes_in_use().any(is_down)
+        {
             problems.push(warning(
                 format!(
                     "the removal of node {name} ends once a majority of the nodes has saved it"

@@ -463,6 +463,7 @@ impl Controller {
             }
             Deletion::Snapshot(_) => return self.snapshots().finish_deletion(work).await,
             Deletion::Volume(id) => v18::finish_erasure(deletions, id).await?,
+            Deletion::SuccessorOf(_) => {}
         }
         deletions.strike_off(work).await
     }
@@ -477,6 +478,7 @@ impl Controller {
         if let Some(volume) = volume.filter(|volume| is_nameless(&volume.name)) {
             self.deletions().commit(&volume, Record::Label(Label::Deleted.into())).await?;
             if !self.snapshots().holds().is_held(volume.id).await? {
+                self.deletions().note_replaced(&volume).await?;
                 return self.erase(transaction, &volume).await;
             }
         }

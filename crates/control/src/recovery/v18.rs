@@ -141,6 +141,7 @@ async fn forget_undone_deletions(controller: &Controller, shard: ShardId) -> Res
         let up_to = match deletion {
             Deletion::Snapshot(id) if snapshots.contains(&id) => ReplicaId::default(),
             Deletion::Snapshot(_) => continue,
+            Deletion::SuccessorOf(_) => continue,
             Deletion::Name(id) => match catalog.volume(id).await? {
                 Some(volume) if !is_nameless(&volume.name) => ReplicaId::default(),
                 _ => continue,

@@ -168,7 +168,7 @@ impl Survey {
                 deletion if !self.counts(deletion) => has_stale_tombstones = true,
                 Deletion::Volume(id) => _ = deleted.insert(id, era),
                 Deletion::Snapshot(id) => _ = deleted_snapshots.insert(id),
-                Deletion::Name(_) => {}
+                Deletion::Name(_) | Deletion::SuccessorOf(_) => {}
             }
         }
         let volumes = self.live_volumes(&mut notes);
@@ -214,6 +214,9 @@ impl Survey {
                 label.name = id.to_string();
             }
             replaced.relabel(id, label);
+            if self.counts(Deletion::SuccessorOf(id)) {
+                label.give_up_name(id);
+            }
             let (old, is_salvaged) = (label.name.clone(), label.lineage.0.former_name.is_some());
             if standing == Standing::Ended {
                 label.give_up_name(id);
@@ -250,6 +253,7 @@ impl Survey {
             let mut concerned = match deletion {
                 Deletion::Volume(id) | Deletion::Name(id) => self.volumes.range(id..=id),
                 Deletion::Snapshot(_) => self.volumes.range(..),
+                Deletion::SuccessorOf(_) => return true,
             };
             !concerned.any(|(_, copies)| v18::is_used_since(copies.state(), deletion, era))
         })

@@ -48,7 +48,7 @@ impl Salvages<'_> {
     pub async fn plan(&self, name: &str, of: &api::CopyFilter) -> Result<api::SalvagePlan> {
         let volume = self.last_named(name).await?;
         let (from, losses) =
-            self.outlook(&volume, of).await?.map(|it| (it.from, it.losses)).unzip();
+            self.outlook(name, &volume, of).await?.map(|it| (it.from, it.losses)).unzip();
         let (losses, revision) = (losses.unwrap_or_default(), volume.revision);
         Ok(api::SalvagePlan { from, losses, may_run_on: Vec::new(), revision })
     }
@@ -61,7 +61,7 @@ impl Salvages<'_> {
     ) -> Result<api::Volume> {
         let mut volume = self.last_named(name).await?;
         intent.begin_on(&volume);
-        let outlook = self.outlook(&volume, &call.filter()).await;
+        let outlook = self.outlook(name, &volume, &call.filter()).await;
         if !call.accept_data_loss {
             let losses = outlook.ok().flatten().map(|it| it.losses.join(". "));
             return Err(Failure::LossNotAccepted(
@@ -157,7 +157,12 @@ impl Salvages<'_> {
     }
 
     /// `None` if this very salvage has been carried out already.
-    async fn outlook(&self, volume: &Volume, of: &api::CopyFilter) -> Result<Option<Outlook>> {
+    async fn outlook(
+        &self,
+        name: &str,
+        volume: &Volume,
+        of: &api::CopyFilter,
+    ) -> Result<Option<Outlook>> {
         self.check_version()?;
         let lineage = self.lineage(volume).await?;
         let filter = self.filter(&lineage, of)?;
@@ -172,8 +177,10 @@ impl Salvages<'_> {
         }
         let surveys = self.surveys(&lineage).await?;
         let copies: Vec<_> = surveys.iter().map(|it| (it.volume.id, it.copies.clone())).collect();
+        // Nothing has the name, so any copy of the last volume that had it may be named.
+        let is_needless = is_served && (volume.name == name || filter.is_open());
         let plan =
-            salvage::choose(&copies, filter, is_served).map_err(|refusal| match refusal {
+            salvage::choose(&copies, filter, is_needless).map_err(|refusal| match refusal {
                 Refusal::HasMajority => Failure::HasMajority(volume.name.clone()),
                 _ => Failure::NoCopy(volume.name.clone()),
             })?;
