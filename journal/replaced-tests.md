@@ -675,6 +675,7 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 - It is stricter where the disk still has an origin that had ended by that entry.
 - An origin that it has no record of excuses nothing. Every end of one is recorded, as it is applied or installed, and each salvage has a record of its own.
 - Seed 31039833, a true false claim beside a revert, still failed with it, and the planted `whole-before-durable` was still caught.
+
 ## A guest that made a file in its next disk's way
 
 | Test | Change | Review |
@@ -743,6 +744,7 @@ This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workl
 
 A second reader checked its two latest changes. That each stalled VM must have a volume which `status` names as waiting is **stricter**. That a running node which waits for a write-off counts as
 away is **looser:** it excuses [H27](../README.md#known-issues), which is open, and must go when that is fixed. Either way the run must go on after the operator's word, and lose nothing.
+
 ## A log that can't be read
 
 | Test or judge | What was wrong | Now | Review |
@@ -914,21 +916,22 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The four in `upgrade.rs` | They rolled to a patched copy of the tree, so no two real releases ever met. | They roll from d2047c4's binary, with the same load, steps and limits. The patch's invented feature is gone, and the default hold shows instead that nothing new starts before finalising. | |
+| The four in `upgrade.rs` | They rolled to a patched copy of the tree, so no two real releases ever met. | They roll from d2047c4's binary, with the same load, steps and limits. The patch's invented feature is gone, and the default hold shows instead that nothing new starts before finalising. | Model-reviewed: stricter. `STALL_MAX` and the load are unchanged. |
+
 ## True reports
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are` | Nothing. It expected `<main class="">`, for a page that is neither hidden nor dimmed. Stale content is now hidden, and the class is gone. | It expects `<main>`, with no `hidden`. | |
-| `an_image_leads_to_no_file_or_address_but_a_backups_own_chain` | Its good chain ended in a file that was labelled as building on another, and had no backing file. That is an incremental backup cut off from its base (W81). | Only a forged file with a backing file gets that label. No assertion has changed. | |
+| `the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are` | Nothing. It expected `<main class="">`, for a page that is neither hidden nor dimmed. Stale content is now hidden, and the class is gone. | It expects `<main>`, with no `hidden`. | Model-reviewed: as strict. |
+| `an_image_leads_to_no_file_or_address_but_a_backups_own_chain` | Its good chain ended in a file that was labelled as building on another, and had no backing file. That is an incremental backup cut off from its base (W81). | Only a forged file with a backing file gets that label. No assertion has changed. | Model-reviewed: as strict. |
 
 ## Writes are held by default
 
 | Test | What changed | Review |
 | --- | --- | --- |
-| Those that use `Api::begin`; the moves in `power_loss_elsewhere.rs`, `upgrade.rs` and `guest/hypervisor.sh`; `the_first_write_takes_the_disks_that_have_yet_to_arrive`; the second try in `a_rollback_shuts_the_destination_out_…`; `whatever_the_race_and_wherever_the_controller_dies_…` | They say `hold_writes: false`, which was the default. The last also has a twin with the hold. | |
-| `a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy` | It was expected to fail, and demanded that the stale write be refused at once. That write must now wait, be named in the status, be refused at the rollback, and leave its block unwritten. | |
-| `a_daemon_that_hangs_keeps_no_question_beyond_its_deadline` | The answer that it demanded was L63. `a_daemon_that_hangs_holds_up_no_asker_and_gives_no_answer_until_it_goes_on` has the same hang and questions, and demands silence and then the true answer. | |
+| Those that use `Api::begin`; the moves in `power_loss_elsewhere.rs`, `upgrade.rs` and `guest/hypervisor.sh`; `the_first_write_takes_the_disks_that_have_yet_to_arrive`; the second try in `a_rollback_shuts_the_destination_out_…`; `whatever_the_race_and_wherever_the_controller_dies_…` | They say `hold_writes: false`, which was the default. The last also has a twin with the hold. | Model-reviewed: as strict. Most tests of moves therefore run on the path that is no longer the default. |
+| `a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy` | It was expected to fail, and demanded that the stale write be refused at once. That write must now wait, be named in the status, be refused at the rollback, and leave its block unwritten. | Model-reviewed: stricter. |
+| `a_daemon_that_hangs_keeps_no_question_beyond_its_deadline` | The answer that it demanded was L63. `a_daemon_that_hangs_holds_up_no_asker_and_gives_no_answer_until_it_goes_on` has the same hang and questions, and demands silence and then the true answer. | Model-reviewed: as strict. The old answer was the bug. |
 
 ## Whole rebuilds
 
@@ -936,33 +939,35 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `an_incomplete_rebuild_takes_no_disk_from_a_running_vm`<br>`a_vm_does_not_move_without_the_disk_that_an_incomplete_rebuild_missed`<br>`a_vm_that_an_incomplete_rebuild_knows_in_part_begins_no_migration_but_its_neighbour_does` | They rebuilt without a disk's nodes. | `a_vm_keeps_a_disk_whose_nodes_are_away_and_moves_with_it_afterwards`: that is refused, the write is held, and the VM later moves with both disks. | |
-| `a_volume_in_use_keeps_its_name_and_its_vm_when_an_incomplete_catalog_gave_the_name_out`<br>`a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next`<br>`a_rebuild_that_misses_a_volume_in_one_absent_rack_is_not_called_complete`<br>`a_rebuild_from_a_backup_keeps_the_snapshot_of_a_deleted_volume_that_has_moved_out_of_reach`<br>`the_deletion_of_a_volume_that_a_rebuild_has_left_out_is_not_confirmed` | They rebuilt without any of a volume's nodes. The last was marked as W79. | `a_rebuild_waits_for_every_node_and_confirms_no_deletion_meanwhile`. Namesakes: `of_two_with_one_name_the_earlier_is_renamed_and_kept`. | |
-| `nodes_whose_drives_hung_through_a_rebuild_make_the_catalog_old_when_they_answer_again`<br>`nothing_is_written_off_unasked_on_nodes_whose_drives_hung_through_a_rebuild` | They rebuilt while drives hung. | `nodes_whose_drives_hang_count_as_absent`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. | |
-| `a_rebuild_is_complete_once_a_lost_volume_is_deleted_and_its_nodes_are_revoked`<br>`a_deletion_is_confirmed_by_a_second_rack_or_once_the_lost_nodes_are_revoked`<br>`a_deletion_that_an_earlier_use_could_outweigh_is_confirmed_once_the_lost_nodes_are_revoked` | They had a deletion confirmed without its log, before its nodes were revoked. | `a_volume_whose_nodes_are_revoked_can_be_detached_and_deleted`. | |
-| `a_new_snapshot_is_not_answered_with_a_deleted_one_that_a_forced_rebuild_brought_back`<br>`a_deletion_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild`<br>`a_stale_tombstone_erases_no_snapshot_that_came_back_and_is_exported`<br>`a_volume_that_came_back_and_was_used_stays_deleted_the_second_time`<br>`a_backups_deletion_erases_no_volume_that_is_in_use_out_of_an_incomplete_rebuilds_sight`<br>`a_deletion_erases_no_volume_in_use_whose_nodes_answered_a_rebuild_from_empty_folders`<br>`no_stale_deletion_erases_a_snapshot_that_came_back_and_has_been_used_in_any_way`<br>`no_stale_deletion_erases_what_is_in_use_under_a_grant_from_before_it`<br>`a_repeated_deletion_is_not_confirmed_by_a_catalog_that_was_rebuilt_from_one_node`<br>`a_snapshot_that_came_back_and_was_cloned_loses_no_disk_in_a_rebuild_that_misses_the_cloned_one` | They needed a deletion that only the catalog or a tombstone had. | `no_kind_of_deletion_is_confirmed_or_done_until_the_volumes_log_has_it`: such a call leaves nothing that erases, through a loss and a restore, and a confirmed one outlasts an expulsion. | |
-| `a_volume_that_came_back_heals_on_the_node_that_had_deleted_it_and_is_not_erased_later`<br>`a_stale_tombstone_erases_nothing_though_its_node_has_heard_of_the_later_era`<br>`a_stale_tombstone_is_cleared_though_its_node_answered_the_rebuild_from_an_empty_folder`<br>`a_rebuild_erases_no_volume_in_use_on_a_tombstone_that_the_one_before_had_missed` | Likewise. Only version 18 can leave such tombstones. | `volumes_that_the_last_release_brought_back_heal_and_outlast_their_tombstones`, from its real binary, and `a_tombstone_of_version_18_counts_unless…`. | |
-| `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node`<br>`a_deletion_after_an_incomplete_rebuild_counts_when_its_nodes_return`<br>`a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it`<br>`a_deletion_counts_against_a_use_after_an_earlier_rebuild_that_shares_no_node` | They needed two rebuilds from different nodes. The last was marked as W62. | `a_backup_is_not_rebuilt_without_the_nodes_that_have_gone_on`. | |
-| `a_deletion_outlasts_the_removal_of_all_nodes_that_heard_of_it`<br>`a_deletion_outlasts_a_lost_catalog_and_then_the_removal_of_all_nodes_that_heard_of_it` | A removed node is now expelled, and no rebuild reads it. The second was marked as W62. | `deletions_outlast_a_lost_catalog_and_the_removal_of_all_nodes_that_heard_of_them`, whose stale node is still a member. | |
-| `a_rebuild_from_a_backup_erases_no_snapshot_on_the_word_of_replicas_from_before_a_salvage`<br>`a_rebuild_of_an_empty_catalog_serves_no_history_that_some_node_knows_to_be_over`<br>`a_rebuild_of_an_empty_catalog_serves_no_history_that_only_absent_nodes_know_to_be_over`<br>`a_rebuild_is_incomplete_if_only_a_host_shows_that_an_absent_node_has_a_later_history`<br>`a_node_that_brings_a_salvage_back_calls_for_another_rebuild`<br>`a_host_that_returns_with_a_later_attachment_keeps_it_and_calls_for_another_rebuild`<br>`a_snapshots_export_that_its_host_has_yet_to_close_makes_no_rebuild_incomplete`<br>`a_salvage_after_a_rebuild_outranks_one_that_the_rebuild_has_missed`<br>`a_rebuild_that_a_later_attachment_would_condemn_is_not_called_complete`<br>`a_host_that_returns_with_a_later_attachment_is_heeded_though_the_absent_node_is_removed` | They rebuilt without the nodes that knew of a salvage, or used exports as its witnesses. The third was marked as L37. | Such a rebuild is refused. `a_volume_that_a_salvage_has_replaced_gets_neither…`, `a_majority_from_before_a_salvage_of_version_18_confirms_nothing`, and `salvage::a_rebuilt_catalog_…`. | |
-| `deletions_that_their_own_nodes_missed_outlast_the_catalog` | It expected 204 with all of a volume's nodes down. | `deletions_wait_for_their_own_nodes_and_then_outlast_the_catalog`: 503 first, and the same lists at the end. | |
-| `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | The refusal has other words. | Only those have changed. | |
-| `a_salvage_after_a_rebuild_lists_the_snapshots_of_its_copy_but_for_those_deleted_since` | It needed an incomplete rebuild that missed snapshots. | `disks_that_return_with_later_facts_than_the_rebuild_saw_call_for_another`. | |
-| `members_that_are_away_from_a_rebuild_fit_in_when_they_return`<br>`a_rebuilt_catalog_is_a_witness_against_an_old_disk_and_shuts_out_the_revoked` | n3 was away for the rebuild. | It is back for it. The first is now `hosts_that_are_away…`. The checks are the same. | |
-| `a_rebuild_without_a_majority_must_be_accepted_and_is_made_whole_when_the_nodes_return` | It accepted an incomplete one. | `…is_refused_and_is_whole_when_the_nodes_return`, without that step. | |
-| `a_move_that_is_under_way_at_the_loss_is_finished`<br>`a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits` | A node was away for the rebuild. | It is expelled. In the first it then joins anew, where it was resumed. | |
-| `a_rebuild_that_all_have_answered_does_not_ask_for_absent_nodes` | It checked the words of H61's refusal. | H61's own test, without its mark. Two other tests only lose `--accept-incomplete`. | |
-| `a_leftover_that_is_its_volumes_last_copy_is_not_written_off`<br>`a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_backup` | They undrained a removed node. | The leftover comes from a repair after the grace time. In the second, the node joins anew. | |
-| `a_last_copy_is_not_written_off_on_a_node_that_missed_a_rebuild_and_has_been_up_since`<br>`…and_has_no_drive_mounted`<br>`…that_was_removed_before_a_rebuild` | No node can miss a rebuild, and a removed one can't ask for a write-off. | `…that_has_shown_it_to_a_rebuild`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. The third demands that the node stay unready. | |
-| Fifteen tests of `plan::rebuild` | They were of blind spots, votes on the roster, ranks by use, and salvages that no copy showed. | Eleven tests of attendance, standing and names. The roster has its own. | |
+| `an_incomplete_rebuild_takes_no_disk_from_a_running_vm`<br>`a_vm_does_not_move_without_the_disk_that_an_incomplete_rebuild_missed`<br>`a_vm_that_an_incomplete_rebuild_knows_in_part_begins_no_migration_but_its_neighbour_does` | They rebuilt without a disk's nodes. | `a_vm_keeps_a_disk_whose_nodes_are_away_and_moves_with_it_afterwards`: that is refused, the write is held, and the VM later moves with both disks. | Model-reviewed: as strict, but for the intended break. |
+| `a_volume_in_use_keeps_its_name_and_its_vm_when_an_incomplete_catalog_gave_the_name_out`<br>`a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next`<br>`a_rebuild_that_misses_a_volume_in_one_absent_rack_is_not_called_complete`<br>`a_rebuild_from_a_backup_keeps_the_snapshot_of_a_deleted_volume_that_has_moved_out_of_reach`<br>`the_deletion_of_a_volume_that_a_rebuild_has_left_out_is_not_confirmed` | They rebuilt without any of a volume's nodes. The last was marked as W79. | `a_rebuild_waits_for_every_node_and_confirms_no_deletion_meanwhile`. Namesakes: `of_two_with_one_name_the_earlier_is_renamed_and_kept`. | Model-reviewed: as strict, but for the intended break. |
+| `nodes_whose_drives_hung_through_a_rebuild_make_the_catalog_old_when_they_answer_again`<br>`nothing_is_written_off_unasked_on_nodes_whose_drives_hung_through_a_rebuild` | They rebuilt while drives hung. | `nodes_whose_drives_hang_count_as_absent`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. | Model-reviewed: as strict, but for the intended break. |
+| `a_rebuild_is_complete_once_a_lost_volume_is_deleted_and_its_nodes_are_revoked`<br>`a_deletion_is_confirmed_by_a_second_rack_or_once_the_lost_nodes_are_revoked`<br>`a_deletion_that_an_earlier_use_could_outweigh_is_confirmed_once_the_lost_nodes_are_revoked` | They had a deletion confirmed without its log, before its nodes were revoked. | `a_volume_whose_nodes_are_revoked_can_be_detached_and_deleted`. | Model-reviewed: as strict, but for the intended break. |
+| `a_new_snapshot_is_not_answered_with_a_deleted_one_that_a_forced_rebuild_brought_back`<br>`a_deletion_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild`<br>`a_stale_tombstone_erases_no_snapshot_that_came_back_and_is_exported`<br>`a_volume_that_came_back_and_was_used_stays_deleted_the_second_time`<br>`a_backups_deletion_erases_no_volume_that_is_in_use_out_of_an_incomplete_rebuilds_sight`<br>`a_deletion_erases_no_volume_in_use_whose_nodes_answered_a_rebuild_from_empty_folders`<br>`no_stale_deletion_erases_a_snapshot_that_came_back_and_has_been_used_in_any_way`<br>`no_stale_deletion_erases_what_is_in_use_under_a_grant_from_before_it`<br>`a_repeated_deletion_is_not_confirmed_by_a_catalog_that_was_rebuilt_from_one_node`<br>`a_snapshot_that_came_back_and_was_cloned_loses_no_disk_in_a_rebuild_that_misses_the_cloned_one` | They needed a deletion that only the catalog or a tombstone had. | `no_kind_of_deletion_is_confirmed_or_done_until_the_volumes_log_has_it`: such a call leaves nothing that erases, through a loss and a restore, and a confirmed one outlasts an expulsion. | Model-reviewed: as strict, but for the intended break. |
+| `a_volume_that_came_back_heals_on_the_node_that_had_deleted_it_and_is_not_erased_later`<br>`a_stale_tombstone_erases_nothing_though_its_node_has_heard_of_the_later_era`<br>`a_stale_tombstone_is_cleared_though_its_node_answered_the_rebuild_from_an_empty_folder`<br>`a_rebuild_erases_no_volume_in_use_on_a_tombstone_that_the_one_before_had_missed` | Likewise. Only version 18 can leave such tombstones. | `volumes_that_the_last_release_brought_back_heal_and_outlast_their_tombstones`, from its real binary, and `a_tombstone_of_version_18_counts_unless…`. | Model-reviewed: as strict, but for the intended break. |
+| `a_deletion_after_one_rebuild_erases_nothing_that_is_used_after_another_that_shares_no_node`<br>`a_deletion_after_an_incomplete_rebuild_counts_when_its_nodes_return`<br>`a_deletion_is_not_confirmed_while_a_use_before_it_could_outweigh_it`<br>`a_deletion_counts_against_a_use_after_an_earlier_rebuild_that_shares_no_node` | They needed two rebuilds from different nodes. The last was marked as W62. | `a_backup_is_not_rebuilt_without_the_nodes_that_have_gone_on`. | Model-reviewed: as strict, but for the intended break. |
+| `a_deletion_outlasts_the_removal_of_all_nodes_that_heard_of_it`<br>`a_deletion_outlasts_a_lost_catalog_and_then_the_removal_of_all_nodes_that_heard_of_it` | A removed node is now expelled, and no rebuild reads it. The second was marked as W62. | `deletions_outlast_a_lost_catalog_and_the_removal_of_all_nodes_that_heard_of_them`, whose stale node is still a member. | Model-reviewed: as strict, but for the intended break. |
+| `a_rebuild_from_a_backup_erases_no_snapshot_on_the_word_of_replicas_from_before_a_salvage`<br>`a_rebuild_of_an_empty_catalog_serves_no_history_that_some_node_knows_to_be_over`<br>`a_rebuild_of_an_empty_catalog_serves_no_history_that_only_absent_nodes_know_to_be_over`<br>`a_rebuild_is_incomplete_if_only_a_host_shows_that_an_absent_node_has_a_later_history`<br>`a_node_that_brings_a_salvage_back_calls_for_another_rebuild`<br>`a_host_that_returns_with_a_later_attachment_keeps_it_and_calls_for_another_rebuild`<br>`a_snapshots_export_that_its_host_has_yet_to_close_makes_no_rebuild_incomplete`<br>`a_salvage_after_a_rebuild_outranks_one_that_the_rebuild_has_missed`<br>`a_rebuild_that_a_later_attachment_would_condemn_is_not_called_complete`<br>`a_host_that_returns_with_a_later_attachment_is_heeded_though_the_absent_node_is_removed` | They rebuilt without the nodes that knew of a salvage, or used exports as its witnesses. The third was marked as L37. | Such a rebuild is refused. `a_volume_that_a_salvage_has_replaced_gets_neither…`, `a_majority_from_before_a_salvage_of_version_18_confirms_nothing`, and `salvage::a_rebuilt_catalog_…`. | Model-reviewed: as strict, but for the intended break. |
+| `deletions_that_their_own_nodes_missed_outlast_the_catalog` | It expected 204 with all of a volume's nodes down. | `deletions_wait_for_their_own_nodes_and_then_outlast_the_catalog`: 503 first, and the same lists at the end. | Model-reviewed: as strict, but for the intended break. |
+| `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | The refusal has other words. | Only those have changed. | Model-reviewed: as strict. |
+| `a_salvage_after_a_rebuild_lists_the_snapshots_of_its_copy_but_for_those_deleted_since` | It needed an incomplete rebuild that missed snapshots. | `disks_that_return_with_later_facts_than_the_rebuild_saw_call_for_another`. | Model-reviewed: as strict, but for the intended break. |
+| `members_that_are_away_from_a_rebuild_fit_in_when_they_return`<br>`a_rebuilt_catalog_is_a_witness_against_an_old_disk_and_shuts_out_the_revoked` | n3 was away for the rebuild. | It is back for it. The first is now `hosts_that_are_away…`. The checks are the same. | Model-reviewed: as strict, but for the intended break. |
+| `a_rebuild_without_a_majority_must_be_accepted_and_is_made_whole_when_the_nodes_return` | It accepted an incomplete one. | `…is_refused_and_is_whole_when_the_nodes_return`, without that step. | Model-reviewed: **was weaker.** It no longer waited for the restarted host, whose exports an old catalog must not close. It does again. |
+| `a_move_that_is_under_way_at_the_loss_is_finished`<br>`a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits` | A node was away for the rebuild. | It is expelled. In the first it then joins anew, where it was resumed. | Model-reviewed: as strict, but for the intended break. |
+| `a_rebuild_that_all_have_answered_does_not_ask_for_absent_nodes` | It checked the words of H61's refusal. | H61's own test, without its mark. Two other tests only lose `--accept-incomplete`. | Model-reviewed: stricter. |
+| `a_leftover_that_is_its_volumes_last_copy_is_not_written_off`<br>`a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_backup` | They undrained a removed node. | The leftover comes from a repair after the grace time. In the second, the node joins anew. | Model-reviewed: as strict, but for the intended break. |
+| `a_last_copy_is_not_written_off_on_a_node_that_missed_a_rebuild_and_has_been_up_since`<br>`…and_has_no_drive_mounted`<br>`…that_was_removed_before_a_rebuild` | No node can miss a rebuild, and a removed one can't ask for a write-off. | `…that_has_shown_it_to_a_rebuild`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. The third demands that the node stay unready. | Model-reviewed: as strict, but for the intended break. |
+| Fifteen tests of `plan::rebuild` | They were of blind spots, votes on the roster, ranks by use, and salvages that no copy showed. | Eleven tests of attendance, standing and names. The roster has its own. | Model-reviewed: those of tombstones, names and lost volumes have successors. That a revoked node is not believed has no unit test where no node has a roster. |
+| `no_other_disk_stands_in_for_a_migrations_missing_lead` | It demanded that the migration be forgotten, which is W102. No lead can be out of a whole rebuild's sight. | `a_migration_goes_on_without_a_lead_that_no_node_has` has the same logs, and demands that it be open. | |
+
 ## Held writes, at the host
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| Five of `Migrations` in `test_cinder.py` | A busy VM wrote at its destination with no word from libvirt, which is now held. | A stand-in for libvirt reports the migration once the source has paused. Their assertions are the same. | |
-| `a_guest_that_might_have_gone_by_post_copy_writes_with_no_controller` | It was T29's known bug. | The source's agent can find its libvirt. Times and assertions are the same. | |
-| The check's `retire-dead-node` | It undrained a removed node, which is now expelled. | The node still returns with its stale replicas, for 3 s. Then it joins anew, with an empty disk. | |
-| The benchmark and the independent check | Every move relied on writes not being held. | Most say `hold_writes: false`, and are judged as before. For held moves the check demands that no write passes the hold, and excuses the wait for `switch`, or for an idle VM's source. The benchmark excuses nothing new. | |
+| Five of `Migrations` in `test_cinder.py` | A busy VM wrote at its destination with no word from libvirt, which is now held. | A stand-in for libvirt reports the migration once the source has paused. Their assertions are the same. | Model-reviewed: as strict. |
+| `a_guest_that_might_have_gone_by_post_copy_writes_with_no_controller` | It was T29's known bug. | The source's agent can find its libvirt. Times and assertions are the same. | Model-reviewed: stricter. |
+| The check's `retire-dead-node` | It undrained a removed node, which is now expelled. | The node still returns with its stale replicas, for 3 s. Then it joins anew, with an empty disk. | Model-reviewed: as strict, but for the intended break. This fault no longer has leftovers erased, which `a_leftover_that_is…` still sets up. |
+| The benchmark and the independent check | Every move relied on writes not being held. | Most say `hold_writes: false`, and are judged as before. For held moves the check demands that no write passes the hold, and excuses the wait for `switch`, or for an idle VM's source. The benchmark excuses nothing new. | Model-reviewed: unheld moves are judged as before, and a hold is excused only until its call succeeds. |
 
 ## A salvage makes a new volume
 
@@ -970,37 +975,38 @@ These demanded what [the new design](salvage-makes-a-new-volume.md) rules out.
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `replicas_that_return_after_a_salvage_give_up…`, `two_that_return_together_answer_nobody…`, `two_that_return_with_later_writes…`, `two_that_outlive_a_salvage_serve_no_vm…`, `…do_not_fence_its_new_owner`, `a_host_that_only_the_controller_can_tell…` | They demanded that the old majority stop. | The two `a_majority_that_is_cut_off_with_its_vm…` demand that it keep its writes, and that the volumes never mix. `…as_they_elect_a_target` stays. `an_earlier_history_serves_nobody…` keeps the old demand for a salvage by 0.1.0. | |
-| `a_host_has_saved_the_news_of_a_salvage…`, the two `news_of_a_salvage…` | Hosts get no such news. | `no_history_that_version_18_has_ended_serves_an_agent`, for the count in an export. | |
-| The two `…asks_for_more_if…`, and the three on successors in `replaced_machines.rs` | They tested `may_run_on`. | Gone with it. The majority's test covers the danger that it warned of. | |
-| `copies_that_have_nothing_more_than_the_salvaged_one_go…`, `a_copy_is_redundant_only_if…` | No remnant goes by itself. | Gone. `a_remnant_outlasts_a_late_removal_and_its_disks_new_identity` also replaces `a_leftover_from_before_a_salvage…` and `a_copy_that_is_set_aside_outlasts…`. | |
-| The two `a_backup_from_just_after_a_salvage…` | They tested an old disk under a lone voter. | Gone: there is no lone voter, so the other tests of old disks apply. | |
-| `a_replica_that_returns_after_a_second_salvage…`, and two unit tests of the plan | They numbered histories. | `two_salvages_of_one_volume_do_not_mix`, and unit tests of the same choices. | |
-| `a_survivor_that_missed_the_volumes_growth…` | The node grew the copy. | The clone is created at the catalog's size, which `salvage.rs` checks on real processes. | |
-| The two `a_revert_ends_though_a_salvage…`, `a_gap_in_a_salvaged_revert_gets_eio_once_its_node_has_room` | A remnant's revert never ends, and needs no room. | H71's test has lost its mark. `a_remnant_of_a_revert_lends…` reads through the revert. | |
-| `a_snapshot_is_the_same_after_a_salvage_or_is_gone`, the two `a_clone_loses_nothing_by…that_is_undone` | They kept snapshots in the salvaged volume. | `a_remnant_that_took_a_snapshot_at_another_instant…`, `a_clone_fills_from_the_remnant_of_its_source`, `a_clone_loses_nothing_by_a_salvage_of_its_source_from…` | |
-| `a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…`, `a_clone_that_is_made_while_its_source_goes_back…`, `going_back_to_a_copy_keeps_its_snapshots…` | They needed an incomplete rebuild, or a source that changes its history. | `a_remnants_snapshots_can_be_cloned_and_deleted…`, `a_remnant_of_a_clone_keeps_the_snapshot…` | |
-| `a_salvage_whose_controller_died_is_recorded_all_the_same` | There is no order to record. | `a_salvage_whose_controller_dies_makes_one_new_volume` kills it after the freezing and after the commit. | |
-| The simulator's judge of refusals | It blamed a part-built remnant for refusing blocks that it lacks, as if it had members (seed 1752). | A remnant may refuse a read in an extent that is flawed in its own store. All other refusals are judged as before. | |
-| The simulator's drill of a salvage | It judged one volume. | Half of its runs leave a living majority, and it judges both volumes. | |
-| Other tests that salvage, in `salvage.rs`, `salvaged_snapshots.rs`, `control_edges.rs`, `half_done.rs`, `stale_calls.rs`, `upkeep.rs`, `volumes.rs`, and the scenarios | They wrote to one node, expected the same id, or used a removed node's copy. | They start a second node first, expect a new id and one remnant, and use a leftover of a move. | |
+| `replicas_that_return_after_a_salvage_give_up…`, `two_that_return_together_answer_nobody…`, `two_that_return_with_later_writes…`, `two_that_outlive_a_salvage_serve_no_vm…`, `…do_not_fence_its_new_owner`, `a_host_that_only_the_controller_can_tell…` | They demanded that the old majority stop. | The two `a_majority_that_is_cut_off_with_its_vm…` demand that it keep its writes, and that the volumes never mix. `…as_they_elect_a_target` stays. `an_earlier_history_serves_nobody…` keeps the old demand for a salvage by 0.1.0. | Model-reviewed: as strict, but for the intended break. |
+| `a_host_has_saved_the_news_of_a_salvage…`, the two `news_of_a_salvage…` | Hosts get no such news. | `no_history_that_version_18_has_ended_serves_an_agent`, for the count in an export. | Model-reviewed: as strict, but for the intended break. |
+| The two `…asks_for_more_if…`, and the three on successors in `replaced_machines.rs` | They tested `may_run_on`. | Gone with it. The majority's test covers the danger that it warned of. | Model-reviewed: as strict, but for the intended break. |
+| `copies_that_have_nothing_more_than_the_salvaged_one_go…`, `a_copy_is_redundant_only_if…` | No remnant goes by itself. | Gone. `a_remnant_outlasts_a_late_removal_and_its_disks_new_identity` also replaces `a_leftover_from_before_a_salvage…` and `a_copy_that_is_set_aside_outlasts…`. | Model-reviewed: as strict, but for the intended break. |
+| The two `a_backup_from_just_after_a_salvage…` | They tested an old disk under a lone voter. | Gone: there is no lone voter, so the other tests of old disks apply. | Model-reviewed: as strict, but for the intended break. |
+| `a_replica_that_returns_after_a_second_salvage…`, and two unit tests of the plan | They numbered histories. | `two_salvages_of_one_volume_do_not_mix`, and unit tests of the same choices. | Model-reviewed: as strict, but for the intended break. |
+| `a_survivor_that_missed_the_volumes_growth…` | The node grew the copy. | The clone is created at the catalog's size, which `salvage.rs` checks on real processes. | Model-reviewed: as strict, but for the intended break. |
+| The two `a_revert_ends_though_a_salvage…`, `a_gap_in_a_salvaged_revert_gets_eio_once_its_node_has_room` | A remnant's revert never ends, and needs no room. | H71's test has lost its mark. `a_remnant_of_a_revert_lends…` reads through the revert. | Model-reviewed: as strict, but for the intended break. |
+| `a_snapshot_is_the_same_after_a_salvage_or_is_gone`, the two `a_clone_loses_nothing_by…that_is_undone` | They kept snapshots in the salvaged volume. | `a_remnant_that_took_a_snapshot_at_another_instant…`, `a_clone_fills_from_the_remnant_of_its_source`, `a_clone_loses_nothing_by_a_salvage_of_its_source_from…` | Model-reviewed: as strict, but for the intended break. |
+| `a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…`, `a_clone_that_is_made_while_its_source_goes_back…`, `going_back_to_a_copy_keeps_its_snapshots…` | They needed an incomplete rebuild, or a source that changes its history. | `a_remnants_snapshots_can_be_cloned_and_deleted…`, `a_remnant_of_a_clone_keeps_the_snapshot…` | Model-reviewed: as strict, but for the intended break. |
+| `a_salvage_whose_controller_died_is_recorded_all_the_same` | There is no order to record. | `a_salvage_whose_controller_dies_makes_one_new_volume` kills it after the freezing and after the commit. | Model-reviewed: stricter. |
+| The simulator's judge of refusals | It blamed a part-built remnant for refusing blocks that it lacks, as if it had members (seed 1752). | A remnant may refuse a read in an extent that is flawed in its own store. All other refusals are judged as before. | Model-reviewed: right, since a remnant has no member to ask. It goes by the extent, not the block. |
+| The simulator's drill of a salvage | It judged one volume. | Half of its runs leave a living majority, and it judges both volumes. | Model-reviewed: **was weaker.** Once a remnant lacked a block, EIO was excused on every volume. It is again blamed on all but the new one. The drill now also trusts disks that wait, and still demands every write. The judges of copies and claims have lost their excuses. |
+| Other tests that salvage, in `salvage.rs`, `salvaged_snapshots.rs`, `control_edges.rs`, `half_done.rs`, `stale_calls.rs`, `upkeep.rs`, `volumes.rs`, and the scenarios | They wrote to one node, expected the same id, or used a removed node's copy. | They start a second node first, expect a new id and one remnant, and use a leftover of a move. | Model-reviewed: as strict, but for the intended break. |
+
 ## The roster
 
 A join now needs a majority of the nodes, a rebuild needs all of them, and a removed node is expelled ([the roster](roster.md)).
 
 | Test | Why it changed | Now | Review |
 | --- | --- | --- | --- |
-| `a_shut_out_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild` (W66) | Its join, with one node of three up, now gets 503 | `a_join_is_answered_only_once_most_nodes_have_it…` demands that 503. `a_shut_out_outlasts_a_rebuild_without_one_of_the_nodes_that_confirmed_it` has the rest | |
-| `a_shut_out_that_a_rebuild_has_missed_is_back…` | The same join, and a rebuild without a node that returns | `a_shut_out_that_only_one_node_has_heard_of_outlasts_a_rebuild`: two nodes go after the join, and before the shut-out | |
-| `nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host` (W66) | The same join | The successor writes, and two nodes get their old rosters back. The old host's write must fail, which only the volume's log can bring about | |
-| `a_machine_that_has_its_name_back_stays_in…` (H58) | The same join and rebuild | The node that knows is expelled, and is then started. The machine must also write | |
-| `a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog` | It took any shut-out for that of the later key. The lost key is now rightly shut out | It looks for a refusal instead, and must still write | |
-| `a_replaced_controller_stops_and_its_successor_serves` | It waited for a table that has gone | It waits for the shut-out in a node's roster | |
-| `a_rebuild_that_no_node_answers_says_how_to_mend…` | It waited for a final answer, and the dry run now gets 503 | It reads that 503, for the same remedy | |
-| `the_removal_of_a_third_racks_last_node_says_that_two_racks_are_left` | It undrained a removed node | The node joins anew | |
-| `a_revocation_is_not_confirmed_until_a_rebuild_would_find_it`, `a_nodes_revocation_that_only_an_absent_node_has_heard_of…` | They rebuilt without a node | They expel it | |
-| `revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebuild` (K18) | No node can miss a rebuild | `…_that_is_away_after_a_rebuild`: the node goes afterwards | |
-| `a_revocation_that_a_rebuild_has_missed_is_back…` | No rebuild can miss a node that returns | `a_rebuild_waits_for_the_one_node_that_knows_of_a_revocation` | |
+| `a_shut_out_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild` (W66) | Its join, with one node of three up, now gets 503 | `a_join_is_answered_only_once_most_nodes_have_it…` demands that 503. `a_shut_out_outlasts_a_rebuild_without_one_of_the_nodes_that_confirmed_it` has the rest | Model-reviewed: as strict, but for the intended break. |
+| `a_shut_out_that_a_rebuild_has_missed_is_back…` | The same join, and a rebuild without a node that returns | `a_shut_out_that_only_one_node_has_heard_of_outlasts_a_rebuild`: two nodes go after the join, and before the shut-out | Model-reviewed: as strict, but for the intended break. |
+| `nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host` (W66) | The same join | The successor writes, and two nodes get their old rosters back. The old host's write must fail, which only the volume's log can bring about | Model-reviewed: narrower than the old one, which never passed: the successor must have opened the volume. The guide says so. |
+| `a_machine_that_has_its_name_back_stays_in…` (H58) | The same join and rebuild | The node that knows is expelled, and is then started. The machine must also write | Model-reviewed: as strict, but for the intended break. |
+| `a_later_key_is_not_taken_for_one_that_was_lost_with_the_catalog` | It took any shut-out for that of the later key. The lost key is now rightly shut out | It looks for a refusal instead, and must still write | Model-reviewed: as strict. |
+| `a_replaced_controller_stops_and_its_successor_serves` | It waited for a table that has gone | It waits for the shut-out in a node's roster | Model-reviewed: as strict. |
+| `a_rebuild_that_no_node_answers_says_how_to_mend…` | It waited for a final answer, and the dry run now gets 503 | It reads that 503, for the same remedy | Model-reviewed: as strict. |
+| `the_removal_of_a_third_racks_last_node_says_that_two_racks_are_left` | It undrained a removed node | The node joins anew | Model-reviewed: as strict, but for the intended break. |
+| `a_revocation_is_not_confirmed_until_a_rebuild_would_find_it`, `a_nodes_revocation_that_only_an_absent_node_has_heard_of…` | They rebuilt without a node | They expel it | Model-reviewed: as strict, but for the intended break. |
+| `revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebuild` (K18) | No node can miss a rebuild | `…_that_is_away_after_a_rebuild`: the node goes afterwards | Model-reviewed: **was weaker,** since the roster gives the node's key. A rebuild by 0.1.0 still leaves a node with none, so the old test is back, from that binary. |
+| `a_revocation_that_a_rebuild_has_missed_is_back…` | No rebuild can miss a node that returns | `a_rebuild_waits_for_the_one_node_that_knows_of_a_revocation` | Model-reviewed: as strict, but for the intended break. |
 
 ## A removed node as a directory
 
@@ -1025,3 +1031,4 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | Each ran one random seed. New acts re-rolled 1800007851, which no longer meets H65, though that is still open. | Each is a scenario that stages its seed's faults. The node must go on or report its doubt within 10 s, and go on within 10 s of the operator's word. The same story without a reboot passes. | |
+| `an_owner_whose_replicas_have_all_moved_to_nodes_that_it_never_heard_of_needs_no_controller` | It kept replicas off the one node that the host knew by removing that. A removed node is now expelled, and nobody talks to it. | It drains that node instead, and checks that the replicas ended on the newcomers alone. | Model-reviewed: as strict. |

@@ -65,3 +65,4 @@ It is no net saving: it added about 2,200 lines and took out about 600, tests as
 - Finalising at first failed unless a majority saved the first roster. The test of full system disks caught that. It now only waits a moment, and a rebuild that finds no roster reads version 18's lists.
 - A controller refused an expelled node unless its catalog had that very join. So a backup from before the join would have kept a needed node from the rebuild. Found by reading.
 - A replacement of the authority waited for removed nodes, which can no longer connect. Found by reading.
+- A rebuild took the nodes' promise before it had claimed the catalog. With three controllers rebuilding at once, a loser's promise made the nodes refuse the winner's next roster (T35). The promise now follows the claim.

@@ -50,3 +50,10 @@ A copy that 0.1.0 set aside is a remnant as it is.
 - A frozen target's shard lives on, so its followers never missed it. Freezing now says farewell.
 - A remnant that had missed a deletion undid it at the next rebuild, and one with an open migration opened that again. A salvage now leaves tombstones, and a dormant disk leaves its migration.
 - The first plan was to detach the old volume. That would have stopped the very VM whose writes are to be kept. Instead, calls that know only the name follow the lineage.
+- Some of a salvage's facts are in no volume's log, and a tester's rebuilds on real processes lost six of them. `salvages_rebuilt.rs` has each.
+  - Of two salvages that waited for a second node, the earlier got the name (W101). The deletion of such a volume was undone (W105).
+  - With the new volume deleted and the remnant discarded, the old volume got the name back (W108). A tombstone now prevents that.
+  - A migration whose first disk was salvaged was forgotten, even after its switch (W102).
+  - A snapshot that may have been deleted got its name back (W103). One of both volumes called both by one name, so a clone got the wrong one (W106).
+- A snapshot's log does not say what its volume was called. So after a rebuild, one that was taken of `db.v7` alone lists that disk as `db`.
+- Hosts held I/O for ever on a last disk that was salvaged in mid-migration (H79). An old volume with a majority could not be salvaged once nothing had its name (H81).
