@@ -10,7 +10,9 @@ A label that fails its checksum may be of version 17, which had other checksums.
 
 ## Fix
 
-An unchecked version is believed only if it is 17, or if both labels show it. Otherwise the drive is refused as any other is whose labels are both gone.
+An unchecked version is believed only if both labels show it. Otherwise the drive is refused as any other is whose labels are both gone.
+
+At first one label that showed 17 was believed too, since no flipped bit makes 17 of 18. But one makes it of 19, as seed 3000002821 showed (H83). The test now flips each bit in turn.
 
 ## Test
 
@@ -18,7 +20,7 @@ An unchecked version is believed only if it is 17, or if both labels show it. Ot
 
 ## Cost
 
-None.
+A drive of version 17 that has lost a label is refused without its version being named.
 
 ## Review
 

@@ -117,9 +117,11 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
             None => unchecked.extend(Format::unchecked_version(&block)),
         }
     }
-    // Damage can make one copy show any version. A flipped bit can't make it the last of the old ones.
-    let is_credible = |it: &&Version| **it == Version(17) || unchecked == [**it; 2];
-    if let Some(Err(unknown)) = unchecked.iter().find(is_credible).map(|it| it.check()) {
+    // Damage can make one copy show any version.
+    if let [first, second] = unchecked[..]
+        && first == second
+        && let Err(unknown) = first.check()
+    {
         return Ok(Contents::OtherFormat(unknown));
     }
     // File systems, volume managers and partition tables all leave a signature near one end.

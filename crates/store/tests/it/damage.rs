@@ -409,13 +409,15 @@ proptest! {
 #[test]
 fn a_drive_whose_labels_are_both_damaged_is_not_taken_for_one_of_another_version() {
     const MAGIC: &[u8] = b"BatonLog";
-    let reopened = Rig::tiny().restart(|disk| {
-        let labels = disk.platter.blocks.values_mut().filter(|it| it[4..].starts_with(MAGIC));
-        // The version in the first, and a later byte in the second.
-        for (label, at) in labels.zip([4 + MAGIC.len(), 20]) {
-            label[at] ^= 32;
-        }
-    });
-    let error = reopened.err().expect("it has no label");
-    assert!(matches!(error.downcast_ref(), Some(PoolError::Foreign(_))), "{error}");
+    for bit in 0..u8::BITS {
+        let reopened = Rig::tiny().restart(|disk| {
+            let labels = disk.platter.blocks.values_mut().filter(|it| it[4..].starts_with(MAGIC));
+            // The version in the first, and a later byte in the second.
+            for (label, at) in labels.zip([4 + MAGIC.len(), 20]) {
+                label[at] ^= 1 << bit;
+            }
+        });
+        let error = reopened.err().expect("it has no label");
+        assert!(matches!(error.downcast_ref(), Some(PoolError::Foreign(_))), "{error}");
+    }
 }
