@@ -157,7 +157,7 @@ impl Placer {
     }
 
     /// The shards of a new volume, its first target first. They are in three racks, if there are
-    /// three. One may be down. They are counted at once, ahead of their next reports.
+    /// three. One may be down, if no other will do. They are counted at once, ahead of their next reports.
     pub fn place(&mut self) -> Result<[ShardId; REPLICAS], NoPlace> {
         let mut chosen = self.choose().ok_or_else(|| self.why_not())?;
         chosen.sort_by_key(|&at| {
@@ -216,7 +216,13 @@ impl Placer {
         let drawn = (0..draws).map(|_| self.random.random_range(0..count)).collect();
         let anchor = self.cheapest_of_all(drawn, &[], |slot| slot.load.up)?;
         let second = self.companion(&[anchor], |slot| slot.load.up)?;
-        let third = self.companion(&[anchor, second], |_| true)?;
+        let mut third = self.companion(&[anchor, second], |_| true)?;
+        if !self.slots[third].load.up {
+            // A stranger that runs is better than a neighbour that may never return.
+            let [own, taken @ ..] = [third, anchor, second].map(|at| self.slots[at].rack);
+            let suits = |it: &Slot| it.load.up && (it.rack == own || !taken.contains(&it.rack));
+            third = self.companion(&[anchor, second], suits).unwrap_or(third);
+        }
         Some([anchor, second, third])
     }
 

@@ -165,3 +165,18 @@ fn a_lost_nodes_replicas_spread_over_several_others_and_keep_to_three_racks() {
 fn one_seed_gives_one_placement() {
     assert_eq!(place(&mut cluster(200, 5, 2), 300), place(&mut cluster(200, 5, 2), 300));
 }
+
+/// H82.
+#[test]
+fn no_replica_is_placed_on_a_node_that_is_down_while_any_other_would_do() {
+    let sites = [0, 1, 2, 3, 4].map(|n| Site { node: NodeId(n), rack: n.to_string(), shards: 1 });
+    for down in (0..5).flat_map(|a| (0..a).map(move |b| [NodeId(a), NodeId(b)])) {
+        let mut placer = Placer::new(&sites, 0);
+        for &Site { node, .. } in &sites {
+            placer.set_load(ShardId { node, index: 0 }, Load { up: !down.contains(&node), ..IDLE });
+        }
+        for _ in 0..20 {
+            assert!(placer.place().unwrap().iter().all(|it| !down.contains(&it.node)));
+        }
+    }
+}
