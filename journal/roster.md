@@ -66,3 +66,4 @@ It is no net saving: it added about 2,200 lines and took out about 600, tests as
 - A controller refused an expelled node unless its catalog had that very join. So a backup from before the join would have kept a needed node from the rebuild. Found by reading.
 - A replacement of the authority waited for removed nodes, which can no longer connect. Found by reading.
 - A rebuild took the nodes' promise before it had claimed the catalog. With three controllers rebuilding at once, a loser's promise made the nodes refuse the winner's next roster (T35). The promise now follows the claim.
+- A revoked node was expelled in the roster, but only away to the planner and to `status` (W107). Its volumes kept two copies for the grace time, and the advice was to start it. The planner now takes it for one that is being removed.

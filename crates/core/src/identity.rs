@@ -18,6 +18,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_proto::peer::Remembered;
 use baton_proto::planted::Bug;
 use baton_proto::{BootId, DiskId, Mark, Position, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,9 @@ pub enum Witness {
 
 pub struct Identity {
     notes: Notes,
+    /// What each replica that a salvage froze had last to tell those in doubt. On the disk these
+    /// follow the notes, if there are any.
+    final_answers: BTreeMap<VolumeId, Remembered>,
     pub boot: BootId,
     /// Nobody hears of this run or identity before it is durable here.
     durable_at: Position,
@@ -108,7 +112,8 @@ impl Identity {
         spare: DiskId,
         bookmark: Option<Bookmark>,
     ) -> Self {
-        let found = postcard::from_bytes::<Notes>(store.notes()).ok();
+        let (found, rest) = postcard::take_from_bytes::<Notes>(store.notes()).ok().unzip();
+        let final_answers = rest.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
         let fresh = found.is_none();
         let mut notes = found.unwrap_or(Notes { disk: spare, ..Notes::default() });
         notes.begin_run(boot, store.flushed());
@@ -126,6 +131,7 @@ impl Identity {
             && !Bug::BookmarkIsIgnored.is_planted();
         let mut identity = Self {
             notes,
+            final_answers,
             boot,
             durable_at: Position(0),
             fresh,
@@ -148,6 +154,7 @@ impl Identity {
         self.notes.runs.drain(..self.notes.runs.len() - 1);
         (self.notes.rebooted_in, self.notes.in_doubt, self.notes.is_trusted) = Default::default();
         self.fresh = true;
+        self.final_answers.clear();
         self.vouchers.clear();
         store.distrust();
         self.durable_at = self.save(store);
@@ -155,7 +162,11 @@ impl Identity {
 
     pub fn save(&mut self, store: &mut dyn Store) -> Position {
         self.is_unsaved = false;
-        let at = store.save_notes(postcard::to_stdvec(&self.notes).expect("notes are plain data"));
+        let bytes = match self.final_answers.is_empty() {
+            true => postcard::to_stdvec(&self.notes),
+            false => postcard::to_stdvec(&(&self.notes, &self.final_answers)),
+        };
+        let at = store.save_notes(bytes.expect("notes are plain data"));
         self.runs_durable_at.get_or_insert(at);
         at
     }
@@ -191,6 +202,20 @@ impl Identity {
 
     pub fn end_doubt(&mut self, volume: VolumeId) {
         self.is_unsaved |= self.notes.in_doubt.remove(&volume);
+    }
+
+    pub fn final_answer(&self, volume: VolumeId) -> Option<&Remembered> {
+        self.final_answers.get(&volume)
+    }
+
+    /// To be called after the replica is frozen, so that no restart finds it running beside this.
+    pub fn keep_final_answer(&mut self, store: &mut dyn Store, volume: VolumeId, it: Remembered) {
+        self.final_answers.insert(volume, it);
+        self.save(store);
+    }
+
+    pub fn forget_final_answer(&mut self, volume: VolumeId) {
+        self.is_unsaved |= self.final_answers.remove(&volume).is_some();
     }
 
     /// Called at the end of each turn, so that no doubt which has ended returns with a mere restart.

@@ -299,6 +299,8 @@ pub struct Report {
     /// Each of its `targets`.
     pub served: Since<19, Vec<Served>>,
     pub room: Since<19, Option<crate::room::RoomReport>>,
+    /// Those of `in_doubt` that wait for a member which has been frozen or erased.
+    pub in_doubt_for_good: Since<19, Sample>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
-use crate::control_edges::{first_byte, visiting, write};
+use crate::control_edges::{create, first_byte, visiting, write};
 use crate::drives::retire_shards;
 use crate::failure_domains::delay_disk;
 use crate::half_done::{cluster_that_can_be_cut, cut, lose_catalog, rebuild};
@@ -465,4 +465,78 @@ fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() 
     }
     let mut disk = connect(&cluster, "disk");
     repeat(1, move || disk.read(0, 4096).is_err() && disk.read(FILLED, 4096).is_ok());
+}
+
+/// Two nodes die, `disk` is salvaged from n3, and they return rebooted. Returns the old export.
+fn salvage_before_two_reboots(cluster: &TestCluster, is_n3_in_doubt: bool) -> String {
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    write(&uri, 1);
+    wait_until_level(&cluster.api, "disk");
+    let reboot = |node| {
+        cluster.forget_boot(node);
+        cluster.revive(node);
+    };
+    kill(cluster, &["n1", "n2"]);
+    if is_n3_in_doubt {
+        kill(cluster, &["n3"]);
+        reboot("n3");
+    }
+    wait_until("it was unavailable", || {
+        cluster.api.volume("disk").health == VolumeHealth::Unavailable
+    });
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    kill(cluster, &["n3"]);
+    ["n3", "n1", "n2"].into_iter().for_each(reboot);
+    uri
+}
+
+/// H80.
+#[test]
+fn the_old_volume_goes_on_when_its_two_nodes_return_rebooted() {
+    let cluster = TestCluster::start();
+    let uri = salvage_before_two_reboots(&cluster, false);
+    cluster.api.wait_healthy("disk.v1");
+    assert_eq!(first_byte(&uri), 1);
+}
+
+#[test]
+fn status_says_what_ends_the_wait_for_a_replica_that_was_frozen_in_doubt() {
+    let cluster = TestCluster::start();
+    let uri = salvage_before_two_reboots(&cluster, true);
+    wait_until("status gave the cause, and no other", || {
+        let mut problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.retain(|it| it.severity == Severity::Critical);
+        matches!(&problems[..], [it] if it.message.contains("frozen as a remnant")
+            && it.message.contains("disk.v1")
+            && it.advice.contains("baton node trust-disks"))
+    });
+    wait_until("both had reported", || {
+        cluster.api.get("doubts").body["nodes"] == json!(["n1", "n2"])
+    });
+    cluster.baton("node trust-disks --accept-data-loss").ok();
+    cluster.api.wait_healthy("disk.v1");
+    assert_eq!(first_byte(&uri), 1);
+}
+
+/// H82. With a replica on a dead node, a volume would wait after any reboot.
+#[test]
+fn new_and_salvaged_volumes_keep_off_dead_nodes_and_so_outlive_a_reboot() {
+    let cluster = TestCluster::with(Shape { nodes: 5, racks: 5, ..Shape::default() });
+    let api = &cluster.api;
+    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
+    wait_until_level(api, "disk");
+    let replicas = api.volume("disk").replicas;
+    let [lone, dead @ ..] = [0, 1, 2].map(|at| replicas[at].node.as_str());
+    kill(&cluster, &dead);
+    wait_until("it was unavailable", || api.volume("disk").health == VolumeHealth::Unavailable);
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    let new = (0..12).map(|index| create(api, &format!("new{index}")));
+    for volume in new.chain([api.volume("disk")]) {
+        assert!(volume.replicas.iter().all(|it| !dead.contains(&it.node.as_str())), "{volume:?}");
+    }
+    let mut disk = reconnect(&cluster, "disk");
+    kill(&cluster, &[lone]);
+    cluster.forget_boot(lone);
+    cluster.revive(lone);
+    assert_eq!(disk.read(0, 4096).unwrap()[0], 1);
 }

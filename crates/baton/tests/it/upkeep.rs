@@ -377,3 +377,24 @@ fn a_volume_that_cannot_be_healed_is_reported_and_holds_up_no_balancing() {
     let reason = shown.reason.unwrap();
     assert!(reason.contains("n4 is away") && reason.contains("Bring it back"), "{reason}");
 }
+
+/// W107. The grace time is ten minutes.
+#[test]
+fn a_revoked_nodes_replicas_are_rebuilt_at_once_and_nobody_is_told_to_start_it() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    assert!(create(&cluster, 8).iter().any(|volume| nodes_of(volume).contains("n1")));
+    cluster.process("n1").kill().unwrap();
+    cluster.baton("cert revoke node n1").ok();
+    let is_rebuilt =
+        |it: &Volume| it.health == VolumeHealth::Healthy && !nodes_of(it).contains("n1");
+    wait_until("every volume was whole again", || volumes(&cluster).iter().all(is_rebuilt));
+    let of_n1 = || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.into_iter().find(|it| it.message.starts_with("node n1 "))
+    };
+    let problem = of_n1().unwrap();
+    assert!(problem.message.contains("is revoked"), "{problem:?}");
+    assert!(problem.advice.contains("`baton node remove n1`"), "{problem:?}");
+    cluster.baton("node remove n1").ok();
+    wait_until("the warning had ended", || of_n1().is_none());
+}

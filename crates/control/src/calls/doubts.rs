@@ -12,20 +12,17 @@ use super::status::{LISTED_MAX, critical, list, or_else};
 use crate::catalog::rows::{RosterVersion, VolumeName};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
-use crate::members::{Machine, Sighting};
+use crate::members::{Machine, Sighting, Tally};
 
 const RISK: &str = "If one of those disks lost its last writes in the reboot, as a drive that \
     ignores flushes or a restored backup does, going on loses acknowledged writes, and may let a \
-    former owner write. A disk that lost nothing risks nothing, but only the absent node can tell.";
+    former owner write. A disk that lost nothing risks nothing, but only the third replica could tell.";
 
 impl Controller {
     pub async fn doubts(&self) -> api::Doubts {
-        let (doubtful, roster) = (self.doubtful_shards(), self.fleet.roster());
-        let mut nodes: Vec<_> = doubtful.iter().map(|(it, _)| roster.node_name(*it)).collect();
-        nodes.sort();
-        nodes.dedup();
+        let doubtful = self.doubtful_shards();
         api::Doubts {
-            nodes,
+            nodes: self.node_names(&doubtful),
             boots: doubtful.iter().map(|(_, it)| it.report.boot.to_string()).collect(),
             volumes: self.named(&self.fleet.reports().by_replicas(|report| &report.in_doubt)).await,
             risk: RISK.into(),
@@ -69,13 +66,36 @@ impl Controller {
         Ok(doubts)
     }
 
-    pub(super) async fn doubt_problem(&self) -> Option<Problem> {
-        let api::Doubts { nodes, volumes, .. } = self.doubts().await;
-        let (count, nodes, names) = (volumes.count, list(&nodes), list(&volumes.first));
+    pub(super) async fn doubt_problems(&self) -> Vec<Problem> {
+        let reports = self.fleet.reports();
+        let for_good = reports.by_replicas(|report| &report.in_doubt_for_good.0);
+        let for_now = reports.by_replicas(|report| &report.in_doubt).without(&for_good);
+        let (absent, frozen) = tokio::join!(
+            self.doubt_problem(
+                &for_now,
+                "only an absent node has",
+                "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
+                 write-off of a drive that is dead,",
+            ),
+            self.doubt_problem(
+                &for_good,
+                "the third replica had, before it was frozen as a remnant or erased",
+                "No node's return will end this. `baton volume copies` lists any remnant, which keeps \
+                 those writes.",
+            ),
+        );
+        absent.into_iter().chain(frozen).collect()
+    }
+
+    async fn doubt_problem(&self, doubted: &Tally, cause: &str, advice: &str) -> Option<Problem> {
+        let volumes = self.named(doubted).await;
+        let (count, nodes, names) =
+            (volumes.count, list(&self.node_names(&self.doubtful_shards())), list(&volumes.first));
         if count == 0 {
             return None;
         }
-        let clones = or_else(async { self.clones_of_the_doubted().await.ok()? }, || None).await;
+        let clones =
+            or_else(async { self.clones_of_the_doubted(doubted).await.ok()? }, || None).await;
         let clones = match clones.as_deref() {
             Some([]) => String::new(),
             Some(it) => format!(
@@ -88,19 +108,18 @@ impl Controller {
         Some(critical(
             format!(
                 "{count} volumes wait, with their I/O held, since {nodes} rebooted and may have \
-                     lost writes that only an absent node has: {names}{clones}"
+                 lost writes that {cause}: {names}{clones}"
             ),
-            "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
-                 write-off of a drive that is dead, \
-                 `baton node trust-disks` says what it risks, and lets them go on with their VMs \
-                 attached.",
+            format!(
+                "{advice} `baton node trust-disks` says what it risks, and lets them go on with \
+                 their VMs attached."
+            ),
         ))
     }
 
     /// The names of the volumes that fill from one that waits, or from a clone of it that does.
     /// `None` if too many wait to ask about each.
-    async fn clones_of_the_doubted(&self) -> Result<Option<Vec<String>>> {
-        let doubted = self.fleet.reports().by_replicas(|report| &report.in_doubt);
+    async fn clones_of_the_doubted(&self, doubted: &Tally) -> Result<Option<Vec<String>>> {
         if doubted.count() > LISTED_MAX as u64 {
             return Ok(None);
         }
@@ -119,6 +138,11 @@ impl Controller {
         }
         names.sort();
         Ok(Some(names))
+    }
+
+    fn node_names(&self, shards: &[(ShardId, Sighting)]) -> Vec<String> {
+        let roster = self.fleet.roster();
+        Vec::from_iter(BTreeSet::from_iter(shards.iter().map(|(it, _)| roster.node_name(*it))))
     }
 
     fn doubtful_shards(&self) -> Vec<(ShardId, Sighting)> {

@@ -64,7 +64,7 @@ impl Controller {
             or_else(async { self.migrations_under_way().await.ok() }, || None),
             or_else(async { self.rebuild_left_s().await.ok()? }, || None),
             or_else(self.catalog_problem(), || None),
-            self.doubt_problem(),
+            self.doubt_problems(),
             self.last_copy_problems(&reports),
         );
         let (((stranded, remedies), degraded), unavailable, unreadable, set_aside, waits) = volumes;
@@ -238,7 +238,8 @@ impl Controller {
     fn volume_problems(&self, status: &api::Status, reports: &Reports) -> Vec<Problem> {
         let api::Status { unavailable, unreadable, set_aside, degraded, .. } = status;
         let mut problems = Vec::new();
-        if unavailable.count > 0 {
+        // Those that wait for a frozen replica have no node to bring back, and a problem of their own.
+        if unavailable.count > reports.by_replicas(|report| &report.in_doubt_for_good.0).count() {
             let (count, names) = (unavailable.count, list(&unavailable.first));
             problems.push(critical(
                 format!("{count} volumes have no majority, and their I/O is held: {names}"),
@@ -266,9 +267,16 @@ impl Controller {
         }
         if degraded.count > status.stranded.count {
             let (count, names) = (degraded.count, list(&degraded.first));
+            let roster = self.fleet.roster();
+            let outlook = match roster.nodes_in_use().any(|node| roster.is_revoked(node)) {
+                true => {
+                    "A revoked node's are rebuilt elsewhere, and any other catches up once its node is up."
+                }
+                false => "They catch up by themselves once their nodes are up.",
+            };
             problems.push(warning(
                 format!("{count} volumes have a replica that is not current: {names}"),
-                "They catch up by themselves once their nodes are up. Restart no other node until then.",
+                format!("{outlook} Restart no other node until then."),
             ));
         }
         let quarantined = reports.by_replicas(|report| &report.quarantined).count();
@@ -358,13 +366,22 @@ impl Controller {
     }
 
     fn absence(&self, node: &Node) -> Problem {
+        let name = &node.name;
+        if self.fleet.roster().is_revoked(node) {
+            return warning(
+                format!("node {name} in rack {} is revoked, and can't return", node.rack),
+                format!(
+                    "Its replicas are rebuilt at once, as far as other nodes can take them. \
+                     `baton node remove {name}` waits for that, and ends this warning."
+                ),
+            );
+        }
         let away_s = node
             .running_shards()
             .filter_map(|s| self.fleet.away_for(s))
             .max()
             .unwrap_or_default()
             .as_secs();
-        let name = &node.name;
         // A shard says nothing until it has made a commit. One that has frozen or lost power since
         // it spoke is still linked, for as long as its connection seems open.
         let is_starting = away_s >= START_S

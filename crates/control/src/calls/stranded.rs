@@ -16,10 +16,12 @@ impl Controller {
     pub(super) fn remedy(&self, description: &Description) -> Option<String> {
         let Stranded { shard, is_full, taken_racks } =
             self.fleet.recent_cluster(self.upkeep.policy()).stranded(description)?;
-        let node = self.fleet.roster().node_name(shard);
+        let roster = self.fleet.roster();
+        let node = roster.node_name(shard);
         let (state, remedy) = match is_full {
-            true => ("full", "Delete or trim volumes on it"),
-            false => ("away", "Bring it back"),
+            true => ("full", "Delete or trim volumes on it, or add"),
+            false if roster.is_expelled(shard.node) => ("gone for good", "Add"),
+            false => ("away", "Bring it back, or add"),
         };
         let place = match taken_racks.as_slice() {
             [] => String::new(),
@@ -28,7 +30,7 @@ impl Controller {
         };
         Some(format!(
             "{node} is {state}, and no other node can take its replica. \
-             {remedy}, or add a node or free space{place}."
+             {remedy} a node or free space{place}."
         ))
     }
 

@@ -294,6 +294,7 @@ impl Inner {
         let (id, indexes) = (node.id(), 0..node.shard_count);
         let mode = match node.mode {
             NodeMode::Removing | NodeMode::Removed => Mode::Removing,
+            _ if self.roster.is_revoked(node) => Mode::Removing,
             _ if !indexes.clone().all(|index| node.shards.contains_key(&index)) => Mode::Joining,
             NodeMode::Draining => Mode::Draining,
             NodeMode::Active => Mode::Active,

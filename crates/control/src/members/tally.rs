@@ -33,6 +33,10 @@ impl Tally {
     pub fn listed(&self) -> &BTreeSet<VolumeId> {
         &self.listed
     }
+
+    pub fn without(self, other: &Self) -> Self {
+        Self { listed: &self.listed - &other.listed, ..self }
+    }
 }
 
 impl Reports {

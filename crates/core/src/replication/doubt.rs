@@ -13,6 +13,9 @@
 //!
 //! Answers only ever hold a replica back, so one from a member that is in doubt itself, or whose
 //! disk is known to be old, is as welcome as any. `journal/bug-L1-old-disks.md` has the argument.
+//!
+//! For a member that a salvage has frozen, its shard repeats its final answer. Nobody can catch up
+//! with that one, so if its log is the longest, only an operator's word ends the doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -172,9 +175,7 @@ impl Doubt {
     pub fn holds_up_volume(&self, cx: &Context, group: &Group) -> bool {
         let own = group.remembered(cx);
         let survey = self.survey(&own);
-        let is_here = |it: &Member| {
-            it.id == group.me || (cx.peers.reach(it).is_some() && self.has_answered(it))
-        };
+        let is_here = |it: &Member| self.is_here(cx, group, it);
         let is_sure = |it: &Member| {
             is_here(it) && self.copy_of_voter(it).is_some_and(|copy| !copy.is_in_doubt)
         };
@@ -186,9 +187,17 @@ impl Doubt {
             && (!self.is_informed() || !survey.members.iter().all(is_here))
     }
 
-    /// Takes an operator's word that the members who are away know of nothing more.
+    /// Whether the members that it waits for have all been frozen or erased, and so will never return.
+    pub fn waits_for_good(&self, cx: &Context, group: &Group) -> bool {
+        let own = group.remembered(cx);
+        let members = self.survey(&own).members;
+        members.iter().any(|it| self.has_ended(it))
+            && members.iter().all(|it| self.has_ended(it) || self.is_here(cx, group, it))
+    }
+
+    /// Takes an operator's word that the members who are away or frozen know of nothing more.
     pub fn waive(&mut self, cx: &mut Context, group: &mut Group) {
-        self.answers.retain(|&shard, _| cx.peers.touch(shard) > Touch::Lost);
+        self.answers.retain(|&shard, it| cx.peers.touch(shard) > Touch::Lost && !is_final(it));
         let own = group.remembered(cx);
         if !self.is_informed() {
             // If an epoch were used twice, nothing would tell the two histories apart.
@@ -258,10 +267,31 @@ impl Doubt {
         })
     }
 
+    fn is_here(&self, cx: &Context, group: &Group, member: &Member) -> bool {
+        let is_in_reach = cx.peers.reach(member).is_some();
+        member.id == group.me
+            || (is_in_reach && self.has_answered(member) && !self.has_ended(member))
+    }
+
+    fn has_ended(&self, member: &Member) -> bool {
+        self.answers.get(&member.shard).is_some_and(|answer| shows_end_of(answer, member))
+    }
+
     fn copy_of_voter(&self, member: &Member) -> Option<&Remembered> {
         let copy = self.answers.get(&member.shard)?.copy.as_ref()?;
         (member.is_voter() && copy.id == member.id).then_some(copy)
     }
+}
+
+/// Whether the member has been frozen or erased, on a disk that is still there.
+fn shows_end_of(answer: &Recalled, member: &Member) -> bool {
+    answer.disk == member.disk && answer.tombstone >= member.id
+}
+
+/// Whether it was given for a member that is frozen.
+fn is_final(answer: &Recalled) -> bool {
+    let Some(copy) = &answer.copy else { return false };
+    copy.members.iter().any(|it| it.id == copy.id && shows_end_of(answer, it))
 }
 
 impl Group {
@@ -283,6 +313,9 @@ pub fn answer_without_replica(cx: &mut Context, sender: ShardId, asked: &Envelop
     let &Envelope { volume, from, epoch, .. } = asked;
     let copy = cx.store.state(volume);
     let copy = copy.map(|state| remembered(state, cx.store.vote(volume), std::iter::empty()));
+    // A later member that has come and gone here knew more than the frozen one.
+    let frozen = cx.identity.final_answer(volume).filter(|it| it.id == cx.store.tombstone(volume));
+    let copy = copy.or_else(|| frozen.cloned());
     let body = answer(cx, volume, recall, copy);
     cx.send_envelope(sender, Envelope { volume, from, to: from, epoch, body });
 }

@@ -21,7 +21,7 @@ mod source;
 mod target;
 
 use baton_proto::admin::{Busy, Report, Served, Takeover};
-use baton_proto::peer::{Appended, Body, Envelope, PeerMessage};
+use baton_proto::peer::{Appended, Body, Envelope, PeerMessage, Remembered};
 use baton_proto::{
     Blocks, DiskId, Extent, Index, Payload, ReplicaId, Request, ShardId, Stamp, Time, VolumeId,
 };
@@ -269,6 +269,13 @@ impl Replica {
         self.doubt.as_ref().is_some_and(|doubt| doubt.holds_up_volume(cx, &self.group))
     }
 
+    /// What it would tell a replica in doubt from now on, if it never took another step. There is
+    /// nothing if it may have forgotten something itself.
+    pub fn final_answer(&self, cx: &Context) -> Option<Remembered> {
+        let answer = Remembered { leads: false, ..self.group.remembered(cx) };
+        (!answer.is_in_doubt && !self.halted).then_some(answer)
+    }
+
     /// On an operator's word, it goes on without the members that are away.
     pub fn waive_doubt(&mut self, cx: &mut Context) {
         tracing::warn!(volume = %self.group.volume, "going on without the members that are away");
@@ -436,6 +443,9 @@ impl Replica {
         let waits = self.waits_in_doubt(cx);
         if std::mem::replace(&mut self.waited_in_doubt, waits) && waits {
             report.in_doubt.add(self.group.volume);
+            if self.doubt.as_ref().is_some_and(|it| it.waits_for_good(cx, &self.group)) {
+                report.in_doubt_for_good.0.add(self.group.volume);
+            }
         }
         let group = &mut self.group;
         if is_leaderless && was_leaderless {

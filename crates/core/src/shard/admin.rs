@@ -143,6 +143,7 @@ impl<S: Store + 'static> Shard<S> {
             None => ReplicaId(REPLICAS as u64),
         };
         store.remove(volume, up_to);
+        self.cx.identity.forget_final_answer(volume);
         self.cx.identity.end_doubt(volume);
     }
 }

@@ -120,7 +120,11 @@ impl<S: Store + 'static> Shard<S> {
             return Err(CommandError::NoReplica);
         }
         tracing::warn!(%volume, %copy, "freezing this copy as a remnant, to be salvaged");
+        let answer = self.replicas.get(&volume).and_then(|it| it.final_answer(&self.cx));
         self.freeze(volume);
+        if let Some(answer) = answer {
+            self.cx.identity.keep_final_answer(&mut self.cx.store, volume, answer);
+        }
         Ok(())
     }
 
@@ -199,6 +203,9 @@ impl<S: Store + 'static> Shard<S> {
         self.peeks.forget(slot);
         self.cx.store.remove(slot, ReplicaId::default());
         self.remnants.free_slot(slot);
+        if self.remnants.of(slot.volume()).next().is_none() {
+            self.cx.identity.forget_final_answer(slot.volume());
+        }
     }
 
     fn slot_of(&self, volume: VolumeId, copy: ReplicaId) -> Option<VolumeId> {

@@ -138,7 +138,7 @@ impl World {
         let has_all = |(_, it): &Found| it.flawed_extents == 0 && it.last >= needed;
         let is_kept = self.copies_of(volume).iter().any(has_all);
         require!(SafeSalvage, is_kept, "the last good copy of {volume} was erased");
-        // The frozen member will never say what a disk that has rebooted may have forgotten.
+        // The frozen member may have the longest log, or have been in doubt itself.
         if !self.waiting_in_doubt().is_empty() {
             self.trust_disks();
         }
