@@ -70,5 +70,7 @@ write waits for a controller, and that only the destination remembers a hold.
   A yield that outlives a write fails 2 of those, and quiet that counts from libvirt's answer 1. Skipping the release fails none, and has only its own tests.
 - We first inferred a finish unless the source said that the guest had stayed. A tester paused its agent for 2.5 s, and slowed its libvirt by 1.2 s: each lost an acknowledged write (L63). Silence and
   ignorance now refuse. The price is an operator's `finish` if a source dies in mid-move after it has written, or forgets a guest before it has yielded.
+- That fix remembered libvirt only in memory, so an agent that restarted while the socket was missing said that it had no hypervisor (L65). A file now records any sign: a socket, an error
+  other than its absence, or the folder of the guests' state. Being installed is no sign, since a host may have the package and run QEMU by hand. A libvirt at an address that the agent never tries stays unseen.
 - The agent asked libvirt only about the lead's generation. If the guest had unplugged that disk, a good move stayed held (T34). It now asks about all of them.
 - After a rebuild, the catalog showed a hold of version 18 as none, though the agent kept it (W100). The rebuild now takes it from the destination's exports.

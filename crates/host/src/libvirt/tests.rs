@@ -54,11 +54,20 @@ impl Daemon {
     }
 }
 
+/// As an agent does when it starts.
+fn watch(folder: &std::path::Path) -> Libvirt<()> {
+    let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
+    let sockets = Sockets::prepare(folder, "c", None).unwrap();
+    sockets.bind(GENERATION).unwrap();
+    let presence = Presence::recall(folder.join("seen"));
+    Libvirt::start(vec![address], presence, sockets, Gauge::default(), || {}).unwrap()
+}
+
 struct Scene {
     libvirt: Libvirt<()>,
     daemon: Arc<Mutex<Daemon>>,
     written_at: Time,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 impl Scene {
@@ -71,10 +80,8 @@ impl Scene {
     fn with_disk(disk: impl Fn(&Sockets) -> String) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let sockets = Sockets::prepare(folder.path(), "c", None).unwrap();
-        sockets.bind(GENERATION).unwrap();
         std::fs::create_dir(sockets.links()).unwrap();
-        let address = Address { socket: folder.path().join("libvirt"), name: "qemu:///system" };
-        let listener = UnixListener::bind(&address.socket).unwrap();
+        let listener = UnixListener::bind(folder.path().join("libvirt")).unwrap();
         let daemon = Daemon { state: Some(RUNNING), disk: disk(&sockets), ..Daemon::default() };
         let daemon = Arc::new(Mutex::new(daemon));
         let shared = daemon.clone();
@@ -90,8 +97,8 @@ impl Scene {
                 }
             }
         });
-        let libvirt = Libvirt::start(vec![address], sockets, Gauge::default(), || {}).unwrap();
-        let mut scene = Self { libvirt, daemon, written_at: Time(0), _folder: folder };
+        let libvirt = watch(folder.path());
+        let mut scene = Self { libvirt, daemon, written_at: Time(0), folder };
         assert_ne!(scene.ask(), Whereabouts::Left);
         scene
     }
@@ -173,6 +180,22 @@ fn events_from_before_a_break_in_the_connection_are_forgotten() {
     scene.migrate();
     scene.daemon.lock().unwrap().client.take().unwrap().shutdown(std::net::Shutdown::Both).unwrap();
     assert_eq!([scene.ask(), scene.ask()], [Whereabouts::Unknown; 2]);
+}
+
+#[test]
+fn an_agent_that_starts_while_libvirt_has_no_socket_does_not_deny_that_there_is_one() {
+    let mut scene = Scene::start();
+    let folder = scene.folder.path().to_owned();
+    let mut ask_afresh = || {
+        scene.libvirt = watch(&folder);
+        scene.ask()
+    };
+    std::fs::remove_file(folder.join("libvirt")).unwrap();
+    assert_eq!(ask_afresh(), Whereabouts::Unknown);
+    std::fs::remove_file(folder.join("seen")).unwrap();
+    assert_eq!(ask_afresh(), Whereabouts::NoHypervisor);
+    std::fs::create_dir(folder.join("qemu")).unwrap();
+    assert_eq!(ask_afresh(), Whereabouts::Unknown);
 }
 
 #[test]

@@ -102,5 +102,10 @@ fn the_end_of_a_guest_that_never_left_finishes_no_migration() {
     scene.cluster.process("h1").kill().unwrap();
     scene.cluster.revive("h1");
     baton("attachment disconnect plugged old").failed(4, "has not migrated");
+    // Nor if the agent starts while libvirt has no socket.
+    scene.cluster.process("h1").kill().unwrap();
+    fs::remove_file(scene.runtime.path().join("libvirt")).unwrap();
+    scene.cluster.revive("h1");
+    baton("attachment disconnect plugged old").failed(4, "has not migrated");
     assert_eq!(scene.cluster.api.volume("plugged").owner.as_deref(), Some("h1"));
 }
