@@ -62,6 +62,7 @@ impl Trio {
                 volume,
                 state: Box::new(State::new(1024, founders)),
                 unfilled: Default::default(),
+                footprint_bytes: Default::default(),
             };
             trio.send(CONTROL, to, Message::Admin(AdminMessage::Command { tag: 0, command }));
         }

@@ -466,8 +466,13 @@ pub enum Command {
     /// To a shard: create its replica of a new volume. Every copy of this command must carry the
     /// same state, so the catalog remembers the volume's first members, its founders. It is enough
     /// for two of them to obey, since either can then set up the third. A clone has yet
-    /// to be filled with the extents of its origin that hold data.
-    Create { volume: VolumeId, state: Box<State>, unfilled: Extents },
+    /// to be filled with the extents of its origin that hold data, and will then take `footprint_bytes`.
+    Create {
+        volume: VolumeId,
+        state: Box<State>,
+        unfilled: Extents,
+        footprint_bytes: crate::Since<19, Option<u64>>,
+    },
     /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.

@@ -280,6 +280,33 @@ fn a_node_remembers_through_a_restart_how_much_a_sparse_clone_needs() {
 }
 
 #[test]
+fn a_node_that_is_paused_while_sparse_clones_are_made_reserves_only_what_they_need() {
+    let cluster = TestCluster::with(shape(3));
+    let mut image = disk(&cluster, "image", GIB);
+    (0..GIB / 2).step_by(MIB as usize).for_each(|at| image.write(at, &[1; BLOCK]).unwrap());
+    cluster.api.snapshot("base", &["image"]);
+    // Each takes 34 MiB, so this node will refuse most of the reservations, too late to be heard.
+    cluster.process("n1").kill().unwrap();
+    configure(cluster.process("n1"), |config| config.capacity = Some(150 * MIB));
+    cluster.revive("n1");
+    let n1 = || cluster.api.get("nodes/n1").ok::<Node>();
+    wait_until("it had reported", || n1().capacity_bytes <= 150 * MIB);
+    delay_disk(&cluster, "n1", 100);
+    cluster.process("n1").pause().unwrap();
+    thread::scope(|scope| {
+        for name in ["a", "b", "c", "d", "e"] {
+            scope.spawn(|| try_to_clone(&cluster.api, name).ok::<Volume>());
+        }
+    });
+    cluster.process("n1").resume().unwrap();
+    wait_until("it counted them all", || {
+        let Node { used_bytes, reserved_bytes, .. } = n1();
+        assert!(reserved_bytes <= 5 * 35 * MIB, "{} MiB are reserved", reserved_bytes / MIB);
+        used_bytes + reserved_bytes >= 6 * 32 * MIB
+    });
+}
+
+#[test]
 fn reverts_that_race_get_only_the_room_that_there_is() {
     let cluster = TestCluster::with(shape(3));
     let (api, names) = (&cluster.api, ["a", "b", "c"]);

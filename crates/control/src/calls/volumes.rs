@@ -152,7 +152,12 @@ impl Controller {
             self.salvages().place(&mut transaction, &mut volume).await?;
         }
         let founders = volume.founders.take().expect("it has yet to be founded");
-        let answers = self.create_replicas(&volume, founders, unfilled).await;
+        // A node may have missed its reservation. A remnant has no target to ask.
+        let bytes = match volume.source.as_ref().filter(|it| it.placement.remnant().is_none()) {
+            Some(source) => Some(self.snapshots().clones().size(source).await?),
+            None => None,
+        };
+        let answers = self.create_replicas(&volume, founders, unfilled, bytes).await;
         if answers.iter().filter(|&answer| *answer == Some(Err(CommandError::WrongDisk))).count()
             > 1
         {
@@ -185,6 +190,7 @@ impl Controller {
         volume: &Volume,
         founders: [(ShardId, RackId, DiskId); REPLICAS],
         unfilled: Extents,
+        bytes: Option<u64>,
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
         state.labels.volume = volume.label(0);
@@ -208,7 +214,8 @@ impl Controller {
         }
         let create = async |shard| {
             let (state, unfilled) = (Box::new(state.clone()), unfilled.clone());
-            let command = Command::Create { volume: volume.id, state, unfilled };
+            let footprint_bytes = baton_proto::Since(bytes);
+            let command = Command::Create { volume: volume.id, state, unfilled, footprint_bytes };
             let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
             answer.map(|result| result.map(drop))
         };

@@ -44,8 +44,8 @@ impl<S: Store + 'static> Shard<S> {
             {
                 return Err(CommandError::NoReplica);
             }
-            Command::Create { volume, state, unfilled } => {
-                self.create(volume, *state, &unfilled.0)?
+            Command::Create { volume, state, unfilled, footprint_bytes } => {
+                self.create(volume, *state, &unfilled.0, footprint_bytes.0)?
             }
             Command::TrustDisk { boot } if boot != self.cx.identity.boot => {
                 return Err(CommandError::Late);
@@ -119,6 +119,7 @@ impl<S: Store + 'static> Shard<S> {
         volume: VolumeId,
         state: State,
         unfilled: &RoaringBitmap,
+        footprint_bytes: Option<u64>,
     ) -> Result<(), CommandError> {
         let cx = self.cx();
         let me = state.members.iter().find(|member| cx.is_home_of(member));
@@ -129,6 +130,7 @@ impl<S: Store + 'static> Shard<S> {
         if cx.store.state(volume).is_none() {
             cx.identity.doubt_newcomer(&mut cx.store, volume, state.founding_run(me));
             cx.store.install(volume, Vote { me, ..Vote::default() }, state, unfilled);
+            footprint_bytes.inspect(|&bytes| cx.store.expect_size(volume, bytes));
             self.load(volume);
         }
         Ok(())

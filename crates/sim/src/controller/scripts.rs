@@ -45,6 +45,7 @@ impl Script {
                     volume: id,
                     state: Box::new(state.clone()),
                     unfilled: unfilled.clone(),
+                    footprint_bytes: Default::default(),
                 };
                 if !self.call_briefly(Call::Tell(Party::Shard(shard), create)).await {
                     silent.push(shard);

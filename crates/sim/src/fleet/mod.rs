@@ -160,7 +160,12 @@ impl Fleet {
             let state = Box::new(state.clone());
             self.command(
                 shard.node.0 as Pid,
-                Command::Create { volume, state, unfilled: Default::default() },
+                Command::Create {
+                    volume,
+                    state,
+                    unfilled: Default::default(),
+                    footprint_bytes: Default::default(),
+                },
             );
         }
         self.targets.insert(volume, Vec::new());
