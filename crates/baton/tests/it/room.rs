@@ -307,6 +307,29 @@ fn a_node_that_is_paused_while_sparse_clones_are_made_reserves_only_what_they_ne
 }
 
 #[test]
+fn a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs() {
+    baton_known_bug::known_bug!("W110" may fail with "MiB are reserved");
+    let cluster = TestCluster::with(shape(3));
+    let mut disk = disk(&cluster, "v", GIB);
+    for day in ["monday", "tuesday"] {
+        (0..128).for_each(|at| disk.write(at * MIB, &[1; BLOCK]).unwrap());
+        cluster.api.snapshot(day, &["v"]);
+    }
+    assert_eq!(cluster.api.delete("attachments/v").status, 204);
+    cluster.process("n1").kill().unwrap();
+    // The others must still be filling when it returns.
+    ["n2", "n3"].into_iter().for_each(|node| delay_disk(&cluster, node, 100));
+    cluster.api.post("volumes/v/revert", json!({ "snapshot": "monday" })).ok::<Volume>();
+    cluster.revive("n1");
+    delay_disk(&cluster, "n1", 100);
+    wait_until("it counted the revert", || {
+        let Node { used_bytes, reserved_bytes, .. } = cluster.api.get("nodes/n1").ok();
+        assert!(reserved_bytes <= 26 * MIB, "{} MiB are reserved", reserved_bytes / MIB);
+        used_bytes + reserved_bytes >= 24 * MIB
+    });
+}
+
+#[test]
 fn reverts_that_race_get_only_the_room_that_there_is() {
     let cluster = TestCluster::with(shape(3));
     let (api, names) = (&cluster.api, ["a", "b", "c"]);
