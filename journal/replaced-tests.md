@@ -1012,23 +1012,24 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `an_owner_whose_replicas_have_all_moved_to_nodes_that_it_never_heard_of_needs_no_controller` | It kept replicas off the one node that the host knew by removing that. A removed node is now expelled, and nobody talks to it. | It drains that node instead, and checks that the replicas ended on the newcomers alone. | |
+| `an_owner_whose_replicas_have_all_moved_to_nodes_that_it_never_heard_of_needs_no_controller` | It kept replicas off the one node that the host knew by removing that. A removed node is now expelled, and nobody talks to it. | It drains that node instead, and checks that the replicas ended on the newcomers alone. | Model-reviewed: as strict. |
+
 ## The account of room
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_clone_that_does_not_fit_is_read_all_the_same`, `a_clone_that_does_not_fit_is_read_after_each_of_its_nodes_has_been_away`, `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` | They needed a clone that does not fit to be accepted, which is H75. | The clones are made while the nodes are larger, and the nodes then restart at the old size. Fills no longer fill a node, so in the third a guest does. The requests and checks are the same. | Not yet reviewed. |
-| `a_full_volume_takes_trims_that_cover_only_part_of_a_block` | The write that it expects to be refused lay in a unit that had data, and now succeeds. | It writes as much to the next unit. | Not yet reviewed. |
-| `one_full_disk_stops_nothing_and_two_give_a_clear_error` | It expected a refusal from a load that may only overwrite. | It adds one write to a new place, within the same 4 s. | Not yet reviewed. |
-| The planner's model of a cluster | It demanded that every new placement be on a node that is up and active. A copy that gives way goes back to the lost or leaving one. | It allows just that: a starved copy's return to a member that still votes. Its new replicas also stop at the headroom. | Not yet reviewed. |
-| `a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again`, `a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing` | They demanded that a write behind a refused one fail too, which is H77. | `…_and_those_behind_it_are_tried_again` and `…_lands_on_top_of_it` have the same steps, and demand that it land, in order. The refused one must still leave nothing. | Not yet reviewed. |
-| `a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_meanwhile` | It demanded some reserved bytes. A lost unit whose page is left counts as used, so there may be none. | It demands only the sum. The clone must still get 507, and the refill must end. | Not yet reviewed. |
-| `what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage` | Its full node had to lack an overwrite, which it now fetches in place. | One more snapshot before the revert makes that write need room. The rest is unchanged. | Not yet reviewed. |
-| The simulator's drill of tight room | It blamed copies for a node that became full because a dead drive was written off meanwhile (seeds 91, 711476). | The drill ends at a write-off. The checks of every run's end still follow. | Not yet reviewed. |
+| `a_clone_that_does_not_fit_is_read_all_the_same`, `a_clone_that_does_not_fit_is_read_after_each_of_its_nodes_has_been_away`, `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` | They needed a clone that does not fit to be accepted, which is H75. | The clones are made while the nodes are larger, and the nodes then restart at the old size. Fills no longer fill a node, so in the third a guest does. The requests and checks are the same. | Model-reviewed: as strict. |
+| `a_full_volume_takes_trims_that_cover_only_part_of_a_block` | The write that it expects to be refused lay in a unit that had data, and now succeeds. | It writes as much to the next unit. | Model-reviewed: as strict. |
+| `one_full_disk_stops_nothing_and_two_give_a_clear_error` | It expected a refusal from a load that may only overwrite. | It adds one write to a new place, within the same 4 s. | Model-reviewed: as strict. |
+| The planner's model of a cluster | It demanded that every new placement be on a node that is up and active. A copy that gives way goes back to the lost or leaving one. | It allows just that: a starved copy's return to a member that still votes. Its new replicas also stop at the headroom. | Model-reviewed: the exception is as narrow as it says. |
+| `a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again`, `a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing` | They demanded that a write behind a refused one fail too, which is H77. | `…_and_those_behind_it_are_tried_again` and `…_lands_on_top_of_it` have the same steps, and demand that it land, in order. The refused one must still leave nothing. | Model-reviewed: as strict. The order and every sector are still checked. |
+| `a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_meanwhile` | It demanded some reserved bytes. A lost unit whose page is left counts as used, so there may be none. | It demands only the sum. The clone must still get 507, and the refill must end. | Model-reviewed: as strict. Only its set-up is looser. |
+| `what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage` | Its full node had to lack an overwrite, which it now fetches in place. | One more snapshot before the revert makes that write need room. The rest is unchanged. | Model-reviewed: as strict. It still waits until the node lacks the write. |
+| The simulator's drill of tight room | It blamed copies for a node that became full because a dead drive was written off meanwhile (seeds 91, 711476). | The drill ends at a write-off. The checks of every run's end still follow. | Model-reviewed: sound, though such a run judges no node's room from then on. |
+| `rack-lost-when-full.toml` (not listed before) | Nothing: [its entry](room.md) says that it passed. | Capacity and working sets are doubled, and the load is the same. | Model-reviewed: **easier,** since guests have twice the room to grow in. That entry records this size only at half its load. |
 
 ## H65's seeds
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | Each ran one random seed. New acts re-rolled 1800007851, which no longer meets H65, though that is still open. | Each is a scenario that stages its seed's faults. The node must go on or report its doubt within 10 s, and go on within 10 s of the operator's word. The same story without a reboot passes. | |
-| `an_owner_whose_replicas_have_all_moved_to_nodes_that_it_never_heard_of_needs_no_controller` | It kept replicas off the one node that the host knew by removing that. A removed node is now expelled, and nobody talks to it. | It drains that node instead, and checks that the replicas ended on the newcomers alone. | Model-reviewed: as strict. |
+| `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | Each ran one random seed. New acts re-rolled 1800007851, which no longer meets H65, though that is still open. | Each is a scenario that stages its seed's faults. The node must go on or report its doubt within 10 s, and go on within 10 s of the operator's word. The same story without a reboot passes. | Model-reviewed: stricter. No new act can re-roll them. |
