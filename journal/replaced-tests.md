@@ -958,7 +958,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | `a_leftover_that_is_its_volumes_last_copy_is_not_written_off`<br>`a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_backup` | They undrained a removed node. | The leftover comes from a repair after the grace time. In the second, the node joins anew. | Model-reviewed: as strict, but for the intended break. |
 | `a_last_copy_is_not_written_off_on_a_node_that_missed_a_rebuild_and_has_been_up_since`<br>`…and_has_no_drive_mounted`<br>`…that_was_removed_before_a_rebuild` | No node can miss a rebuild, and a removed one can't ask for a write-off. | `…that_has_shown_it_to_a_rebuild`, and `a_rebuild_waits_for_a_drive_that_may_hide_a_last_copy`. The third demands that the node stay unready. | Model-reviewed: as strict, but for the intended break. |
 | Fifteen tests of `plan::rebuild` | They were of blind spots, votes on the roster, ranks by use, and salvages that no copy showed. | Eleven tests of attendance, standing and names. The roster has its own. | Model-reviewed: those of tombstones, names and lost volumes have successors. That a revoked node is not believed has no unit test where no node has a roster. |
-| `no_other_disk_stands_in_for_a_migrations_missing_lead` | It demanded that the migration be forgotten, which is W102. No lead can be out of a whole rebuild's sight. | `a_migration_goes_on_without_a_lead_that_no_node_has` has the same logs, and demands that it be open. | |
+| `no_other_disk_stands_in_for_a_migrations_missing_lead` | It demanded that the migration be forgotten, which is W102. No lead can be out of a whole rebuild's sight. | `a_migration_goes_on_without_a_lead_that_no_node_has` has the same logs, and demands that it be open. | Model-reviewed. The input is the same, and the new demand names both hosts. The old one was right only while a rebuild could miss a volume. |
 
 ## Held writes, at the host
 
