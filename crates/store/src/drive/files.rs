@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use baton_proto::planted::Bug;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::{Errno, retry_on_intr};
 
 use super::{DEVICE_BYTES_MAX, Device, Operation, Provisioning};
 use crate::layout::Geometry;
@@ -164,41 +165,59 @@ impl FileDevice {
         (&part.file, offset)
     }
 
-    /// Judges a read or write that has moved this many bytes. Past a file's end lie zeros.
-    pub(super) fn finish(
+    /// Judges the kernel's answer to one try at a read or write. `None` says nothing against the
+    /// drive: the try was put off, interrupted or done in part, and [`Device::run`] must do it again.
+    pub(super) fn judge(
         &self,
-        operation: &mut Operation,
-        moved: io::Result<usize>,
-    ) -> io::Result<()> {
-        match operation {
-            Operation::Read { offset, buffer } => {
-                let (moved, (file, offset)) = (moved?, self.locate(*offset));
-                // The file may have grown since, but not over blocks that anyone was reading.
-                let is_short = || {
-                    Ok::<_, io::Error>(
-                        self.0.size_bytes.is_some()
-                            || (moved > 0 && offset + (moved as u64) < file.metadata()?.len()),
-                    )
-                };
-                if moved < buffer.len() && is_short()? {
-                    return Err(io::Error::other("a read stopped short"));
-                }
-                buffer[moved..].fill(0);
-                Ok(())
-            }
-            Operation::Write { offset, buffer, durable } => {
-                self.part(*offset).0.changes.fetch_add(u64::from(!*durable), Ordering::SeqCst);
-                let is_whole = moved.as_ref().is_ok_and(|moved| *moved == buffer.len());
-                // A durable write includes a flush.
-                self.0.failed_flushes.fetch_add(u64::from(*durable && !is_whole), Ordering::SeqCst);
-                moved.and(if is_whole {
-                    Ok(())
-                } else {
-                    Err(io::Error::other("a write stopped short"))
-                })
-            }
-            _ => moved.map(drop),
+        operation: &Operation,
+        moved: Result<usize, Errno>,
+    ) -> Option<io::Result<()>> {
+        let Range { start, end } = operation.range();
+        let result = match moved {
+            Ok(moved) if moved as u64 == end - start => Ok(()),
+            Ok(_) | Err(Errno::AGAIN | Errno::INTR | Errno::CANCELED) => return None,
+            Err(error) => Err(error.into()),
+        };
+        if let Operation::Write { durable, .. } = *operation {
+            self.note_write(start, durable, result.is_ok());
         }
+        Some(result)
+    }
+
+    fn note_write(&self, offset: u64, is_durable: bool, is_done: bool) {
+        if !is_durable {
+            self.part(offset).0.changes.fetch_add(1, Ordering::SeqCst);
+        } else if !is_done {
+            // A durable write includes a flush.
+            self.0.failed_flushes.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
+    /// Past the end of a folder's file lie zeros.
+    fn read(&self, offset: u64, mut rest: &mut [u8]) -> io::Result<()> {
+        let (file, mut offset) = self.locate(offset);
+        while !rest.is_empty() {
+            match retry_on_intr(|| rustix::io::pread(file, &mut *rest, offset))? {
+                0 if self.0.size_bytes.is_some() => return Err(ErrorKind::UnexpectedEof.into()),
+                0 => break,
+                moved => (rest, offset) = (&mut rest[moved..], offset + moved as u64),
+            }
+        }
+        rest.fill(0);
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8], is_durable: bool) -> io::Result<()> {
+        let ((file, within), _turn) = (self.locate(offset), self.0.turns.as_ref().map(Mutex::lock));
+        let written = file.write_all_at(data, within);
+        let result = written.and_then(|()| if is_durable { sync(file) } else { Ok(()) });
+        self.note_write(offset, is_durable, result.is_ok());
+        result
+    }
+
+    fn fallocate(&self, flags: FallocateFlags, offset: u64, bytes: u64) -> io::Result<()> {
+        let (file, offset) = self.locate(offset);
+        Ok(retry_on_intr(|| rustix::fs::fallocate(file, flags, offset, bytes))?)
     }
 
     fn part(&self, offset: u64) -> (&Part, u64) {
@@ -239,29 +258,18 @@ impl Device for FileDevice {
         if self.0.faults.is_failing() {
             return Err(rustix::io::Errno::IO.into());
         }
-        let (file, offset) = self.locate(operation.range().start);
-        let moved = match operation {
-            Operation::Read { buffer, .. } => {
-                rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut **buffer, offset))
-                    .map_err(io::Error::from)
+        match operation {
+            Operation::Read { offset, buffer } => self.read(*offset, buffer),
+            Operation::Write { offset, buffer, durable } => self.write(*offset, buffer, *durable),
+            Operation::Flush => self.flush(),
+            Operation::Allocate { offset, bytes } => {
+                self.fallocate(FallocateFlags::empty(), *offset, *bytes)
             }
-            Operation::Write { buffer, durable, .. } => {
-                let _turn = self.0.turns.as_ref().map(Mutex::lock);
-                let written = file.write_all_at(buffer, offset);
-                written
-                    .and_then(|()| if *durable { sync(file) } else { Ok(()) })
-                    .map(|()| buffer.len())
-            }
-            Operation::Flush => return self.flush(),
-            Operation::Allocate { bytes, .. } => {
-                return Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), offset, *bytes)?);
-            }
-            Operation::Discard { bytes, .. } => {
+            Operation::Discard { offset, bytes } => {
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                return Ok(rustix::fs::fallocate(file, flags, offset, *bytes)?);
+                self.fallocate(flags, *offset, *bytes)
             }
-        };
-        self.finish(operation, moved)
+        }
     }
 
     fn flush_all(devices: &[&Self]) -> Vec<io::Result<()>> {

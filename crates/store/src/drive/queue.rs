@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::files::WeakDevice;
-use super::ring::Ring;
+use super::ring::{Answer, Ring};
 use super::workers::Workers;
 use super::{Completion, FileDevice, Operation, Queue, Tag};
 
@@ -34,6 +34,23 @@ struct Lane {
     ring: Option<Ring>,
     workers: Workers,
     under_way: usize,
+}
+
+impl Lane {
+    /// What the ring leaves unfinished goes to a thread, which can wait for whatever was in its way.
+    fn poll(&mut self) -> Option<Completion> {
+        let done = loop {
+            match self.ring.as_mut().and_then(Ring::poll) {
+                Some(Answer::Done(done)) => break done,
+                Some(Answer::Unfinished(tag, device, operation)) => {
+                    self.workers.push(tag, device, operation)
+                }
+                None => break self.workers.poll()?,
+            }
+        };
+        self.under_way -= 1;
+        Some(done)
+    }
 }
 
 impl FileQueue {
@@ -91,12 +108,11 @@ impl Queue for FileQueue {
     }
 
     fn poll(&mut self) -> Option<Completion> {
-        for Lane { ring, workers, under_way, .. } in &mut self.lanes {
-            while let Some(done) = ring.as_mut().and_then(Ring::poll).or_else(|| workers.poll()) {
-                *under_way -= 1;
+        for lane in &mut self.lanes {
+            while let Some(done) = lane.poll() {
                 let Some(delay) = self.delays.remove(&done.tag) else { return Some(done) };
                 let due = Instant::now() + delay;
-                workers.set_alarm(due);
+                lane.workers.set_alarm(due);
                 self.delayed.insert((due, done.tag), done);
             }
         }
@@ -116,5 +132,63 @@ impl AsFd for FileQueue {
 impl AsRawFd for FileQueue {
     fn as_raw_fd(&self) -> RawFd {
         self.signal.as_raw_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+    use crate::drive::{Buffer, Device};
+
+    const BYTES: usize = 16 << 10;
+
+    fn run(queue: &mut FileQueue, device: &FileDevice, operation: Operation) -> Operation {
+        queue.push(0, device, operation);
+        queue.submit();
+        loop {
+            if let Some(done) = queue.poll() {
+                done.result.unwrap();
+                return done.operation;
+            }
+            std::thread::yield_now();
+        }
+    }
+
+    fn write(fill: u8, bytes: usize) -> Operation {
+        let mut buffer = Buffer::zeroed(bytes);
+        buffer.fill(fill);
+        Operation::Write { offset: 0, buffer: buffer.into(), durable: true }
+    }
+
+    fn read(queue: &mut FileQueue, device: &FileDevice) -> Buffer {
+        let mut buffer = Buffer::zeroed(BYTES);
+        buffer.fill(u8::MAX);
+        run(queue, device, Operation::Read { offset: 0, buffer }).into_buffer().unwrap()
+    }
+
+    #[test]
+    fn a_transfer_that_is_put_off_interrupted_or_partial_is_finished_and_fails_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (device, mut queue) =
+            (FileDevice::open(folder.path()).unwrap(), FileQueue::new().unwrap());
+        let answers = [Err(Errno::AGAIN), Err(Errno::INTR), Err(Errno::CANCELED), Ok(4096), Ok(0)];
+        for (answer, fill) in answers.into_iter().zip(1..) {
+            queue.lane(&device).ring.as_mut().unwrap().feigned = Some(answer);
+            run(&mut queue, &device, write(fill, BYTES));
+            assert!(read(&mut queue, &device)[..] == [fill; BYTES], "after {answer:?}");
+        }
+        assert_eq!(device.failed_flushes(), 0);
+    }
+
+    #[test]
+    fn a_read_that_crosses_the_end_of_a_file_ends_in_zeros() {
+        for queue in [FileQueue::new(), FileQueue::with_threads()] {
+            let (folder, mut queue) = (tempfile::tempdir().unwrap(), queue.unwrap());
+            let device = FileDevice::open(folder.path()).unwrap();
+            run(&mut queue, &device, write(1, BYTES / 2));
+            assert!(read(&mut queue, &device)[..] == [[1; BYTES / 2], [0; BYTES / 2]].concat());
+        }
     }
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use baton_proto::planted::Bug;
 use io_uring::{IoUring, opcode, squeue, types};
 use rustc_hash::FxHashMap;
-use rustix::io::ReadWriteFlags;
+use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Completion, FileDevice, Operation, Tag};
 
@@ -34,6 +34,15 @@ pub struct Ring {
     queued: VecDeque<(Tag, FileDevice, Operation)>,
     lent: FxHashMap<Tag, (FileDevice, Operation)>,
     delegated_until: Instant,
+    /// The kernel is given nothing to do, and is taken to have answered this.
+    #[cfg(test)]
+    pub feigned: Option<Result<usize, Errno>>,
+}
+
+pub enum Answer {
+    Done(Completion),
+    /// It has neither failed nor been done whole. A read or a write is safe to repeat.
+    Unfinished(Tag, FileDevice, Operation),
 }
 
 impl Ring {
@@ -54,7 +63,14 @@ impl Ring {
         // Since Linux 5.15.
         let _ = ring.submitter().register_iowq_max_workers(&mut [threads; 2]);
         let (queued, lent) = Default::default();
-        Ok(Self { ring, queued, lent, delegated_until: Instant::now() })
+        Ok(Self {
+            ring,
+            queued,
+            lent,
+            delegated_until: Instant::now(),
+            #[cfg(test)]
+            feigned: None,
+        })
     }
 
     pub fn push(&mut self, tag: Tag, device: FileDevice, operation: Operation) {
@@ -77,15 +93,19 @@ impl Ring {
         Ok(())
     }
 
-    pub fn poll(&mut self) -> Option<Completion> {
+    pub fn poll(&mut self) -> Option<Answer> {
         let entry = self.ring.completion().next()?;
         let tag = entry.user_data();
-        let (device, mut operation) =
+        let (device, operation) =
             self.lent.remove(&tag).expect("the kernel finishes what it was lent");
-        let failure = |_| io::Error::from_raw_os_error(-entry.result());
-        let result =
-            device.finish(&mut operation, usize::try_from(entry.result()).map_err(failure));
-        Some(Completion { tag, operation, result })
+        let moved =
+            usize::try_from(entry.result()).map_err(|_| Errno::from_raw_os_error(-entry.result()));
+        #[cfg(test)]
+        let moved = self.feigned.unwrap_or(moved);
+        Some(match device.judge(&operation, moved) {
+            Some(result) => Answer::Done(Completion { tag, operation, result }),
+            None => Answer::Unfinished(tag, device, operation),
+        })
     }
 
     fn may_lend(&self) -> bool {
@@ -135,6 +155,8 @@ impl Ring {
             }
             _ => unreachable!("those go to the workers"),
         };
+        #[cfg(test)]
+        let entry = if self.feigned.is_some() { opcode::Nop::new().build() } else { entry };
         assert!(!self.lent.contains_key(&tag), "a tag names one operation at a time");
         self.lent.insert(tag, (device, operation));
         // SAFETY: the buffer's bytes are on the heap, where moving the operation leaves them, and
