@@ -6,13 +6,41 @@
 //! it is then of the call's own time. Each later step is tied to it by the call's transaction, or by
 //! an id or a generation.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use baton_api::Meant;
 
 use crate::catalog::rows::{Deed, Volume};
 use crate::failure::{Failure, Result};
-use crate::http::Caller;
+
+/// Tells whether a call's caller is still waiting for the answer.
+#[derive(Clone)]
+pub struct Caller(Arc<dyn Fn() -> bool + Send + Sync>);
+
+tokio::task_local! {
+    static CURRENT: Caller;
+}
+
+impl Caller {
+    pub fn new(is_waiting: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self(Arc::new(is_waiting))
+    }
+
+    /// Runs this caller's change.
+    pub async fn serve<T>(self, change: impl Future<Output = T>) -> T {
+        CURRENT.scope(self, change).await
+    }
+
+    /// Comes just before a change makes something. If its caller has gone, a repeat may have made
+    /// that already, and another call have deleted it.
+    pub fn check_current() -> Result<()> {
+        CURRENT.try_with(Self::check).unwrap_or(Ok(()))
+    }
+
+    pub fn check(&self) -> Result<()> {
+        if self.0() { Ok(()) } else { Err(Failure::HungUp) }
+    }
+}
 
 pub struct Intent {
     named: Meant,

@@ -25,6 +25,8 @@ mod paging;
 mod process;
 mod recovery;
 mod remnants;
+#[cfg(test)]
+mod rig;
 mod room;
 mod snapshots;
 mod tls;

@@ -17,8 +17,7 @@ use crate::catalog::rows::{Volume, Work, event};
 use crate::controller::Controller;
 use crate::controller::repeat;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
-use crate::http::Caller;
-use crate::intent::Intent;
+use crate::intent::{Caller, Intent};
 
 impl Controller {
     pub async fn attach(&self, new: &api::NewAttachment) -> Result<api::Attachment> {

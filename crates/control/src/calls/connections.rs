@@ -38,7 +38,7 @@ use crate::catalog::Transaction;
 use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, Disk, DiskStage, Migration, Volume};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
-use crate::http::Caller;
+use crate::intent::Caller;
 
 /// A migration needs two. The rest is for those that an orchestrator has yet to clear away.
 const CONNECTIONS_PER_VOLUME_MAX: usize = 8;

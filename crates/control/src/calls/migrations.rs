@@ -13,6 +13,10 @@
 //! generations that are over, and its commit to the catalog fails because the migration's row has
 //! changed.
 //!
+//! The reconciler gives up a beginning that takes too long. No log knows whether a caller has been told
+//! that the destination is ready, so that one race is decided in the catalog: the row gets either its
+//! socket or the mark that it is given up, and only after the mark is a withdrawal sent.
+//!
 //! By default the offers are [held](baton_proto::Hold). The source's agent may then abort too, by a
 //! withdrawal on the lead.
 
@@ -87,7 +91,9 @@ impl Controller {
                 self.record_migration(&mut transaction, attachment, new).await?
             }
         };
+        let is_given_up = migration.is_given_up();
         match self.advance(transaction, migration, Wish::Begin).await? {
+            ended if is_given_up => unless_aborted(ended),
             // A rebuild could not learn the path.
             begun if begun.state == State::Open && begun.exports.is_empty() => {
                 Err(Failure::Silent(format!("host {}", begun.to)))
@@ -149,10 +155,16 @@ impl Controller {
 
     /// Completes a beginning, a switch or an abort that a controller or an agent left half-done.
     pub async fn tend_migration(&self, id: &str) -> Result<()> {
-        let migration: Migration = self.row("migration", id).await?;
+        let mut transaction = self.catalog.transaction();
+        let mut migration: Migration = known(transaction.get(id).await?, "migration", id)?;
         let age = Duration::from_millis(now_ms().saturating_sub(migration.begun_ms));
-        let is_hopeless = migration.socket.is_none() && age > BEGINNING_MAX;
-        self.wish(id, if is_hopeless { Wish::Abort } else { Wish::Begin }).await.map(drop)
+        let is_beginning = migration.state == State::Open && migration.socket.is_none();
+        if is_beginning && age > BEGINNING_MAX && !migration.is_given_up() {
+            migration.give_up();
+            transaction.put(&migration);
+            transaction.commit().await?;
+        }
+        self.advance(transaction, migration, Wish::Begin).await.map(drop)
     }
 
     pub(super) async fn record_migration(
@@ -315,7 +327,10 @@ impl Handoff<'_> {
     }
 
     /// What the lead volume has decided, once the wish has been put to it.
-    async fn verdict(&mut self, wish: Wish) -> Result<Option<Verdict>> {
+    async fn verdict(&mut self, mut wish: Wish) -> Result<Option<Verdict>> {
+        if self.migration.is_given_up() && wish != Wish::Look {
+            wish = Wish::Abort;
+        }
         if self.migration.socket.is_none() && !matches!(wish, Wish::Look | Wish::Abort) {
             match self.ready_destination().await {
                 Ok(()) if wish == Wish::Begin => return Ok(None),
@@ -558,5 +573,64 @@ pub fn shown(migration: Migration) -> api::Migration {
         held: false,
         exports,
         unconfirmed: false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::HostId;
+
+    use super::*;
+    use crate::intent::Caller;
+    use crate::rig::Rig;
+
+    async fn begin(rig: &Rig) -> Result<api::Migration> {
+        let (id, attachment, to) = ("m".into(), "vm".into(), "h2".into());
+        let new = api::NewMigration { id, attachment, to, hold_writes: None };
+        rig.controller
+            .begin_migration(&new, &Intent::new(Meant::default(), Caller::new(|| true)))
+            .await
+    }
+
+    /// Its destination has failed for too long, and has just recovered.
+    async fn overdue_beginning() -> Rig {
+        let rig = Rig::new().await;
+        rig.add_volume("disk").await;
+        let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
+        rig.controller.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        rig.members.lock().refusing_hosts.insert(HostId::named("h2"));
+        begin(&rig).await.unwrap_err();
+        rig.members.lock().refusing_hosts.clear();
+        let mut transaction = rig.controller.catalog.transaction();
+        let mut migration: Migration = transaction.get("m").await.unwrap().unwrap();
+        migration.begun_ms -= 2 * BEGINNING_MAX.as_millis() as u64;
+        transaction.put(&migration);
+        transaction.commit().await.unwrap();
+        rig
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn no_repeat_begins_a_migration_that_the_reconciler_is_giving_up() {
+        let rig = overdue_beginning().await;
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Withdraw(_)));
+        tokio::select! {
+            ended = rig.controller.tend_migration("m") => panic!("{ended:?}"),
+            () = rig.until_a_record_is_delayed() => {}
+        }
+        let repeated = begin(&rig).await;
+        rig.members.lock().deliver_delayed();
+        assert_eq!(rig.controller.migration("m").await.unwrap().state, State::Aborted);
+        for answer in [repeated, begin(&rig).await] {
+            assert!(matches!(answer, Err(Failure::Aborted(_))), "{answer:?}");
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_migration_that_has_begun_is_not_given_up_however_long_that_took() {
+        let rig = overdue_beginning().await;
+        let begun = begin(&rig).await.unwrap();
+        rig.controller.tend_migration("m").await.unwrap();
+        assert_eq!((begun.state, begun.exports.len()), (State::Open, 1));
+        assert_eq!(rig.controller.migration("m").await.unwrap(), begun);
     }
 }

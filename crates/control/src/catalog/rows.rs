@@ -459,6 +459,7 @@ pub struct Migration {
     pub disks: Vec<Disk>,
     /// What the lead volume's log was last seen to have decided. The log may be further on.
     pub state: baton_api::MigrationState,
+    /// Zero once the beginning has been given up, which version 18 takes for too long ago.
     pub begun_ms: u64,
     /// The source was silent when a connection ended, so the VM may have left it unannounced.
     pub may_have_moved: bool,
@@ -467,6 +468,18 @@ pub struct Migration {
     /// Its offers are held ones.
     #[serde(default)]
     pub is_hold_logged: baton_proto::Since<19, bool>,
+}
+
+impl Migration {
+    pub fn give_up(&mut self) {
+        assert!(self.socket.is_none(), "a caller may have been told that it has begun");
+        self.begun_ms = 0;
+    }
+
+    /// It is to be aborted, and no caller has been told that it has begun.
+    pub fn is_given_up(&self) -> bool {
+        self.begun_ms == 0 && self.socket.is_none()
+    }
 }
 
 /// The index by which migrations are forgotten, long after their end.

@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tower_layer::Layer;
 
 use super::crowd::{Crowd, Place};
-use crate::failure::{Failure, Result};
+use crate::intent::Caller;
 
 /// Gives each request the socket that it came on.
 #[derive(Clone)]
@@ -31,56 +31,33 @@ pub struct Stream(Arc<Mutex<TcpStream>>, Place);
 #[derive(Clone)]
 pub struct Socket(Weak<Mutex<TcpStream>>, Place);
 
-#[derive(Clone)]
-pub struct Caller(Weak<Socket>);
-
-tokio::task_local! {
-    static CURRENT: Caller;
-}
-
 impl Socket {
     /// The request has an admin's token.
     pub fn vouch_for(request: &Request) {
         request.extensions().get::<Self>().expect("the acceptor adds it").1.leave();
+    }
+
+    /// Adds its caller to the request. The second value is to be kept for as long as the server wants
+    /// the answer.
+    pub fn caller_of(request: &mut Request) -> (Caller, Arc<Self>) {
+        let socket: Self = request.extensions_mut().remove().expect("the acceptor adds it");
+        let wanted = Arc::new(socket);
+        let socket = Arc::downgrade(&wanted);
+        let caller = Caller::new(move || socket.upgrade().is_some_and(|it| it.is_open()));
+        request.extensions_mut().insert(caller.clone());
+        (caller, wanted)
+    }
+
+    fn is_open(&self) -> bool {
+        let Some(stream) = self.0.upgrade() else { return false };
+        let stream = stream.lock();
+        poll(&mut [PollFd::new(&*stream, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(0)
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
         self.1.leave();
-    }
-}
-
-impl Caller {
-    /// Adds one to the request. The second value is to be kept for as long as the server wants the
-    /// answer.
-    pub fn of(request: &mut Request) -> (Self, Arc<Socket>) {
-        let socket: Socket = request.extensions_mut().remove().expect("the acceptor adds it");
-        let wanted = Arc::new(socket);
-        let caller = Self(Arc::downgrade(&wanted));
-        request.extensions_mut().insert(caller.clone());
-        (caller, wanted)
-    }
-
-    /// Runs this caller's change.
-    pub async fn serve<T>(self, change: impl Future<Output = T>) -> T {
-        CURRENT.scope(self, change).await
-    }
-
-    /// Comes just before a change makes something. If its caller has gone, a repeat may have made
-    /// that already, and another call have deleted it.
-    pub fn check_current() -> Result<()> {
-        CURRENT.try_with(Self::check).unwrap_or(Ok(()))
-    }
-
-    pub fn check(&self) -> Result<()> {
-        let stream = self.0.upgrade().and_then(|it| it.0.upgrade()).ok_or(Failure::HungUp)?;
-        let stream = stream.lock();
-        let mut closed = [PollFd::new(&*stream, PollFlags::RDHUP)];
-        match poll(&mut closed, Some(&Timespec::default())) {
-            Ok(0) => Ok(()),
-            _ => Err(Failure::HungUp),
-        }
     }
 }
 

@@ -7,9 +7,8 @@ use baton_api::{CopyFilter, Paging};
 use baton_proto::is_volume_label;
 use serde::de::DeserializeOwned;
 
-use super::Caller;
 use crate::failure::{Failure, check_name};
-use crate::intent::Intent;
+use crate::intent::{Caller, Intent};
 
 /// A JSON body, whatever its `Content-Type` says.
 pub struct Body<T>(pub T);

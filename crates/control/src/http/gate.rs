@@ -12,9 +12,9 @@ use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use super::BODY_BYTES_MAX;
 use super::caller::Socket;
 use super::extract::malformed;
-use super::{BODY_BYTES_MAX, Caller};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 use crate::metrics::Call;
@@ -116,7 +116,7 @@ impl Gate {
             return Ok(next.run(request).await);
         }
         let query = request.uri().query().map(str::to_owned);
-        let (caller, _wanted) = Caller::of(&mut request);
+        let (caller, _wanted) = Socket::caller_of(&mut request);
         request.extensions_mut().insert(Admin(admin.clone()));
         // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
         let change = tokio::spawn(async move {

@@ -21,7 +21,6 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use baton_api::{ApiError, Code};
 
 use self::caller::Acceptor;
-pub use self::caller::Caller;
 use self::crowd::Crowd;
 use crate::Config;
 use crate::controller::Controller;

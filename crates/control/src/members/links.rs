@@ -56,15 +56,7 @@ impl Links {
         let poll = mio::Poll::new()?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         endpoint.follow(version.clone());
-        let own_key = credentials.certificate().certified().key;
-        let links = Arc::new(Self {
-            credentials: credentials.clone(),
-            waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
-            switchboard: Mutex::new(Switchboard::new(rand::random())),
-            orders: Mutex::default(),
-            hung: Mutex::default(),
-            keys: Mutex::new([(credentials.identity().clone(), [own_key].into())].into()),
-        });
+        let links = Self::new(credentials, &poll)?;
         let (notices, receiver) = mpsc::channel(NOTICES_MAX);
         let driver =
             Driver { links: links.clone(), poll, endpoint, peers: BTreeSet::new(), is_open: false };
@@ -74,6 +66,60 @@ impl Links {
             }
         })?;
         Ok((links, receiver))
+    }
+
+    fn new(credentials: &Credentials, poll: &mio::Poll) -> io::Result<Arc<Self>> {
+        let own_key = credentials.certificate().certified().key;
+        Ok(Arc::new(Self {
+            credentials: credentials.clone(),
+            waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
+            switchboard: Mutex::new(Switchboard::new(rand::random())),
+            orders: Mutex::default(),
+            hung: Mutex::default(),
+            keys: Mutex::new([(credentials.identity().clone(), [own_key].into())].into()),
+        }))
+    }
+
+    /// With no sockets: these members are up, and `answer` speaks for them.
+    #[cfg(test)]
+    pub fn played(
+        credentials: &Credentials,
+        members: Vec<(Party, Identity)>,
+        mut answer: impl FnMut(Party, ControlMessage) -> Option<ControlMessage> + Send + 'static,
+    ) -> Arc<Self> {
+        use baton_proto::{Message, gateway::Forwarded};
+        let hear = |board: &mut Switchboard, member, said: ControlMessage| match member {
+            Party::Shard(_) => board.handle_message(now(), member, Forwarded::wrap(member, said)),
+            _ => board.handle_message(now(), member, said.into()),
+        };
+        let poll = mio::Poll::new().unwrap();
+        let links = Self::new(credentials, &poll).unwrap();
+        for (member, identity) in members {
+            let mut board = links.switchboard.lock();
+            board.handle_up(now(), member, identity);
+            if let Party::Shard(_) = member {
+                hear(&mut board, member, ControlMessage::Pong);
+            }
+        }
+        let weak = Arc::downgrade(&links);
+        std::thread::spawn(move || {
+            let _outlives_its_waker = poll;
+            while let Some(links) = weak.upgrade() {
+                std::thread::sleep(Duration::from_millis(1));
+                let mut board = links.switchboard.lock();
+                for action in board.take_actions() {
+                    let (member, said) = match action {
+                        Action::Send(member, Message::Forwarded(it)) => (member, it.message),
+                        Action::Send(member, Message::Admin(it)) => {
+                            (member, ControlMessage::Admin(it))
+                        }
+                        _ => continue,
+                    };
+                    answer(member, said).into_iter().for_each(|it| hear(&mut board, member, it));
+                }
+            }
+        });
+        links
     }
 
     pub fn credentials(&self) -> &Credentials {

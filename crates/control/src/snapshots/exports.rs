@@ -15,8 +15,7 @@ use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Pinned, Snapshot, SnapshotExport, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
-use crate::http::Caller;
-use crate::intent::Intent;
+use crate::intent::{Caller, Intent};
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 

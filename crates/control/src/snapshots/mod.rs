@@ -34,8 +34,7 @@ use crate::catalog::rows::{DISKS_MAX, Snapshot, SnapshotDisk, Unfinished, Volume
 use crate::catalog::{Catalog, Counter, Transaction};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
-use crate::http::Caller;
-use crate::intent::Intent;
+use crate::intent::{Caller, Intent};
 use crate::members::{Fleet, Links, Registrar, Targets};
 use crate::metrics::SnapshotMetrics;
 use crate::remnants::Remnants;

@@ -286,7 +286,7 @@ impl Salvages<'_> {
             let clone = Volume { name: name.to_owned(), id, ..before.unplaced_clone(source) };
             new = Some(self.add_successor(&mut transaction, clone, &before, remnant).await?);
         }
-        crate::http::Caller::check_current()?;
+        crate::intent::Caller::check_current()?;
         transaction.commit().await?;
         tracing::warn!(volume = name, old = old.name, from = ?remnant.id(), "salvaged by an operator");
         self.close(ended).await;
