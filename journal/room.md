@@ -39,7 +39,8 @@ hold a block that the voters have lost. So the controller puts the placement bac
   one more figure in the index's tally, so it falls as `used` rises, and a deletion ends it. The size comes from the target's snapshot or from the
   controller's `Reserve`, or is what it held before a drive was lost, and it is logged. So a replaced disk or drive is counted with no word from a controller.
   `Create` carries a clone's size too. Without that, a paused node that missed `Reserve` guessed 1 MiB for each extent, and reserved 1706 MiB of its 800 (W109).
-  It still guesses for a revert, or a clone of a remnant, whose `Reserve` it has missed (W110).
+  So does a revert's log entry, and a remnant's shard is asked for the size of its clones (W110). A replica can't count a revert for itself:
+  it may lack the extents, and a whole count would stall its shard. Only version 18 still guesses.
 - **Reservations bind only other copies.** A guest may take reserved room. The node stops its copies at 88%, and the target then sends the learner no
   writes, since to it even an overwrite is new data. Writes that a replica has merely missed are the guests' own, and are fetched up to 92%.
 - **Clones and reverts ask their nodes in one order.** Of 18 calls that raced through three controllers, the 3 that fitted were accepted.

@@ -77,6 +77,18 @@ impl Remnants<'_> {
         self.order(shard, Command::Amend { volume, copy, record }).await
     }
 
+    /// What each replica of a clone of the remnant's head or snapshot would take.
+    pub async fn growth_by_clone(
+        &self,
+        CopyId { volume, shard, copy }: CopyId,
+        snapshot: SnapshotId,
+    ) -> Result<u64> {
+        match self.order(shard, Command::GrowthByClone { volume, copy, snapshot }).await? {
+            Done::Growth(bytes) => Ok(bytes),
+            _ => Err(Failure::Silent(self.node(shard))),
+        }
+    }
+
     pub async fn amend_all(&self, volume: &Volume, record: Record) -> Result<()> {
         let remnants = self.of(volume).await;
         let amended: Vec<_> =

@@ -548,6 +548,8 @@ pub enum Command {
     /// To a host, before a detach. It is answered once the writes are done that the disk's clients
     /// have left behind them.
     FinishWrites { volume: VolumeId, generation: Generation },
+    /// To a shard: how much room a clone of a remnant's head or snapshot would take.
+    GrowthByClone { volume: VolumeId, copy: ReplicaId, snapshot: crate::SnapshotId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -586,6 +588,8 @@ pub enum Done {
         copies: Vec<LoggedCopy>,
     },
     LastErased(ReplicaId),
+    /// In bytes, for each replica.
+    Growth(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -89,6 +89,9 @@ pub enum Record {
     Revert {
         snapshot: SnapshotId,
         generation: Generation,
+        /// The room that each replica will take once it is filled, or an upper bound.
+        #[serde(default)]
+        footprint_bytes: crate::Since<19, Option<u64>>,
     },
     /// Says where a clone's source is now.
     Relocate(Placement),

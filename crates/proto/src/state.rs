@@ -152,7 +152,7 @@ impl State {
             }
             Record::Pin(pin) => self.snapshots.pin(*pin),
             Record::Unpin(generation) => self.snapshots.unpin(*generation, index),
-            Record::Revert { snapshot, generation } => self.revert(*snapshot, *generation),
+            Record::Revert { snapshot, generation, .. } => self.revert(*snapshot, *generation),
             Record::Relocate(placement) => self.snapshots.relocate(placement),
             Record::Filled { version } | Record::WriteOffOrigin { version } => {
                 self.snapshots.end_fill(*version, index)

@@ -32,7 +32,11 @@ impl Volume {
     }
 
     fn revert(&mut self, generation: u64) -> Outcome {
-        self.apply(Record::Revert { snapshot: FIRST, generation: Generation(generation) })
+        self.apply(Record::Revert {
+            snapshot: FIRST,
+            generation: Generation(generation),
+            footprint_bytes: Default::default(),
+        })
     }
 
     fn reads(&self, generation: u64, host: HostId) -> Option<SnapshotId> {

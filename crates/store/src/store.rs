@@ -569,8 +569,9 @@ impl<Q: Queue> Room for ShardStore<Q> {
         self.volume(volume).held_bytes() + self.volume(volume).reserved_bytes()
     }
 
-    fn growth_by_clone(&self, volume: VolumeId, of: &Snapshot) -> u64 {
-        self.volume(volume).growth_by_clone(of.index).min(self.footprint_bytes(volume))
+    fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64 {
+        let end = of.map_or(Index::MAX, |snapshot| snapshot.index + 1);
+        self.volume(volume).growth_by_clone(end).min(self.footprint_bytes(volume))
     }
 
     fn expect_size(&mut self, volume: VolumeId, bytes: u64) {

@@ -308,7 +308,6 @@ fn a_node_that_is_paused_while_sparse_clones_are_made_reserves_only_what_they_ne
 
 #[test]
 fn a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs() {
-    baton_known_bug::known_bug!("W110" may fail with "MiB are reserved");
     let cluster = TestCluster::with(shape(3));
     let mut disk = disk(&cluster, "v", GIB);
     for day in ["monday", "tuesday"] {
@@ -326,6 +325,25 @@ fn a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs() {
         let Node { used_bytes, reserved_bytes, .. } = cluster.api.get("nodes/n1").ok();
         assert!(reserved_bytes <= 26 * MIB, "{} MiB are reserved", reserved_bytes / MIB);
         used_bytes + reserved_bytes >= 24 * MIB
+    });
+}
+
+#[test]
+fn a_salvage_of_a_sparse_volume_reserves_only_what_it_needs() {
+    let cluster = TestCluster::with(shape(3));
+    let mut disk = disk(&cluster, "v", GIB);
+    (0..256).for_each(|at| disk.write(at * MIB, &[1; BLOCK]).unwrap());
+    assert_eq!(cluster.api.delete("attachments/v").status, 204);
+    crate::salvaged_snapshots::wait_until_level(&cluster.api, "v");
+    // This keeps the new volume filling, as a large one would be.
+    crate::harness::post(&cluster.process("n1").url("/faults/disk-delay?read_ms=2000"));
+    crate::control_edges::kill(&cluster, &["n2", "n3"]);
+    cluster.baton("volume salvage v --accept-data-loss").ok();
+    crate::control_edges::revive(&cluster, &["n2", "n3"]);
+    wait_until("it counted the salvage", || {
+        let Node { used_bytes, reserved_bytes, .. } = cluster.api.get("nodes/n1").ok();
+        assert!(reserved_bytes <= 18 * MIB, "{} MiB are reserved", reserved_bytes / MIB);
+        used_bytes + reserved_bytes >= 32 * MIB
     });
 }
 

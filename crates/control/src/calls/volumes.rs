@@ -151,8 +151,8 @@ impl Controller {
             self.salvages().place(&mut transaction, &mut volume).await?;
         }
         let founders = volume.founders.take().expect("it has yet to be founded");
-        // A node may have missed its reservation. A remnant has no target to ask.
-        let bytes = match volume.source.as_ref().filter(|it| it.placement.remnant().is_none()) {
+        // A node may have missed its reservation.
+        let bytes = match &volume.source {
             Some(source) => Some(self.snapshots().clones().size(source).await?),
             None => None,
         };

@@ -117,6 +117,11 @@ impl<'a> Room<'a> {
 }
 
 impl Reservation<'_> {
+    /// The room that each replica will take once it is filled.
+    pub fn footprint_bytes(&self) -> u64 {
+        self.held_bytes.saturating_add(self.more_bytes)
+    }
+
     /// For a call that has failed.
     pub async fn release(mut self) {
         self.release_all_but(&[]).await;
@@ -135,7 +140,7 @@ impl Reservation<'_> {
         let lacked = match self.room.version >= Version::RESERVED_ROOM {
             // A node that is down counts the fill once it is back.
             true => self
-                .tell(shard, self.held_bytes + self.more_bytes)
+                .tell(shard, self.footprint_bytes())
                 .await
                 .or_else(|| Some(account?.reserving(self.more_bytes).lacked_bytes())),
             false => account.map(|it| self.room.promises.make(shard.node, it, self.more_bytes)),

@@ -10,6 +10,7 @@ use baton_proto::Placement;
 use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Extents, Generation, Outcome, Record, ShardId, SnapshotId, VolumeId};
+use baton_proto::{Remnant, Since};
 use futures_util::future::join_all;
 
 use super::{Holds, Parts, taken};
@@ -73,12 +74,7 @@ impl Clones<'_> {
         let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
         let (snapshot, pin) = (source.snapshot, source.pin_for(clone.id));
         if let Some(shard) = source.placement.remnant() {
-            let mut all = self.0.remnants.on(shard, volume.id).await?;
-            all.retain(|it| match it.state.view_of_remnant(it.copy.id, snapshot) {
-                Some(view) => source.is(view.snapshot().map_or(it.state.applied, |it| it.entry())),
-                None => false,
-            });
-            let Some(remnant) = all.first() else {
+            let Some(remnant) = self.remnant_on(shard, source).await? else {
                 return Ok(Err(Failure::NoRemnant(volume.name)));
             };
             return match self.0.remnants.amend(remnant.id(), Record::Pin(pin)).await? {
@@ -95,6 +91,15 @@ impl Clones<'_> {
             )),
             _ => Err(CONTENDED),
         })
+    }
+
+    /// The remnant there that has what the clone is made from.
+    async fn remnant_on(&self, shard: ShardId, source: &Source) -> Result<Option<Remnant>> {
+        let all = self.0.remnants.on(shard, source.volume).await?;
+        Ok(all.into_iter().find(|it| match it.state.view_of_remnant(it.copy.id, source.snapshot) {
+            Some(view) => source.is(view.snapshot().map_or(it.state.applied, |it| it.entry())),
+            None => false,
+        }))
     }
 
     /// Comes before each step of their source's move, which replaces one replica. So a clone always
@@ -188,20 +193,35 @@ impl Clones<'_> {
     /// What each replica of a new clone will take.
     pub async fn size(&self, source: &Source) -> Result<u64> {
         let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
-        if self.0.targets.is_dormant(&volume).await {
-            let remnant =
-                self.0.remnants.with_snapshot(&volume, source.snapshot, |it| source.is(it));
-            return Ok(remnant.await.ok_or(Failure::NoTarget(volume.name))?.copy.used_bytes);
-        }
-        self.0.room.growth_by_clone(&volume, source.snapshot).await
+        let (remnants, snapshot) = (self.0.remnants, source.snapshot);
+        let remnant = if let Some(shard) = source.placement.remnant() {
+            self.remnant_on(shard, source).await?
+        } else if self.0.targets.is_dormant(&volume).await {
+            remnants.with_snapshot(&volume, snapshot, |it| source.is(it)).await
+        } else {
+            return self.0.room.growth_by_clone(&volume, snapshot).await;
+        };
+        let remnant = remnant.ok_or(Failure::NoTarget(volume.name))?;
+        remnants.growth_by_clone(remnant.id(), snapshot).await
     }
 
+    /// Also returns the room that each replica will take.
+    ///
     /// A revert that takes too long to count goes ahead, or a large volume could never be reverted.
-    /// Its nodes then count it as it begins, and its reads need no room in any case.
-    async fn reserve(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Reservation<'_>> {
+    /// Its nodes then count at most the whole snapshot as it begins, and its reads need no room in any case.
+    async fn reserve(
+        &self,
+        volume: &Volume,
+        snapshot: SnapshotId,
+    ) -> Result<(Reservation<'_>, u64)> {
         let growth = self.0.targets.growth_by_revert(volume, snapshot);
-        let growth = tokio::time::timeout(COUNT_TIMEOUT, growth).await.unwrap_or(Ok(0))?;
-        self.0.room.reserve_to_revert(volume, growth).await
+        let (counted, uncounted) = match tokio::time::timeout(COUNT_TIMEOUT, growth).await {
+            Ok(growth) => (growth?, 0),
+            Err(_) => (0, self.0.room.growth_by_clone(volume, snapshot).await?),
+        };
+        let reservation = self.0.room.reserve_to_revert(volume, counted).await?;
+        let bytes = reservation.footprint_bytes().saturating_add(uncounted);
+        Ok((reservation, bytes))
     }
 
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
@@ -226,9 +246,9 @@ impl Clones<'_> {
             return Ok(());
         }
         self.0.check_room(&volume, "the old blocks could not be copied back")?;
-        let reservation = match state.snapshots.origin() {
-            None => Some(self.reserve(&volume, snapshot.id).await?),
-            Some(_) => None,
+        let (reservation, bytes) = match state.snapshots.origin() {
+            None => Some(self.reserve(&volume, snapshot.id).await?).unzip(),
+            Some(_) => (None, None),
         };
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.0.generations.next_above(floor.0).await?);
@@ -236,7 +256,9 @@ impl Clones<'_> {
         volume.revise(deed);
         transaction.put(&volume);
         transaction.commit().await?;
-        let revert = Record::Revert { snapshot: snapshot.id, generation };
+        // A node may have missed its reservation, or refused it.
+        let revert =
+            Record::Revert { snapshot: snapshot.id, generation, footprint_bytes: Since(bytes) };
         let outcome = self.0.targets.commit(&volume, revert).await?;
         if let Some(reservation) =
             reservation.filter(|_| !matches!(outcome, Outcome::Applied | Outcome::Repeated))

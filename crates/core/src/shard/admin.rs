@@ -75,6 +75,10 @@ impl<S: Store + 'static> Shard<S> {
             }
             Command::Remnants { volume } => return Ok(Done::Remnants(self.remnants(volume))),
             Command::Amend { volume, copy, record } => return self.amend(volume, copy, &record),
+            Command::GrowthByClone { volume, copy, snapshot } => {
+                let bytes = self.growth_by_clone_of_remnant(volume, copy, snapshot);
+                return bytes.map(Done::Growth).ok_or(CommandError::NoReplica);
+            }
             Command::Salvage { .. } => {
                 let why = "it has been upgraded: upgrade the rest, finalise, and then salvage";
                 return Err(CommandError::Refused(why.into()));

@@ -186,6 +186,18 @@ impl<S: Store + 'static> Shard<S> {
         Ok(done)
     }
 
+    /// `None` if there is no such remnant, or it lacks the snapshot.
+    pub(super) fn growth_by_clone_of_remnant(
+        &self,
+        volume: VolumeId,
+        copy: ReplicaId,
+        snapshot: baton_proto::SnapshotId,
+    ) -> Option<u64> {
+        let (store, slot) = (&self.cx.store, self.slot_of(volume, copy)?);
+        let view = store.state(slot)?.view_of_remnant(copy, snapshot)?;
+        Some(store.growth_by_clone(slot, view.snapshot()))
+    }
+
     pub(super) fn discard(&mut self, volume: VolumeId, copy: ReplicaId) {
         if let Some(slot) = self.slot_of(volume, copy) {
             tracing::warn!(%volume, %copy, "discarding a remnant");

@@ -10,8 +10,8 @@ use baton_proto::{Blocks, Extent, Snapshot, Time, VolumeId};
 pub trait Room {
     /// The room that the replica takes, with what is reserved for it.
     fn footprint_bytes(&self, volume: VolumeId) -> u64;
-    /// About how much a clone of the snapshot would take.
-    fn growth_by_clone(&self, volume: VolumeId, of: &Snapshot) -> u64;
+    /// About how much a clone of the snapshot would take, or with `None` one of the volume itself.
+    fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
     /// The replica will have this size once its gaps are closed, whether or not that fits.
     fn expect_size(&mut self, volume: VolumeId, bytes: u64);
     /// The same for a fill that will begin before `until`, but only if it fits. The store may lack

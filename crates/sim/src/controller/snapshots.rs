@@ -179,7 +179,7 @@ impl Script {
 
     /// A refusal is final only once the generation is used up, since a late copy might yet land.
     pub async fn revert(&self, volume: VolumeId, snapshot: SnapshotId, generation: Generation) {
-        let revert = Record::Revert { snapshot, generation };
+        let revert = Record::Revert { snapshot, generation, footprint_bytes: Default::default() };
         self.find(Finding::Reverting(generation, volume, snapshot));
         if self.commit(&[volume], revert.clone()).await != [Outcome::Applied] {
             self.commit(&[volume], Record::Withdraw(generation)).await;

@@ -382,11 +382,13 @@ impl Volume {
             (Record::Write { .. }, _) => {
                 garbage.extend(logged.units.into_iter().map(Garbage::Unit))
             }
-            (Record::Revert { snapshot, .. }, Outcome::Applied) => {
+            (Record::Revert { snapshot, footprint_bytes, .. }, Outcome::Applied) => {
                 let snapshot = self.replica.state.snapshots.get(*snapshot).expect("it was found");
                 let changed = self.changed_since(snapshot.index);
+                let most = self.footprint_bytes_max(changed.len());
                 self.follow_snapshots();
                 self.replica.flaws.add_gap(version..version + 1, changed);
+                footprint_bytes.0.inspect(|&bytes| self.expect_size(bytes.min(most)));
             }
             (Record::Zero { .. }, _) => {}
             _ => self.follow_snapshots(),

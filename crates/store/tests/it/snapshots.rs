@@ -77,6 +77,12 @@ impl Volume {
         self.commit(Record::DeleteSnapshot(id));
     }
 
+    fn revert(&mut self, snapshot: SnapshotId, bytes: Option<u64>) {
+        let footprint_bytes = baton_proto::Since(bytes);
+        self.commit(Record::Release(Generation(1)));
+        self.commit(Record::Revert { snapshot, generation: Generation(2), footprint_bytes });
+    }
+
     fn snapshots(&self) -> Vec<Snapshot> {
         self.rig.store.state(VOLUME).unwrap().snapshots.kept().to_vec()
     }
@@ -463,8 +469,7 @@ fn a_revert_takes_back_only_the_blocks_that_have_changed() {
     volume.write_all(ALL);
     let snapshot = volume.take();
     volume.write(Blocks { first: 5, count: 3 });
-    volume.commit(Record::Release(Generation(1)));
-    volume.commit(Record::Revert { snapshot, generation: Generation(2) });
+    volume.revert(snapshot, None);
     let (rig, blocks) = (&mut volume.rig, Blocks { first: 0, count: 16 });
     assert_eq!([0, 1].map(|extent| rig.store.is_unfilled(VOLUME, extent)), [true, false]);
     assert!(rig.read(VOLUME, blocks).is_err());
@@ -474,6 +479,22 @@ fn a_revert_takes_back_only_the_blocks_that_have_changed() {
     rig.wait_until("the fill", |store| !store.has_gaps(VOLUME));
     assert_eq!(fills(&rig.read(VOLUME, blocks).unwrap()), Vec::from_iter(100..116));
     assert_eq!(volume.held_alone(), [3 * 4096]);
+}
+
+#[test]
+fn a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry() {
+    const SPARSE: u64 = 2 * (64 + 4) * 1024;
+    // The second is a mere bound, which is more than its two extents can take.
+    for (told, reserved) in [(SPARSE, SPARSE), (100 * MIB, 2 * (MIB + 4096))] {
+        let mut volume = Volume::new(Rig::tiny());
+        let scatter = |it: &mut Volume| [0, 256].map(|first| it.write(Blocks { first, count: 1 }));
+        scatter(&mut volume);
+        let snapshot = volume.take();
+        scatter(&mut volume);
+        let held = volume.rig.store.footprint_bytes(VOLUME);
+        volume.revert(snapshot, Some(held + told));
+        assert_eq!(volume.rig.store.footprint_bytes(VOLUME), held + reserved);
+    }
 }
 
 #[test]

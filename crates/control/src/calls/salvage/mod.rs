@@ -102,8 +102,8 @@ impl Salvages<'_> {
         let source = volume.lineage.0.source.expect("it is a clone of a remnant");
         let old = self.0.catalog.volume(source.volume).await?.ok_or(CONTENDED)?.placement;
         let (fleet, roster) = (&self.0.fleet, self.0.fleet.roster());
-        let remnants = self.0.remnants().on(source.shard, source.volume).await?;
-        let bytes = remnants.iter().find(|it| it.id() == source).map_or(0, |it| it.copy.used_bytes);
+        let head = baton_proto::SnapshotId::head_of(source.copy);
+        let bytes = self.0.remnants().growth_by_clone(source, head).await?;
         let lacks_room = |node: &NodeId| {
             self.0.room().account(*node).is_some_and(|it| it.reserving(bytes).lacked_bytes() > 0)
         };

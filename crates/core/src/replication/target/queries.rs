@@ -508,7 +508,7 @@ impl Target {
                 Answer::Growth { bytes, next }
             }
             Question::GrowthByClone(id) => {
-                let count = |snapshot| cx.store.growth_by_clone(volume, snapshot) as i64;
+                let count = |snapshot| cx.store.growth_by_clone(volume, Some(snapshot)) as i64;
                 Answer::Growth { bytes: state.snapshots.get_kept(id).map_or(0, count), next: None }
             }
             Question::Describe => Answer::Description(Box::new(Description {

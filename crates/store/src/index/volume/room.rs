@@ -7,7 +7,7 @@ use baton_proto::peer::{Content, Patch};
 use baton_proto::{Extent, Index};
 
 use super::{COUNTED_EXTENTS, Volume, unit_of};
-use crate::layout::{UNIT_BLOCKS, bytes};
+use crate::layout::{EXTENT_UNITS, UNIT_BLOCKS, bytes};
 
 impl Volume {
     pub fn held_bytes(&self) -> u64 {
@@ -27,6 +27,11 @@ impl Volume {
 
     pub fn expect_size(&mut self, bytes: u64) {
         self.replica.expected_bytes.0 = self.replica.flaws.has_any_gap().then_some(bytes);
+    }
+
+    /// The most room that it can take once this many more extents have been filled.
+    pub(super) fn footprint_bytes_max(&self, extents: u64) -> u64 {
+        self.held_bytes() + self.reserved_bytes() + room_for(extents * EXTENT_UNITS as u64, extents)
     }
 
     /// Whether this version of a block would lie in a unit that has data already.
@@ -67,9 +72,9 @@ impl Volume {
         (extents.into_iter().map(|it| self.growth_of_extent(it, snapshot)).sum(), next)
     }
 
-    /// The bytes that a clone of a snapshot would take. A large one's are scaled up from a sample.
-    pub fn growth_by_clone(&self, snapshot: Index) -> u64 {
-        let (extents, versions) = (self.extents_with_data(snapshot + 1), 0..snapshot + 1);
+    /// The bytes that a clone of the versions before `end` would take. A large one's are scaled up from a sample.
+    pub fn growth_by_clone(&self, end: Index) -> u64 {
+        let (extents, versions) = (self.extents_with_data(end), 0..end);
         let room = |extent| match self.may_lack(extent, &versions) {
             true => EXTENT_BYTES as u64,
             false => room_for(self.data(extent, versions.clone()).groups(), 1),
