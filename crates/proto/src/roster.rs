@@ -25,8 +25,7 @@ pub struct Header {
     pub era: Ballot,
     /// Rises with each roster of an era.
     pub number: u64,
-    /// The nodes of the last roster that was known to be confirmed, and of each since that a
-    /// rebuild has started from.
+    /// The nodes of the last roster that was known to be confirmed, and of each since.
     pub before: Vec<BTreeSet<NodeId>>,
 }
 

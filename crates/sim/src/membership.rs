@@ -42,8 +42,7 @@ struct Cluster {
 struct Catalog {
     latest: Roster,
     saved: BTreeSet<NodeId>,
-    /// `None` until its rebuild has ended.
-    confirmed: Option<BTreeSet<NodeId>>,
+    is_being_rebuilt: bool,
 }
 
 struct Rebuild {
@@ -62,7 +61,7 @@ impl Cluster {
             register.accept(signed(&first));
         }
         let catalog =
-            Catalog { latest: first.clone(), saved: first.nodes(), confirmed: Some(first.nodes()) };
+            Catalog { latest: first.clone(), saved: first.nodes(), is_being_rebuilt: false };
         Self {
             old_disk: dice.percent(40).then(|| registers[&NodeId(0)].clone()),
             dice,
@@ -100,7 +99,11 @@ impl Cluster {
 
     fn change(&mut self, index: usize) {
         let (dice, catalog) = (&mut self.dice, &mut self.catalogs[index]);
-        let Some(confirmed) = &catalog.confirmed else { return };
+        if catalog.is_being_rebuilt {
+            return;
+        }
+        let nodes = catalog.latest.nodes();
+        let confirmed = plan::is_confirmed(&catalog.latest, &catalog.saved).then_some(&nodes);
         let mut members = catalog.latest.members.clone();
         for _ in 0..dice.within(1..=3) {
             let (member, new) = match dice.percent(50) {
@@ -130,7 +133,7 @@ impl Cluster {
         if is_saved && catalog.latest == roster {
             catalog.saved.insert(node);
             if plan::is_confirmed(&roster, &catalog.saved) && !self.confirmed.contains(&roster) {
-                catalog.confirmed = Some(roster.nodes());
+                catalog.is_being_rebuilt = false;
                 return self.judge(roster);
             }
         }
@@ -183,7 +186,7 @@ impl Cluster {
             return self.rebuilds.push(rebuild);
         }
         let latest = rebuild.muster.roster;
-        self.catalogs.push(Catalog { latest, saved: BTreeSet::new(), confirmed: None });
+        self.catalogs.push(Catalog { latest, saved: BTreeSet::new(), is_being_rebuilt: true });
         self.send(self.catalogs.len() - 1);
     }
 }

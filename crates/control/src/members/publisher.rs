@@ -62,8 +62,9 @@ impl Publisher {
             if is_anothers {
                 return Err(CONTENDED);
             }
+            let confirmed = head.is_confirmed.then_some(&head.nodes);
             let Roster { header, .. } =
-                plan::propose(&head.header, &head.nodes, rows.entries(), rand::random());
+                plan::propose(&head.header, confirmed, rows.entries(), rand::random());
             head = RosterHead { header, of: rows.version, is_confirmed: false, ..head };
             transaction.put(&head);
             transaction.commit().await?;
@@ -77,7 +78,7 @@ impl Publisher {
         }
         edition.confirm(&self.links).await?;
         let nodes = edition.whole.roster.nodes();
-        if nodes != head.nodes {
+        if head.header.before.iter().any(|before| *before != nodes) {
             // That also calls for one more roster, which no longer needs the nodes of before.
             transaction.put(&RosterVersion(rand::random()));
         }

@@ -13,17 +13,20 @@ use baton_proto::planted::Bug;
 use baton_proto::roster::{Entry, Header, Register, Roster};
 use baton_proto::{Identity, NodeId};
 
-/// The roster after the one with the header `last`. `confirmed` are the nodes of the latest that is
-/// confirmed. So one change is under way at a time, and takes in whatever is asked for meanwhile.
+/// The roster after the one with the header `last`. `confirmed` are that one's nodes, if it is
+/// confirmed. Otherwise this takes its change in, and needs the same nodes to agree: a rebuild that
+/// starts from that one must find this.
 pub fn propose(
     last: &Header,
-    confirmed: &BTreeSet<NodeId>,
+    confirmed: Option<&BTreeSet<NodeId>>,
     members: BTreeMap<Identity, Entry>,
     tag: u64,
 ) -> Roster {
-    let header = Header { number: last.number + 1, before: vec![confirmed.clone()], ..*last };
+    let before = confirmed.map_or_else(|| last.before.clone(), |nodes| vec![nodes.clone()]);
+    let header = Header { number: last.number + 1, before, ..*last };
     let mut roster = Roster { header, members };
-    if lacks_majority(&roster) {
+    note_nodes(&mut roster);
+    if lacks_majority(&roster.header, &roster.nodes()) {
         roster.header.incarnation = last.incarnation.next(tag);
     }
     roster
@@ -35,16 +38,20 @@ pub fn voters(roster: &Roster) -> BTreeSet<NodeId> {
 }
 
 /// Whether a change may be answered, once these nodes have flushed its roster: a majority, both
-/// before and after it. Where it expels too many for that, it needs all who are left.
+/// before and after it. Where it expels too many for that, it needs all who are left. So does a
+/// rebuild, which may not know of every roster that it replaces.
 pub fn is_confirmed(roster: &Roster, saved: &BTreeSet<NodeId>) -> bool {
     let nodes = roster.nodes();
+    let is_rebuilt = roster.header.era.count > 0 && roster.header.number == 1;
+    if is_rebuilt && !nodes.is_subset(saved) {
+        return false;
+    }
     let agree = |some| is_majority(saved, some) || (some & &nodes).is_subset(saved);
     agree(&nodes) && (roster.header.before.iter().all(agree) || Bug::RosterNotJoint.is_planted())
 }
 
-fn lacks_majority(roster: &Roster) -> bool {
-    let nodes = roster.nodes();
-    roster.header.before.iter().any(|before| !before.is_empty() && !is_majority(&nodes, before))
+fn lacks_majority(header: &Header, witnesses: &BTreeSet<NodeId>) -> bool {
+    header.before.iter().any(|before| !before.is_empty() && !is_majority(witnesses, before))
         && !Bug::MinorityKeepsIncarnation.is_planted()
 }
 
@@ -76,17 +83,15 @@ impl Muster {
     ) -> Result<Self, Rivals> {
         let held = held(registers);
         let mut roster = newest(&held, expel)?.unwrap_or(catalog).clone();
-        let Header { incarnation, era, .. } = roster.header;
+        let Header { incarnation, era, number, .. } = roster.header;
         // The catalog may be a change ahead. And one from a backup may have reused numbers.
         for other in held.values().copied().chain([catalog]) {
             if (other.header.incarnation, other.header.era) == (incarnation, era) {
-                let before = roster.nodes();
+                note_nodes(&mut roster);
                 roster.absorb(other);
-                note_before(&mut roster, before);
             }
         }
-        let before = roster.nodes();
-        note_before(&mut roster, before);
+        note_nodes(&mut roster);
         for entry in roster.members.values_mut() {
             if entry.node.as_ref().is_some_and(|it| expel.contains(&it.listing.node)) {
                 entry.expel();
@@ -97,7 +102,12 @@ impl Muster {
         let promised = nodes.iter().filter_map(|node| Some(registers.get(node)?.promised));
         let eras = promised.chain(held.values().map(|it| it.header.era));
         (roster.header.era, roster.header.number) = (eras.fold(era, Ord::max).next(tag), 1);
-        let is_new_incarnation = lacks_majority(&roster);
+        // A node that has since saved another incarnation's roster has forgotten this one's.
+        let has_left =
+            |it: &Header| it.incarnation != incarnation && (it.era, it.number) >= (era, number);
+        let mut witnesses = nodes.clone();
+        witnesses.retain(|node| !held.get(node).is_some_and(|it| has_left(&it.header)));
+        let is_new_incarnation = lacks_majority(&roster.header, &witnesses);
         if is_new_incarnation {
             roster.header.incarnation = incarnation.next(tag);
         }
@@ -116,7 +126,9 @@ impl Muster {
     }
 }
 
-fn note_before(roster: &mut Roster, nodes: BTreeSet<NodeId>) {
+/// Has a majority of its present nodes confirm it, whatever it becomes.
+fn note_nodes(roster: &mut Roster) {
+    let nodes = roster.nodes();
     if !roster.header.before.contains(&nodes) {
         roster.header.before.push(nodes);
     }

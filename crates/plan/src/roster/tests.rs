@@ -28,7 +28,7 @@ fn expelled(number: u64) -> (Identity, Entry) {
 
 fn change(confirmed: &Roster, entries: impl IntoIterator<Item = (Identity, Entry)>) -> Roster {
     let members = confirmed.members.clone().into_iter().chain(entries).collect();
-    propose(&confirmed.header, &confirmed.nodes(), members, 0)
+    propose(&confirmed.header, Some(&confirmed.nodes()), members, 0)
 }
 
 #[derive(Default)]
@@ -140,4 +140,41 @@ fn a_catalog_from_a_backup_undoes_no_change_however_far_it_counts() {
     let forked = change(&change(&backup, [revoked("h2")]), [revoked("h3")]);
     assert!(!nodes.confirm(&forked, &[1, 2, 3]));
     assert!(nodes.muster(&[1, 2, 3], &[]).unwrap().roster.covers(&confirmed));
+}
+
+/// W111.
+#[test]
+fn a_change_behind_an_unconfirmed_expulsion_needs_the_nodes_that_this_leaves() {
+    let (mut nodes, first) = Nodes::founded(&[1, 2, 3]);
+    let (old_disk, expulsion) = (nodes.0[&NodeId(1)].clone(), change(&first, [expelled(2)]));
+    assert!(!nodes.confirm(&expulsion, &[3]));
+    let members = expulsion.members.clone().into_iter().chain([node(4)]).collect();
+    let join = propose(&expulsion.header, None, members, 0);
+    assert!(!nodes.confirm(&join, &[1, 2, 4]) && nodes.confirm(&join, &[1, 3]));
+    nodes.0.insert(NodeId(1), old_disk);
+    assert!(nodes.muster(&[1, 3], &[]).unwrap().roster.covers(&join));
+}
+
+/// W111.
+#[test]
+fn a_rebuild_is_confirmed_only_once_every_node_has_saved_it() {
+    let (mut nodes, _) = Nodes::founded(&[1, 2, 3]);
+    let rebuilt = nodes.muster(&[1, 2, 3], &[]).unwrap().roster;
+    assert!(!nodes.confirm(&rebuilt, &[1, 2]) && nodes.confirm(&rebuilt, &[1, 2, 3]));
+    assert!(nodes.confirm(&change(&rebuilt, [revoked("h1")]), &[1, 2]));
+}
+
+/// W111.
+#[test]
+fn a_node_that_has_gone_over_to_another_incarnation_is_no_part_of_a_majority() {
+    let (mut nodes, first) = Nodes::founded(&[1, 2, 3, 4, 5, 6]);
+    let [ours, theirs] = [[4, 5, 6], [1, 2, 3]].map(|out| {
+        let members = first.members.clone().into_iter().chain(out.map(expelled)).collect();
+        propose(&first.header, Some(&first.nodes()), members, out[0])
+    });
+    assert!(nodes.confirm(&ours, &[1, 2, 3]) && nodes.confirm(&theirs, &[4, 5, 6]));
+    assert!(nodes.confirm(&change(&ours, [revoked("h1")]), &[1, 2]));
+    let rebuilt = nodes.muster(&[4, 5, 6], &[]).unwrap().roster;
+    assert!(nodes.confirm(&rebuilt, &[1, 4, 5, 6]));
+    assert!(nodes.muster(&[1, 3], &[2]).unwrap().is_new_incarnation);
 }
