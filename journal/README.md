@@ -69,7 +69,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [True reports](true-reports.md): counts are sets, waits ask the targets, and the page drops what it can't renew.
 - [The roster](roster.md): membership as one signed register on a majority of the nodes, and serials in certificates.
 - [A beginning that was given up](bug-W113-a-beginning-given-up.md): upkeep marks a row before it undoes anything.
-- [An unconfirmed expulsion](bug-W111-an-unconfirmed-expulsion.md): an open hole in the roster's rules.
+- [An unconfirmed expulsion](bug-W111-an-unconfirmed-expulsion.md): a rebuild may start from a roster that was never confirmed.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
