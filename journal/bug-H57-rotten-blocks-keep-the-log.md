@@ -1,28 +1,31 @@
-# H57: blocks that have rotted in all three logs keep their slabs, until writes hang (open)
+# H57: blocks that had rotted in all three logs kept their slabs, until writes hung
 
-## How it shows
+## How it showed
 
 Some 700 blocks of one volume rotted in the logs of all three nodes, which were 63% full. Writes of another volume then got no answer. A trim of the damaged volume cured it at once, and rot on one node alone did no harm.
-A tester of [L50](bug-L50-wrong-reads-of-the-log.md)'s fix found it. That fix has caused it.
+A tester of [L50](bug-L50-wrong-reads-of-the-log.md)'s fix found it. That fix had caused it.
 
 ## Cause
 
-A damaged block keeps its segment until it is repaired, overwritten or drained, in case the drive only read it wrong. If no replica can repair it, 4 KiB keep a slab for good.
+A damaged block keeps its place until it is repaired, overwritten or drained, in case the drive only read it wrong. If no replica could repair it, 4 KiB kept a slab for good.
 
-## Why it is open
+## Fix
 
-One fix was tried: the kept slabs did not count as room, so that the node refused writes first. The tester's script still hung in four runs of five, and rot on one node [stopped its own repair](bug-H67-rot-makes-a-node-full.md). So it was undone.
+The log uses the rest of such a slab again, before it takes a free one, and writes around the damaged blocks ([`engine/pinned.rs`](../crates/store/src/engine/pinned.rs)).
+It skips each with a frame that has no records, whose payload is neither written nor checked. So replay needs no table of them. That frame is new in version 19.
 
-To give such blocks up when room is short, or to undo L50's fix, would lose data that is stored right, which is worse than a hang. To move the bytes as they were read would too, if the read was wrong.
-A fix has to free the rest of the slab and keep the block where it is, or refuse writes while the log can still commit.
+| Not chosen | Why |
+| --- | --- |
+| Count the kept slabs as full | It was tried. The hang stayed in four runs of five, and rot on one node [stopped its own repair](bug-H67-rot-makes-a-node-full.md) |
+| Give the blocks up, or move the bytes as they were read | That loses data if the read was wrong |
+| Keep the block's unit, and give the other units to homes | A log needs whole slabs, so it would run out of them just as soon |
+| Remap the block's place, as a drive does | Replay would need the table before it had read the checkpoint |
 
-## Test
+## Tests
 
-`rotten_blocks_all_over_the_log_hold_up_no_other_volume`, marked as expected to fail. Its twin without rot passes.
+`rotten_blocks_all_over_the_log_hold_up_no_other_volume` rots 600 blocks on a drive of 248 slabs. It stuck in round 234.
+`a_log_that_uses_their_slabs_again_leaves_damaged_blocks_as_they_are` lets 60 such blocks read right again after many laps and power cuts.
 
-## Review
+## Cost
 
-A tester ran the marked test, which sticks in round 234 of 600. Its twin, which differs only by the rot, passes. It shows the bug in one store; that no other replica can repair the blocks is assumed.
-
-A tester reran the case with the attempt, and **the hang was still there** in four runs of five, on nodes that were 63% to 73% full. In three, all nodes said that they were full, and a write of the sound volume got no answer in 15 s, until the damaged one was trimmed. In the fourth the script was still waiting for a write when its time ran out. With rot on one node alone that script passes.
-The fix has also caused H67. Rot in the log of one node that is 85% full, found while its peers are away, makes it count as full, and a full node repairs nothing. The volume stayed degraded in four runs of four, and a restart of the nodes cured it. With other blocks rotten on a second node, writes got ENOSPC. The older build repairs both in 8 s.
+Only that shard's log can use such a slab, and homes can't. A slab is not used again if its first block is damaged, or so many that half of it lies in runs of under 64 KiB.

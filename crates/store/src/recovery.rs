@@ -505,7 +505,8 @@ impl<D: Device> Replayed<D> {
             for &(from, slab) in slabs {
                 // Nothing has checked what an old drive holds of the others.
                 let is_old = !is_replayed && self.loss.drives.contains(&slab.drive);
-                let is_ours = !is_old && self.lease.claim_slab(slab);
+                let is_shared = segments.sharers(slab).any(|other| other != segment);
+                let is_ours = !is_old && (is_shared || self.lease.claim_slab(slab));
                 segments.insert(from, if is_ours { slab } else { slab.into_lost() });
             }
         }

@@ -262,9 +262,8 @@ impl WriteBack {
     fn conclude<Q: Queue>(&mut self, now: Time, batch: Batch, engine: &mut Engine<Q>) {
         let Batch { segments, left_blocks, .. } = batch;
         for segment in segments.clone() {
-            if is_empty(segment, engine) {
+            if engine.conclude_segment(segment) {
                 engine.stats_mut().written_back_segments += 1;
-                engine.note_segment_empty(segment);
                 self.stuck.remove(&segment);
             } else {
                 self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
@@ -556,25 +555,6 @@ fn send_cold<Q: Queue>(survivors: &mut [Survivor], engine: &mut Engine<Q>) {
 
 fn urgent_segments<Q: Queue>(engine: &Engine<Q>) -> u64 {
     URGENT_BATCH_BYTES / engine.lease().geometry().slab_bytes()
-}
-
-fn is_empty<Q: Queue>(segment: u64, engine: &Engine<Q>) -> bool {
-    let addresses = engine.lease().geometry().addresses(segment);
-    let is_here = |place| lies_in(place, &addresses).is_some();
-    engine.referrers(segment..segment + 1).chunk_by(|a, b| a.0 == b.0).all(|keys| {
-        let Some(volume) = engine.index().get(keys[0].0) else { return true };
-        let deltas = keys
-            .iter()
-            .flat_map(|key| volume.map().extent(key.1).deltas())
-            .map(|(_, slot)| slot.place);
-        let entries = volume
-            .replica()
-            .unapplied
-            .iter()
-            .flat_map(|logged| logged.places())
-            .map(|(_, place)| place);
-        !deltas.chain(entries).any(is_here)
-    })
 }
 
 /// All goes home meanwhile, which is the simplest way to get the cold log off that drive.

@@ -3,6 +3,7 @@
 
 mod limits;
 mod page_space;
+mod pinned;
 mod reservations;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use self::limits::leap_slabs;
 pub use self::limits::{ImageSize, LogLimits};
 use self::page_space::PageSpace;
+use self::pinned::Pinned;
 use self::reservations::Reservations;
 use crate::drive::Queue;
 use crate::index::{ALL_VERSIONS, Logged, Sinking, View, unit_of, whole_units, within};
@@ -61,6 +63,7 @@ pub struct Engine<Q: Queue> {
     garbage_since: Option<Time>,
     /// The log's segments that are kept only for blocks that can't be read or moved.
     stuck_segments: u64,
+    pinned: Pinned,
     /// No empty segment is left before this one, unless another has been emptied since.
     released_before: Option<u64>,
     /// The position of the latest change, other than to a drive's mark.
@@ -133,11 +136,13 @@ impl<Q: Queue> Engine<Q> {
             garbage,
             garbage_since,
             stuck_segments,
+            pinned: Pinned::default(),
             released_before: None,
             changed,
             stats,
             record,
         };
+        engine.pin_head();
         engine.lease.provision_now(engine.demand());
         engine.set_limits(engine.demand());
         engine
@@ -488,9 +493,8 @@ impl<Q: Queue> Engine<Q> {
 
     fn may_log_beyond_a_slab(&self, slabs: u64) -> bool {
         let outlook = self.lease.outlook();
-        let referred = self.referrers.len() as u64;
-        let held = self.log.segments().count() + self.cold.segments().count();
-        let empty = held.saturating_sub(referred).saturating_sub(1).min(outlook.leap_slabs);
+        let empty = self.segments_without_data().take(outlook.leap_slabs as usize + 1).count();
+        let empty = (empty as u64).saturating_sub(1);
         outlook.free_slabs + empty > slabs + self.unpromised_slabs() + 2 * outlook.leap_slabs
             && self.has_stock(slabs + 1, 1)
             && self.has_placed_its_records()
@@ -601,12 +605,40 @@ impl<Q: Queue> Engine<Q> {
         self.referrers.contains_key(&segment)
     }
 
-    /// Replay needs no cold segment, so one of those is let go at once.
-    pub fn note_segment_empty(&mut self, segment: u64) {
-        let position = self.log.last();
-        self.garbage.extend(self.cold.remove(segment).map(|slab| (position, Freed::Slab(slab))));
-        self.referrers.remove(&segment);
-        self.released_before = None;
+    /// The addresses in a segment that the index points to, and whether each is marked as damaged.
+    pub fn blocks_in(&self, segment: u64) -> Vec<(Address, bool)> {
+        let (addresses, mut found) = (self.lease.geometry().addresses(segment), Vec::new());
+        let here = |place| match place {
+            Place::Log(address) if addresses.contains(&address) => Some(address),
+            _ => None,
+        };
+        for keys in self.referrers(segment..segment + 1).chunk_by(|a, b| a.0 == b.0) {
+            let Some(volume) = self.index.get(keys[0].0) else { continue };
+            for &(_, row) in keys {
+                found.extend(volume.map().extent(row).deltas().filter_map(|(block, slot)| {
+                    Some((here(slot.place)?, volume.replica().flaws.damaged(row).contains(block)))
+                }));
+            }
+            let places = volume.replica().unapplied.iter().flat_map(Logged::places);
+            found.extend(places.filter_map(|(_, place)| Some((here(place)?, false))));
+        }
+        found
+    }
+
+    /// Write-back has done all that it can for a segment. Returns whether that is empty. Replay needs
+    /// no cold segment, so one of those is then let go at once.
+    pub fn conclude_segment(&mut self, segment: u64) -> bool {
+        let (left, position) = (self.blocks_in(segment), self.log.last());
+        if left.is_empty() {
+            let slabs = self.cold.remove(segment);
+            self.let_go(slabs);
+            self.referrers.remove(&segment);
+            self.pinned.remove(segment);
+            self.released_before = None;
+        } else if left.iter().all(|(_, is_damaged)| *is_damaged) {
+            self.pinned.insert(segment, left.iter().map(|it| it.0).collect(), position);
+        }
+        left.is_empty()
     }
 
     pub fn set_stuck_segments(&mut self, count: u64) {
@@ -620,22 +652,80 @@ impl<Q: Queue> Engine<Q> {
         }
         let old = self.log.segments().numbers().take_while(|segment| *segment < before);
         for segment in old.filter(|it| !self.referrers.contains_key(it)).collect::<Vec<_>>() {
-            let position = self.log.last();
-            self.garbage.extend(
-                self.log.segments_mut().remove(segment).map(|slab| (position, Freed::Slab(slab))),
-            );
+            let slabs = self.log.segments_mut().remove(segment);
+            self.let_go(slabs);
+        }
+    }
+
+    /// Frees the slabs of a segment that is gone, unless others [share](pinned) them.
+    fn let_go(&mut self, slabs: impl Iterator<Item = Slab>) {
+        for slab in slabs {
+            match self.segments_in(slab).count() {
+                0 => self.garbage.push_back((self.log.last(), Freed::Slab(slab))),
+                1 => {}
+                _ => continue,
+            }
+            self.log.unshare(slab);
+        }
+    }
+
+    /// Those of both logs, each with its slabs.
+    fn segments(&self) -> impl Iterator<Item = (u64, Slab)> {
+        let all = self.log.segments().iter().chain(self.cold.segments().iter());
+        all.map(|(range, slab)| (self.lease.geometry().segment(range.start), slab))
+    }
+
+    fn segments_in(&self, slab: Slab) -> impl Iterator<Item = u64> {
+        self.log.segments().sharers(slab).chain(self.cold.segments().sharers(slab))
+    }
+
+    /// The log's segments whose slabs only replay needs.
+    fn segments_without_data(&self) -> impl Iterator<Item = u64> {
+        let segments = self.log.segments();
+        let is_alone = |slab| self.segments_in(slab).count() == 1;
+        let empty = segments.numbers().filter(|it| !self.is_referred_to(*it));
+        empty.filter(move |it| segments.slabs_of(*it).all(is_alone))
+    }
+
+    /// The log takes a slab that damaged blocks keep before it takes a free one.
+    fn reuse_pinned(&mut self) {
+        let is_allowed = self.lease.version() >= Version::SKIPPING_FRAMES;
+        if self.pinned.is_empty() || !is_allowed || !self.log.may_reuse() {
+            return;
+        }
+        let geometry = self.lease.geometry();
+        let is_past = |segment, since| {
+            (geometry.is_cold(segment) || self.released_before.is_some_and(|it| segment < it))
+                && since <= self.log.settled()
+        };
+        let found = self.pinned.reusable(geometry, self.segments(), is_past).find(|&(slab, _)| {
+            self.lease.is_active_slab(slab)
+                && !self.lease.is_suspect(slab.drive)
+                && !self.io.is_busy(geometry.start(slab), geometry.slab_blocks)
+        });
+        found.into_iter().for_each(|(slab, offsets)| self.log.reuse(slab, &offsets));
+    }
+
+    /// After a restart, the log may go on in a slab that it shares.
+    fn pin_head(&mut self) {
+        let (geometry, end) = (self.lease.geometry(), self.log.end());
+        let Some(slab) = self.log.segments().slab(end) else { return };
+        let others =
+            Vec::from_iter(self.segments_in(slab).filter(|it| *it != geometry.segment(end)));
+        for blocks in Vec::from_iter(others.into_iter().map(|it| self.blocks_in(it))) {
+            let start = end - end % geometry.slab_blocks;
+            self.log.pin(slab, blocks.into_iter().map(|it| start + it.0 % geometry.slab_blocks));
         }
     }
 
     /// The slabs that the pool would get back by a leap.
     pub fn freed_by_leap(&self) -> u64 {
-        let segments = self.log.segments();
-        let empty = segments.numbers().filter(|it| !self.is_referred_to(*it));
         let released = self.garbage.iter().filter_map(|(_, freed)| match freed {
             Freed::Slab(slab) => Some(*slab),
             Freed::Index(_) => None,
         });
-        let slabs = empty.flat_map(|it| segments.slabs_of(it)).chain(released);
+        let empty = self.segments_without_data();
+        let slabs = empty.flat_map(|it| self.log.segments().slabs_of(it)).chain(released);
         slabs.filter(|slab| self.lease.is_active_slab(*slab)).count() as u64
     }
 
@@ -690,6 +780,7 @@ impl<Q: Queue> Engine<Q> {
         for (volume, bytes) in self.reservations.take_begun(now, &self.index) {
             self.expect_size(volume, bytes);
         }
+        self.reuse_pinned();
         self.log.step(now, &mut self.io, &mut self.lease);
         let demand = self.demand();
         self.told = (demand.promised_slabs, demand.owed_units);

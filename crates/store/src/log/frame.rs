@@ -29,6 +29,7 @@ pub struct Header {
     /// The rest of the segment is skipped.
     pub ends_segment: bool,
     pub record_bytes: u16,
+    /// In a frame without records, these are skipped: they were not written, and are not checked.
     pub payload_blocks: u32,
     /// See [`contents_sum`].
     pub payload_sum: u32,
@@ -103,15 +104,27 @@ pub struct Frame {
     pub records: Vec<u8>,
     pub payloads: Vec<Bytes>,
     pub payload_blocks: u64,
+    /// Blocks after it that are left as they are. It then holds nothing.
+    pub skipped_blocks: u64,
     pub direct: Vec<DirectWrite>,
 }
 
 impl Frame {
     pub fn new(address: Address, is_aligned: bool) -> Self {
         let (ends_segment, records, payloads, payload_blocks, direct) = Default::default();
-        Self { address, is_aligned, ends_segment, records, payloads, payload_blocks, direct }
+        Self {
+            address,
+            is_aligned,
+            ends_segment,
+            records,
+            payloads,
+            payload_blocks,
+            skipped_blocks: 0,
+            direct,
+        }
     }
 
+    /// Of what is written.
     pub fn end(&self) -> Address {
         self.address + 1 + self.payload_blocks
     }
@@ -152,7 +165,7 @@ impl Frame {
             is_aligned: self.is_aligned,
             ends_segment: self.ends_segment,
             record_bytes: self.records.len() as u16,
-            payload_blocks: self.payload_blocks as u32,
+            payload_blocks: (self.payload_blocks + self.skipped_blocks) as u32,
             payload_sum: contents_sum(key, payload, &units, &self.records),
             units,
         };

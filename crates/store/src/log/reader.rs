@@ -194,7 +194,8 @@ impl<'a, D: Device> Reader<'a, D> {
         let key = SumKey::new(self.root.salt);
         let has_payload = |reader: &mut Self| {
             let mut payload = Vec::new();
-            for address in (header.address + 1..).take(header.payload_blocks as usize) {
+            let written = if records.is_empty() { 0 } else { header.payload_blocks };
+            for address in (header.address + 1..).take(written as usize) {
                 payload.extend_from_slice(reader.block(address)?.unwrap_or_default());
             }
             io::Result::Ok(

@@ -3,40 +3,51 @@
 //! Each segment has a slab. If a write to it keeps failing, the rest of the segment takes a
 //! *detour* to the same place in another slab, on another drive if need be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::layout::{Address, Geometry, Location, Slab};
+use crate::layout::{Address, DriveId, Geometry, Location, Slab};
 
 pub struct Segments {
     geometry: Geometry,
     /// Each segment's slabs, in the order given, with the address from which each holds.
     slabs: BTreeMap<u64, Vec<(Address, Slab)>>,
+    /// The same the other way round: each slab's drive and number, with each segment that it holds.
+    by_slab: BTreeSet<(DriveId, u32, u64)>,
 }
 
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, slabs: BTreeMap::new() }
+        Self { geometry, slabs: BTreeMap::new(), by_slab: BTreeSet::new() }
     }
 
     pub fn insert(&mut self, from: Address, slab: Slab) {
-        self.slabs.entry(self.geometry.segment(from)).or_default().push((from, slab));
+        let segment = self.geometry.segment(from);
+        self.slabs.entry(segment).or_default().push((from, slab));
+        self.by_slab.insert((slab.drive_id, slab.number, segment));
     }
 
     /// Takes out the slab that holds from just this address, and so has nothing before a detour there.
     pub fn take_unused(&mut self, from: Address) -> Option<Slab> {
-        let slabs = self.slabs.get_mut(&self.geometry.segment(from))?;
-        slabs.pop_if(|(start, _)| *start == from).map(|(_, slab)| slab)
+        let segment = self.geometry.segment(from);
+        let (_, slab) = self.slabs.get_mut(&segment)?.pop_if(|(start, _)| *start == from)?;
+        self.by_slab.remove(&(slab.drive_id, slab.number, segment));
+        Some(slab)
     }
 
     pub fn remove(&mut self, segment: u64) -> impl Iterator<Item = Slab> + use<> {
         let slabs = self.slabs.remove(&segment).unwrap_or_default();
+        slabs
+            .iter()
+            .for_each(|(_, it)| _ = self.by_slab.remove(&(it.drive_id, it.number, segment)));
         slabs.into_iter().map(|(_, slab)| slab)
     }
 
     /// Takes out the segments from this address on.
     pub fn split_off(&mut self, from: Address) -> Self {
-        Self { geometry: self.geometry, slabs: self.slabs.split_off(&self.geometry.segment(from)) }
+        let first = self.geometry.segment(from);
+        let by_slab = self.by_slab.extract_if(.., |(.., segment)| *segment >= first).collect();
+        Self { geometry: self.geometry, slabs: self.slabs.split_off(&first), by_slab }
     }
 
     pub fn slab(&self, address: Address) -> Option<Slab> {
@@ -50,6 +61,11 @@ impl Segments {
 
     pub fn locate(&self, address: Address) -> Option<Location> {
         Some(self.geometry.start(self.slab(address)?).plus(address % self.geometry.slab_blocks))
+    }
+
+    /// The segments that lie in this slab.
+    pub fn sharers(&self, Slab { drive_id, number, .. }: Slab) -> impl Iterator<Item = u64> {
+        self.by_slab.range((drive_id, number, 0)..=(drive_id, number, u64::MAX)).map(|it| it.2)
     }
 
     pub fn count(&self) -> u64 {

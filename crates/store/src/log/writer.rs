@@ -3,7 +3,7 @@
 //! One commit is in flight at a time. It is a durable write of its frames, and beside that one for
 //! each run of its direct writes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_proto::limits::EXTENT_BYTES;
@@ -47,6 +47,9 @@ pub struct Log {
     commit_blocks_max: u64,
     root: RootWriter,
     segments: Segments,
+    /// Addresses ahead whose blocks an older segment still needs, and the slabs that those lie in.
+    pinned: BTreeSet<Address>,
+    shared: Vec<Slab>,
 
     /// The frames that are not yet written. Only the last can be open to more.
     frames: VecDeque<Frame>,
@@ -130,6 +133,8 @@ impl Log {
             commit_blocks_max: blocks(commit_bytes_max),
             root,
             segments,
+            pinned: BTreeSet::new(),
+            shared: Vec::new(),
             frames: VecDeque::new(),
             is_open: false,
             direct: FxHashMap::default(),
@@ -184,7 +189,9 @@ impl Log {
         let fits = |frame: &Frame| {
             frame.room(direct.len()) >= needs && frame.payload_blocks + payload_blocks < blocks_max
         };
-        if !(self.is_open && self.frames.back().is_some_and(fits)) {
+        let is_clear = self.pinned_within(payload_blocks).is_none();
+        if !(self.is_open && is_clear && self.frames.back().is_some_and(fits)) {
+            self.skip_pinned(1 + payload_blocks);
             self.begin_frame(true);
         }
         let frame = self.frames.back_mut().expect("one is open");
@@ -224,6 +231,34 @@ impl Log {
         self.frames.back_mut().expect("one is open").ends_segment = true;
         (self.is_open, self.end) = (false, self.end.next_multiple_of(self.geometry.slab_blocks));
         self.sync();
+    }
+
+    /// Whether the segment after the present one may yet be given a slab by [`Self::reuse`].
+    pub fn may_reuse(&self) -> bool {
+        self.leap.is_none()
+            && self.shunned.is_empty()
+            && self.segments.slab(self.end).is_some()
+            && self.next_slab().is_none()
+    }
+
+    /// The next segment shares this slab with older ones, which keep the blocks at these offsets.
+    pub fn reuse(&mut self, slab: Slab, offsets: &[u64]) {
+        let start = self.geometry.addresses(self.geometry.segment(self.end)).end;
+        self.segments.insert(start, slab);
+        self.pin(slab, offsets.iter().map(|offset| start + offset));
+    }
+
+    /// Nothing is written at these addresses, and no detour frees their slab.
+    pub fn pin(&mut self, slab: Slab, addresses: impl Iterator<Item = Address>) {
+        self.pinned.extend(addresses);
+        self.pinned.retain(|address| *address > self.end);
+        self.unshare(slab);
+        self.shared.push(slab);
+    }
+
+    /// No older segment needs the slab any more.
+    pub fn unshare(&mut self, slab: Slab) {
+        self.shared.retain(|it| *it != slab);
     }
 
     /// The slabs that a leap with these records takes.
@@ -507,7 +542,25 @@ impl Log {
         commit.failed
     }
 
+    /// The first that is in the way of this many more blocks, or of the header after them.
+    fn pinned_within(&self, blocks: u64) -> Option<Address> {
+        self.pinned.range(self.end..=self.end + blocks).next().copied()
+    }
+
+    /// Adds empty frames that skip what is pinned, until there is room for this many blocks.
+    fn skip_pinned(&mut self, blocks: u64) {
+        while let Some(first) = self.pinned_within(blocks) {
+            let after = (first..).find(|it| !self.pinned.contains(it)).expect("they are few");
+            let mut frame = Frame::new(self.end, false);
+            frame.skipped_blocks = after - frame.end();
+            self.frames.push_back(frame);
+            self.end = after;
+            self.backlog_blocks += 1;
+        }
+    }
+
     fn begin_frame(&mut self, is_aligned: bool) {
+        self.skip_pinned(1);
         self.frames.push_back(Frame::new(self.end, is_aligned));
         (self.is_open, self.last) = (true, Position(self.end));
         self.end += 1;
@@ -619,7 +672,7 @@ impl Log {
             }
         }
         let Some(slab) = lease.take_slab(claim, self.shunned) else { return false };
-        let unused = self.segments.take_unused(from);
+        let unused = self.segments.take_unused(from).filter(|it| !self.shared.contains(it));
         self.segments.insert(from, slab);
         self.needed_revision = self.root.update(|root| {
             root.detours.retain(|(earlier, _)| *earlier != from);
@@ -645,14 +698,17 @@ impl Log {
         }
     }
 
-    /// One buffer for each segment that the first `count` frames touch, which is nearly always one.
+    /// One buffer for each stretch of a slab that the first `count` frames fill, which is nearly always one.
     fn encode(&self, count: usize) -> Vec<(Address, Aligned)> {
         let (salt, run) = (self.root.get().salt, self.root.get().head.run);
         let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
         let mut runs = Vec::<(Address, Buffer)>::new();
         for frame in self.frames.range(..count) {
             let segment = geometry.addresses(geometry.segment(frame.address));
-            if runs.last().is_none_or(|(start, _)| *start < segment.start) {
+            let goes_on = |(start, buffer): &(Address, Buffer)| {
+                *start >= segment.start && start + blocks(buffer.len() as u64) == frame.address
+            };
+            if !runs.last().is_some_and(goes_on) {
                 let here = self.frames.range(..count).filter(|it| segment.contains(&it.address));
                 let end = here.map(Frame::end).max().unwrap_or(frame.end());
                 runs.push((
@@ -677,9 +733,13 @@ impl Log {
         lease: &mut Lease<Q::Device>,
     ) {
         let Some(mut commit) = self.commit.take() else { return };
+        let mut previous = None;
         for (number, write) in commit.writes.iter_mut().enumerate() {
             let Some(Write::Frames { address, tries, waiting }) = write else { continue };
-            let Some((_, at)) = *waiting else { continue };
+            // A detour moves the rest of a segment, so the writes to one segment take turns.
+            let segment = self.geometry.segment(*address);
+            let is_next = previous.replace(segment) != Some(segment);
+            let Some(&(_, at)) = waiting.as_ref().filter(|_| is_next) else { continue };
             let slab = |log: &Self| log.segments.slab(*address).expect("it is placed");
             let is_gone = lease.device_of(slab(self)).is_none();
             let has_spare = lease.spare_slabs().is_some_and(|it| it > 0);
