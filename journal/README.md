@@ -188,7 +188,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T23](bug-T23-followers-forget-what-is-read.md), [T24](bug-T24-everyone-very-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md),
   [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md), [T28](bug-T28-an-abandoned-join-stops-renewals.md),
   [T29](bug-T29-held-writes-need-a-controller.md), [T30](bug-T30-a-starved-agent-and-long-reads.md), [T31](bug-T31-a-slow-connection-to-libvirt.md),
-  [T32](bug-T32-patches-push-each-other-out.md), [T36](bug-T36-a-committed-log-that-never-drains.md).
+  [T32](bug-T32-patches-push-each-other-out.md),
+  [T37](bug-T37-slow-allocation.md), [T36](bug-T36-a-committed-log-that-never-drains.md).
 
 ## Replaced
 

@@ -132,7 +132,7 @@ impl Checkpointer {
             || must_move
             || (is_worth_it && since >= blocks(engine.config().checkpoint_bytes))
             || (is_worth_it && empty.clone().next() == Some(first))
-            || (!engine.has_log_room()
+            || (engine.is_short_of_slabs()
                 && empty.flat_map(|it| log.segments().slabs_of(it)).count() as u64 > own_segments)
     }
 }

@@ -48,6 +48,8 @@ const HOT_BLOCKS: usize = EXTENT_BLOCKS as usize / 4;
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 /// The pause after a segment most of whose blocks could not go home.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// While homes have yet to be backed, a batch logs up to one block in this many again, and then waits.
+const BLOCKS_PER_HOMELESS: u64 = 4;
 const VACATES_MAX: usize = 8;
 
 #[derive(Default)]
@@ -74,6 +76,8 @@ struct Batch {
     survivors: Vec<Survivor>,
     /// Those of unapplied entries, which it has logged again, and then the survivors that did not move.
     left_blocks: u64,
+    /// How many of the survivors have no home.
+    homeless: u64,
     /// No home is written until this is settled: by then the older versions there are needless.
     position: Position,
     stage: Stage,
@@ -198,7 +202,7 @@ impl WriteBack {
         let Range { start, end } = geometry.addresses(oldest);
         let is_idle = self.is_idle(now) && start < self.active_end;
         let is_wanted = engine.live_segments() > engine.log_limits().target
-            || !engine.has_log_room()
+            || engine.is_short_of_slabs()
             || is_idle
             || self.stuck.contains_key(&oldest)
             || engine.is_any_leaving(engine.referred_segments().filter(|it| self.is_due(now, *it)));
@@ -346,6 +350,7 @@ impl Batch {
             may_go_cold,
             survivors,
             left_blocks: engine.stats_mut().relogged_blocks - relogged,
+            homeless: 0,
             position,
             stage: Stage::Choosing,
             next,
@@ -361,11 +366,12 @@ impl Batch {
         let start_of = |segment| engine.lease().geometry().addresses(segment).start;
         let addresses = start_of(self.segments.start)..start_of(self.segments.end);
         for _ in 0..extents {
-            // Without homes, its blocks would be logged again.
-            let next = (!engine.lease().awaits_stock()).then(|| self.keys.next());
+            let next = (!self.awaits_homes(engine)).then(|| self.keys.next());
             let Some(key) = next.flatten() else { break };
             let first = self.survivors.len();
             find_survivors(key, &addresses, engine, &mut self.survivors);
+            self.homeless +=
+                self.survivors[first..].iter().filter(|it| it.home.is_none()).count() as u64;
             if self.may_go_cold && first < self.survivors.len() {
                 send_cold(&mut self.survivors[first..], engine);
             }
@@ -373,11 +379,18 @@ impl Batch {
         self.keys.len() == 0
     }
 
+    fn awaits_homes<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
+        let blocks =
+            (self.segments.end - self.segments.start) * engine.lease().geometry().slab_blocks;
+        (BLOCKS_PER_HOMELESS * self.homeless >= blocks || !engine.may_log_again())
+            && engine.lease().awaits_stock()
+    }
+
     /// Does a turn's work. Returns whether it could do more at once, without waiting for a drive.
     fn advance<Q: Queue>(&mut self, engine: &mut Engine<Q>, depth: usize) -> bool {
         if self.stage == Stage::Choosing {
             if !self.choose(engine, TURN_BLOCKS * depth) {
-                return !(engine.lease().is_provisioning() && engine.lease().awaits_stock());
+                return !(engine.lease().is_provisioning() && self.awaits_homes(engine));
             }
             self.survivors.sort_unstable_by_key(|survivor| survivor.address);
             if !self.survivors.is_empty() && !Bug::HomeBeforeSettled.is_planted() {

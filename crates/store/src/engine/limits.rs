@@ -16,6 +16,10 @@ const SHORTENING: u64 = 4;
 /// segment is mostly dead.
 const COLD_SLACK: u64 = 2;
 
+/// A long log is a busy one. It has one more slab in stock for this many of its own, up to a limit.
+const SLABS_PER_CUSHION: u64 = 2;
+const CUSHION_SLABS_MAX: u64 = 6;
+
 /// How far the index's estimate of its image was from the last one written, in blocks.
 #[derive(Clone, Copy, Default)]
 pub struct ImageSize {
@@ -54,6 +58,12 @@ pub struct LogLimits {
 }
 
 impl LogLimits {
+    /// See [`Demand::cushion_slabs`](crate::space::Demand::cushion_slabs). From its target on, that is under way.
+    pub fn cushion_slabs(self, segments: u64) -> u64 {
+        let wanted = (segments / SLABS_PER_CUSHION).saturating_sub(1).min(CUSHION_SLABS_MAX);
+        wanted.min(self.target.saturating_sub(segments))
+    }
+
     /// `floor` is the slabs that the pool keeps for this log, and `share` the most that it may take.
     pub fn new(config: &Config, geometry: Geometry, tally: Tally, floor: u64, share: u64) -> Self {
         let (slab_blocks, data) = (geometry.slab_blocks, tally.data_blocks);

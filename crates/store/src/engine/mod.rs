@@ -451,6 +451,11 @@ impl<Q: Queue> Engine<Q> {
         self.is_log_short() && self.has_spare_slabs(ADMISSION_SLABS)
     }
 
+    /// Whether the log should free slabs for its own use, whatever its length.
+    pub fn is_short_of_slabs(&self) -> bool {
+        !self.has_log_room() || self.lease.outlook().is_stock_low
+    }
+
     fn is_log_short(&self) -> bool {
         // Detours and frames in memory are no debt of write-back's. A target whose drive takes no
         // writes has both, and serves on from the other replicas.
@@ -872,6 +877,7 @@ impl<Q: Queue> Engine<Q> {
             promised_slabs: self.log.promised_slabs(),
             reserved_bytes: self.index.tally().reserved_bytes
                 + self.reservations.bytes(&self.index),
+            cushion_slabs: self.limits.cushion_slabs(self.log.segments().count()),
             stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.segments().count(),
             is_root_stale: self.log.is_root_stale(&self.lease),
@@ -976,7 +982,7 @@ impl<Q: Queue> Engine<Q> {
             return wake_at;
         }
         let overdue_at = *self.garbage_since.get_or_insert(now) + GARBAGE_PATIENCE;
-        if now >= overdue_at || self.space() != Space::Ample || !self.has_log_room() {
+        if now >= overdue_at || self.space() != Space::Ample || self.is_short_of_slabs() {
             self.log.settle(self.garbage.back().map_or(position, |(last, _)| position.max(*last)));
             return None;
         }

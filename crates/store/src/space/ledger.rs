@@ -23,6 +23,9 @@
 //!
 //! Another program may take a thin device's room at any time, and no leap can skip data. So a log takes
 //! data only against the *stock*: the slabs that have been backed already. Those too must leave the leaps theirs.
+//!
+//! A device may back slabs far more slowly than it takes writes. So whatever can be done without takes
+//! only from a stock that is well filled, and a log whose stock runs low goes round the slabs that it has.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -122,6 +125,8 @@ pub struct Demand {
     pub leap_slabs: u64,
     /// What its log must yet take for the data that it has accepted.
     pub promised_slabs: u64,
+    /// The stock that its log needs to go on with while write-back frees slabs for it.
+    pub cushion_slabs: u64,
     /// Its segments that write-back has failed to empty.
     pub stuck_slabs: u64,
     /// Those of its slabs that are the cold log's. They count as free space, but it takes commits to
@@ -178,6 +183,8 @@ pub struct Outlook {
     pub leap_slabs: u64,
     /// The logs' stock beyond what they have been promised, unless all that can be backed has been.
     pub stock_slabs: Option<u64>,
+    /// The logs take from their stock faster than it is backed, and will soon have to hold writes back.
+    pub is_stock_low: bool,
 }
 
 /// An operation that keeps a thin device's stock.
@@ -453,7 +460,7 @@ impl<D: Device> Ledger<D> {
         let (capacity_units, data_units) = (self.capacity_units(), self.data_units());
         let spare_slabs = capacity_units.saturating_sub(data_units) / self.geometry.slab_units();
         let spare_slabs = spare_slabs.min(self.whole_slabs(None));
-        let shards = self.accounts.len() as u64;
+        let (shards, stock_slabs) = (self.accounts.len() as u64, self.stock_slabs());
         Outlook {
             revision: self.revision,
             space: self.space(None),
@@ -466,7 +473,8 @@ impl<D: Device> Ledger<D> {
             free_slabs: self.free_slabs(),
             owed_slabs: self.owed_slabs(None),
             leap_slabs: self.leap_slabs(),
-            stock_slabs: self.stock_slabs(),
+            stock_slabs,
+            is_stock_low: stock_slabs.is_some_and(|it| it < self.low_stock_slabs()),
         }
     }
 
@@ -529,7 +537,8 @@ impl<D: Device> Ledger<D> {
         let account = &self.accounts[usize::from(shard)];
         let (unclaimed, granted) = (self.unclaimed_slabs(), self.sum(|it| it.granted_slabs));
         let may_take = match claim {
-            Claim::Spare(Half::Logs) if self.is_stock_within(2 * self.leap_slabs() + 1) => false,
+            Claim::Spare(Half::Logs) if self.is_stock_within(self.low_stock_slabs()) => false,
+            Claim::Spare(Half::Homes) if self.is_homes_stock_low() => false,
             Claim::Records if self.is_stock_within(self.leap_slabs()) => false,
             Claim::Spare(_) => self.free_slabs() > self.kept_slabs(),
             Claim::Records => self.free_slabs() > self.leap_slabs(),
@@ -662,9 +671,25 @@ impl<D: Device> Ledger<D> {
 
     /// Whether the homes that one extent is owed may have yet to be backed.
     pub fn lacks_stock(&self) -> bool {
-        let stock: u64 = self.allocators(None).map(|it| it.free_slabs_in(Half::Homes)).sum();
         let extent_slabs = (EXTENT_UNITS as u64).div_ceil(self.geometry.slab_units());
-        stock < self.owed_slabs(None).min(extent_slabs)
+        self.homes_stock_slabs() < self.owed_slabs(None).min(extent_slabs)
+    }
+
+    fn homes_stock_slabs(&self) -> u64 {
+        self.allocators(None).map(|it| it.free_slabs_in(Half::Homes)).sum()
+    }
+
+    fn is_homes_stock_low(&self) -> bool {
+        self.allocators(None).any(|it| it.obtainable_slabs() > 0)
+            && self.homes_stock_slabs() <= self.owed_slabs(None) + STOCK_SLABS / 2
+    }
+
+    fn cushion_slabs(&self) -> u64 {
+        self.sum(|it| it.demand.cushion_slabs)
+    }
+
+    fn low_stock_slabs(&self) -> u64 {
+        2 * self.leap_slabs() + u64::from(self.shards()) + self.cushion_slabs().div_ceil(2)
     }
 
     /// The next operation that the stock needs. Its end must be reported.
@@ -673,7 +698,13 @@ impl<D: Device> Ledger<D> {
         let owed_slabs = self.owed_units().div_ceil(self.geometry.slab_units());
         let homes = owed_slabs + if self.data_units() > 0 { STOCK_SLABS } else { 1 };
         let least = 2 * self.leap_slabs() + LOG_STOCK_SLABS * u64::from(self.shards());
-        let (logs, promised) = (self.log_deficit().max(least), self.sum(Account::promised_slabs));
+        let logs = self.log_deficit().max(least + self.cushion_slabs());
+        let mut halves =
+            [(Half::Logs, logs + self.sum(Account::promised_slabs)), (Half::Homes, homes)];
+        // Homes let write-back free the log's own slabs. More slabs for the log only add to its debt.
+        if self.lacks_stock() {
+            halves.reverse();
+        }
         let [is_short, has_just_enough] = [least - 1, least].map(|it| self.is_stock_within(it));
         let mut discardable = None;
         for drive in self
@@ -681,7 +712,7 @@ impl<D: Device> Ledger<D> {
             .values_mut()
             .filter(|it| !it.has_failed && !it.is_paused && it.allocator.is_thin())
         {
-            for (half, wanted) in [(Half::Logs, logs + promised), (Half::Homes, homes)] {
+            for (half, wanted) in halves {
                 let wanted = if drive.is_active() { wanted.div_ceil(drives) } else { 0 };
                 let (free, stock) =
                     (drive.allocator.free_slabs_in(half), &mut drive.stock[half as usize]);
