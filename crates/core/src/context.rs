@@ -42,7 +42,7 @@ pub struct Stats {
     pub quarantines: u64,
     /// Targets that stopped because an owner had seen an entry that they lack.
     pub halts: u64,
-    /// Panics in the Raft library, each of which restarted one replica.
+    /// Panics, each of which restarted one replica.
     pub panics: u64,
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Without the `planted-bugs` feature none can be planted, and each test of one compiles away.
 
+use crate::{ReplicaId, VolumeId};
+
 /// Each is selected by its name in kebab case, such as `no-fence`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
 #[strum(serialize_all = "kebab-case")]
@@ -47,15 +49,63 @@ impl Bug {
     }
 }
 
+/// Makes a volume's replicas panic at one in so many of the steps that call [`Tripwire::cross`].
+#[derive(Clone, Copy, Debug)]
+pub struct Tripwire {
+    pub volume: VolumeId,
+    /// Or any of them.
+    pub replica: Option<ReplicaId>,
+    pub one_in: u64,
+}
+
+impl Tripwire {
+    /// In place of a replica, to make a simulated store panic.
+    pub const STORE: ReplicaId = ReplicaId(0);
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+impl Tripwire {
+    pub const fn cross(_: VolumeId, _: ReplicaId) {}
+}
+
 #[cfg(feature = "planted-bugs")]
 mod enabled {
     use std::cell::Cell;
     use std::sync::OnceLock;
 
-    use super::Bug;
+    use super::{Bug, ReplicaId, Tripwire, VolumeId};
 
     static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
     thread_local!(static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) });
+
+    thread_local!(static TRIPWIRE: Cell<Option<Tripwire>> = const { Cell::new(None) });
+    thread_local!(static CROSSINGS: Cell<u64> = const { Cell::new(0) });
+    thread_local!(static TRIPS: Cell<u64> = const { Cell::new(0) });
+
+    impl Tripwire {
+        pub fn set_in_thread(wire: Option<Self>) {
+            TRIPWIRE.set(wire);
+            CROSSINGS.set(0);
+            TRIPS.set(if wire.is_some() { 0 } else { TRIPS.get() });
+        }
+
+        /// How many panics it has caused in this thread since it was set.
+        pub fn trips() -> u64 {
+            TRIPS.get()
+        }
+
+        pub fn cross(volume: VolumeId, replica: ReplicaId) {
+            let is_here = |it: &Self| {
+                it.volume == volume && it.replica.map_or(replica != Self::STORE, |id| id == replica)
+            };
+            let Some(wire) = TRIPWIRE.get().filter(is_here) else { return };
+            CROSSINGS.set(CROSSINGS.get() + 1);
+            if CROSSINGS.get().is_multiple_of(wire.one_in) {
+                TRIPS.set(TRIPS.get() + 1);
+                std::panic::resume_unwind(Box::new("a planted panic"));
+            }
+        }
+    }
 
     impl Bug {
         pub fn is_planted(self) -> bool {

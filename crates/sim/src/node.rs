@@ -12,6 +12,7 @@ use baton_core::store::prelude::*;
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::admin::Held;
 use baton_proto::health::TcpSample;
+use baton_proto::planted::Tripwire;
 use baton_proto::{
     Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, SnapshotId, Time, VolumeId,
 };
@@ -404,7 +405,7 @@ impl Node {
     fn check(&self, index: u16) -> Verdict {
         let Some(shard) = self.shard(index) else { return Ok(()) };
         let (id, stats, store) = (self.shard_id(index), shard.stats(), shard.store().inner.stats());
-        require!(NoPanic, stats.panics == 0, "the Raft library panicked on {id}");
+        require!(NoPanic, stats.panics <= Tripwire::trips(), "a replica panicked on {id}");
         let is_fair = stats.halts == 0 || self.may_halt;
         require!(FreshReads, is_fair, "a target on {id} lacks an acknowledged entry");
         let is_fair = stats.quarantines == 0 || self.has_forgotten;

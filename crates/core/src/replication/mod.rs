@@ -127,8 +127,8 @@ impl Replica {
                 cx.send_farewell(member.shard, self.group.envelope(member.id, Body::Gone));
             }
         }
-        self.step_down(cx);
         self.repair.retire(cx);
+        self.step_down(cx);
     }
 
     pub fn id(&self) -> ReplicaId {

@@ -11,6 +11,7 @@ use super::Shard;
 use crate::context::Held;
 use crate::identity::Witness;
 use crate::replication::Replica;
+use crate::store::prelude::*;
 use crate::store::{Store, Vote};
 use crate::tuning::{AWAY_FOR_GOOD, LIST_MAX};
 

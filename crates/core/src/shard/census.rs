@@ -28,28 +28,33 @@ impl<S: Store + 'static> Shard<S> {
         } else if self.census.is_none() && cx.now >= self.next_report {
             self.next_report = on_the_heartbeat(cx.now + REPORT_INTERVAL);
             let uncounted = self.replicas.keys().copied().collect();
-            self.census = Some(Census { began: cx.now, uncounted, draft: Report::default() });
+            self.census =
+                Some(Box::new(Census { began: cx.now, uncounted, draft: Report::default() }));
         }
-        let Some(Census { began, uncounted, draft }) = &mut self.census else { return };
+        let Some(mut census) = self.census.take() else { return };
+        let Census { began, uncounted, draft } = &mut *census;
         // A shard whose turns are long must still get through them all in good time.
         let count = REPLICAS_PER_TURN * (1 + (cx.now - *began).as_millis() as usize / 50);
         for volume in uncounted.drain(uncounted.len().saturating_sub(count)..) {
             draft.last_volume = draft.last_volume.max(volume);
-            if let Some(replica) = self.replicas.get_mut(&volume) {
-                replica.add_to_report(cx, draft);
-            }
+            self.guard(volume, |Self { replicas, cx, .. }| {
+                replicas.get_mut(&volume).map(|replica| replica.add_to_report(cx, draft))
+            });
         }
-        if let Some(census) = self.census.take_if(|census| census.uncounted.is_empty()) {
-            self.send_report(census);
+        match uncounted.is_empty() {
+            true => self.send_report(*census),
+            false => self.census = Some(census),
         }
     }
 
     fn send_report(&mut self, Census { began, draft, .. }: Census) {
         let cx: &mut Context = &mut self.cx;
+        self.restarts.repeat_resignations(cx);
         cx.prune_peers(began.saturating_sub(2 * REPORT_INTERVAL));
         cx.identity.save(&mut cx.store);
 
         let held = self.quarantined.iter().copied().chain(self.remnants.volumes());
+        let held = held.chain(self.restarts.stopped());
         let usage = cx.store.usage();
         let mut report = Report {
             sent: cx.now,

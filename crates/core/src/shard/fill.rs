@@ -21,6 +21,7 @@ use baton_proto::{Extent, Index, Origin, Position, ShardId, Time, VolumeId};
 use super::Shard;
 use crate::peers::Touch;
 use crate::replication::Verdict;
+use crate::store::prelude::*;
 use crate::store::{Store, Ticket};
 use crate::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
 

@@ -37,7 +37,7 @@ impl<S: Store + 'static> Shard<S> {
             self.check_health(lateness);
             self.cx.tick_scheduler();
             if now >= self.waits_for_witnesses_until && self.cx.identity.stop_waiting() {
-                self.replicas.values_mut().for_each(|replica| replica.handle_voucher(&mut self.cx));
+                self.with_each(Replica::handle_voucher);
             }
             // Their pings are stuck behind their own writes. If they took us for lost, they would
             // send all of those again through a relay.
@@ -56,9 +56,7 @@ impl<S: Store + 'static> Shard<S> {
         }
         let changed = self.cx.peers.take_changed();
         if !changed.is_empty() {
-            for replica in self.replicas.values_mut() {
-                replica.handle_peers_changed(&mut self.cx, &changed);
-            }
+            self.with_each(|replica, cx| replica.handle_peers_changed(cx, &changed));
         }
     }
 
@@ -117,9 +115,7 @@ impl<S: Store + 'static> Shard<S> {
         if mark.is_some_and(|mark| !self.cx.identity.bears(mark)) {
             self.quarantine();
         } else if self.cx.identity.vouch(witness) {
-            for replica in self.replicas.values_mut() {
-                replica.handle_voucher(&mut self.cx);
-            }
+            self.with_each(Replica::handle_voucher);
         }
     }
 

@@ -6,6 +6,7 @@ use baton_proto::{Record, VolumeId};
 
 use super::Shard;
 use crate::store::Store;
+use crate::store::prelude::*;
 use crate::tuning::LIST_MAX;
 
 /// About 200 volumes, so that a page holds up no I/O for long.
@@ -41,7 +42,7 @@ impl<S: Store + 'static> Shard<S> {
                 state.apply(&entry);
                 unapplied_fact = is_fact(&entry.record).then_some(entry.stamp).or(unapplied_fact);
             }
-            let (id, is_member) = (self.cx.store.vote(id).me, self.replicas.contains_key(&id));
+            let (id, is_member) = (self.cx.store.vote(id).me, self.has_member(id));
             LoggedCopy { volume, id, is_member, is_remnant, state, applied_members, unapplied_fact }
         };
         self.page(after).into_iter().map(logged).collect()

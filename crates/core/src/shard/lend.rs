@@ -12,6 +12,7 @@ use baton_proto::{Extent, Index, ShardId, Snapshot, SnapshotId, Time, VolumeId};
 use super::Shard;
 use crate::flow::{Call, Class, Demand, FETCHES_PER_SHARD, Sender};
 use crate::replication::Verdict;
+use crate::store::prelude::*;
 use crate::store::{DELETED_TOMBSTONE, Store, Ticket};
 use crate::tuning::FETCH_TIME;
 

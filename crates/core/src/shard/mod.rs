@@ -8,6 +8,7 @@ mod admin;
 mod census;
 mod departure;
 mod fill;
+mod guard;
 mod heartbeat;
 mod inventory;
 mod lend;
@@ -30,6 +31,7 @@ use rustc_hash::FxHashMap;
 use self::census::Census;
 pub use self::departure::Departure;
 use self::fill::Fills;
+use self::guard::Restarts;
 use self::lend::Loans;
 use self::peek::Peeks;
 use self::remnant_reads::RemnantReads;
@@ -39,14 +41,16 @@ pub use crate::context::Stats;
 use crate::context::{Caller, Context, Held};
 pub use crate::flow::Memory;
 pub use crate::identity::Bookmark;
-use crate::replication::{self, Fate, Replica};
-use crate::store::{Store, StoreEvent};
+use crate::replication::{self, Replica};
+use crate::store::prelude::*;
+use crate::store::{Poisonable, Store, StoreEvent};
 use crate::tuning::{REPLICAS_PER_TURN, STUCK_AFTER};
 
 pub struct Shard<S> {
     replicas: FxHashMap<VolumeId, Box<Replica>>,
     /// Volumes whose data is in the store, but belongs to no member on this disk.
     quarantined: BTreeSet<VolumeId>,
+    restarts: Restarts,
     histories: Histories,
     remnants: Remnants,
     remnant_reads: RemnantReads,
@@ -57,11 +61,11 @@ pub struct Shard<S> {
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
     report: Report,
-    census: Option<Census>,
+    census: Option<Box<Census>>,
     next_heartbeat: Time,
     next_report: Time,
     waits_for_witnesses_until: Time,
-    cx: Context<S>,
+    cx: Context<Poisonable<S>>,
 }
 
 impl<S: Store + 'static> Shard<S> {
@@ -79,10 +83,11 @@ impl<S: Store + 'static> Shard<S> {
         now: Time,
         memory: Memory,
     ) -> Self {
-        let mut cx = Context::new(id, (store, bookmark), seed, now, memory);
+        let mut cx = Context::new(id, (Poisonable::new(store), bookmark), seed, now, memory);
         let mut shard = Self {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
+            restarts: Restarts::default(),
             histories: Histories::found_in(&cx.store),
             remnants: Remnants::found_in(&mut cx.store),
             remnant_reads: RemnantReads::default(),
@@ -231,11 +236,11 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     pub fn store(&self) -> &S {
-        &self.cx.store
+        &self.cx.store.inner
     }
 
     pub fn store_mut(&mut self) -> &mut S {
-        &mut self.cx.store
+        &mut self.cx.store.inner
     }
 
     /// The context with its store's type erased, as replicas see it.
@@ -253,19 +258,6 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.scheduler_mut().set_time(now);
     }
 
-    /// Gives an event to a replica, if there is one here, and then sees to its fate.
-    fn with(&mut self, volume: VolumeId, event: impl FnOnce(&mut Replica, &mut Context)) {
-        let Some(replica) = self.replicas.get_mut(&volume) else { return };
-        replica.is_at_rest = false;
-        event(replica, &mut self.cx);
-        match replica.fate() {
-            Fate::Lives => {}
-            Fate::Reload => self.load(volume),
-            Fate::Dismissed => self.erase(volume),
-            Fate::Diverged => self.freeze_diverged(volume),
-        }
-    }
-
     fn load_all(&mut self) {
         for volume in self.cx.store.volumes().into_iter().filter(|&id| !id.is_remnant()) {
             self.load(volume);
@@ -276,11 +268,13 @@ impl<S: Store + 'static> Shard<S> {
     fn load(&mut self, volume: VolumeId) {
         let heard = self.replicas.get_mut(&volume).map(|replica| replica.take_heard());
         self.unload(volume);
-        if let Some(replica) = Replica::load(&mut self.cx, volume, heard) {
-            self.replicas.insert(volume, Box::new(replica));
-        } else {
-            self.cx.identity.end_doubt(volume);
-            self.quarantined.insert(volume);
+        match self.guard(volume, |shard| Replica::load(&mut shard.cx, volume, heard)) {
+            Some(Some(replica)) => drop(self.replicas.insert(volume, Box::new(replica))),
+            Some(None) => {
+                self.cx.identity.end_doubt(volume);
+                self.quarantined.insert(volume);
+            }
+            None => {}
         }
     }
 
@@ -290,8 +284,9 @@ impl<S: Store + 'static> Shard<S> {
         self.loans.forget(volume);
         self.peeks.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
-            replica.retire(&mut self.cx);
+            self.guard(volume, |shard| replica.retire(&mut shard.cx));
         }
+        self.restarts.cancel(volume);
     }
 
     fn handle_request(&mut self, caller: Caller, request: Request) {
@@ -351,9 +346,16 @@ impl<S: Store + 'static> Shard<S> {
             return;
         }
         let own = self.replicas.get(&volume).map(|replica| replica.id());
-        if let (&Body::Recall(recall), None) = (&envelope.body, own) {
-            return replication::answer_without_replica(&mut self.cx, sender, &envelope, recall);
+        if own.is_none() && self.restarts.is_stopped(volume) {
+            return;
         }
+        if let (&Body::Recall(recall), None) = (&envelope.body, own) {
+            self.guard(volume, |shard| {
+                replication::answer_without_replica(&mut shard.cx, sender, &envelope, recall);
+            });
+            return;
+        }
+        let join = |shard: &mut Self| replication::join(&mut shard.cx, sender, &envelope);
         match own {
             Some(id) if id == envelope.to || matches!(envelope.body, Body::Recall(_)) => {}
             // It is meant for a member that this one has replaced.
@@ -361,7 +363,7 @@ impl<S: Store + 'static> Shard<S> {
             _ if replication::would_join_diverged(&self.cx, &envelope) => {
                 return self.freeze_diverged(volume);
             }
-            _ if !replication::join(&mut self.cx, sender, &envelope) => return,
+            _ if self.guard(volume, join) != Some(true) => return,
             _ => self.load(volume),
         }
         self.with(volume, |replica, cx| replica.handle_envelope(cx, sender, envelope));
@@ -419,6 +421,9 @@ impl<S: Store + 'static> Shard<S> {
     fn ring_alarms(&mut self) {
         for _ in 0..REPLICAS_PER_TURN {
             let Some((at, volume)) = self.cx.pop_alarm() else { break };
+            if self.restarts.is_due(self.cx.now, volume) {
+                self.load(volume);
+            }
             self.with(volume, |replica, cx| replica.handle_alarm(cx, at));
         }
     }

@@ -13,6 +13,7 @@ use baton_proto::{Blocks, Extent, Payload, ShardId, Time, VolumeId};
 
 use super::Shard;
 use super::fill::Tried;
+use crate::store::prelude::*;
 use crate::store::{Store, Ticket};
 use crate::tuning::{FETCH_TIME, STUCK_AFTER};
 

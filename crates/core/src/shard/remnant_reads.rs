@@ -16,6 +16,7 @@ use super::lend::complete;
 use crate::context::Caller;
 use crate::peers::Touch;
 use crate::replication::check;
+use crate::store::prelude::*;
 use crate::store::{Flawed, Store, Ticket};
 use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME};
 

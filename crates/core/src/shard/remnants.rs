@@ -19,6 +19,7 @@ use roaring::RoaringBitmap;
 
 use super::Shard;
 use crate::store::Store;
+use crate::store::prelude::*;
 
 /// The store's ids of each volume's remnants.
 #[derive(Default)]
@@ -90,7 +91,7 @@ impl<S: Store + 'static> Shard<S> {
             id: me,
             is_remnant: id.is_remnant(),
             was_voter: state.member(me).is_some_and(|me| me.is_voter()),
-            is_member: self.replicas.contains_key(&id),
+            is_member: self.has_member(id),
             is_in_doubt: self.cx.identity.doubts(id),
             last,
             applied: state.applied.index,

@@ -7,6 +7,7 @@ use baton_proto::{Salvaged, ShardId, VolumeId};
 
 use super::Shard;
 use crate::store::Store;
+use crate::store::prelude::*;
 use crate::tuning::LIST_MAX;
 
 /// The latest history of each volume that is known to have had several.

@@ -1,6 +1,5 @@
 //! The border with the `raft` crate: its settings, and its messages in Baton's terms.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 
 use baton_proto::health::Verdict;
@@ -14,7 +13,6 @@ use raft::{Raft, RaftState};
 use super::Group;
 use super::log::{Log, outline};
 use crate::context::Context;
-use crate::replication::Fate;
 use crate::store::Vote;
 
 static NO_LOGGER: LazyLock<slog::Logger> =
@@ -220,14 +218,7 @@ impl Group {
 
     fn step(&mut self, cx: &mut Context, message: eraftpb::Message, carried: Vec<Entry>) {
         let led = self.leads();
-        // The library panics on what it thinks impossible. That costs one replica a restart from
-        // the store, which the library has not touched, and the shard's other volumes nothing.
-        if catch_unwind(AssertUnwindSafe(|| self.raft.step(message))).is_err() {
-            tracing::error!(volume = %self.volume, "the Raft library panicked; restarting the replica");
-            cx.stats.panics += 1;
-            self.fate = Fate::Reload;
-            return;
-        }
+        self.raft.step(message).expect("only a proposal can be turned down");
         self.save_vote(cx);
         if !led && self.leads() {
             let stamp = Stamp { epoch: self.epoch(), index: self.raft.raft_log.last_index() };

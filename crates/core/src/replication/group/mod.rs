@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Appended;
-use baton_proto::planted::Bug;
+use baton_proto::planted::{Bug, Tripwire};
 use baton_proto::{
     Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
 };
@@ -66,6 +66,7 @@ impl Group {
     pub fn load(cx: &mut Context, volume: VolumeId) -> Option<Self> {
         let (state, vote) = (cx.store.state(volume)?, cx.store.vote(volume));
         state.member(vote.me).filter(|me| cx.is_home_of(me))?;
+        Tripwire::cross(volume, vote.me);
         let raft = library::start(cx, volume, state, vote)?;
         let (members, applied) = (state.members.clone(), state.applied.index);
         let (placed, applied_in) = (state.placement.shards, state.applied.epoch);
@@ -306,7 +307,9 @@ impl Group {
         self.applied += 1;
         let was_unfilled = !self.is_whole && cx.store.next_unfilled(self.volume, 0).is_some();
         self.applied_in = self.log().stamp(self.applied).expect("it is committed").epoch;
+        Tripwire::cross(self.volume, self.me);
         let outcome = cx.store.apply(self.volume);
+        Tripwire::cross(self.volume, self.me);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
             Some(Record::HeldOffer(offer)) => cx.note_generation(offer.grant.generation),
@@ -356,6 +359,7 @@ impl Group {
     }
 
     pub fn need_peers(&self, cx: &mut Context) {
+        Tripwire::cross(self.volume, self.me);
         self.involved().for_each(|shard| cx.need_peer(shard));
     }
 
@@ -369,6 +373,7 @@ impl Group {
         let voted_for = Some(ReplicaId(self.raft.vote)).filter(|id| id.0 != raft::INVALID_ID);
         let vote = Vote { me: self.me, epoch: self.epoch(), voted_for };
         if std::mem::replace(&mut self.vote, vote) != vote {
+            Tripwire::cross(self.volume, self.me);
             self.voted_at = cx.store.save_vote(self.volume, vote);
         }
     }
@@ -389,6 +394,7 @@ impl Group {
                 cx.note_request(blocks.bytes());
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
+            Tripwire::cross(self.volume, self.me);
             self.raft.mut_store().push(entry);
         }
         let last = self.log().last();

@@ -1,7 +1,7 @@
 //! What a member says: to the other members, and to whoever sent it a request.
 
 use baton_proto::peer::{Appended, Body, Envelope, Round, VoteRequest};
-use baton_proto::planted::Bug;
+use baton_proto::planted::{Bug, Tripwire};
 use baton_proto::{Answer, Index, Position, ReplicaId, Reply, ShardId, Stamp};
 
 use super::Group;
@@ -14,6 +14,7 @@ impl Group {
 
     /// Sends a message, once whatever it promises is durable.
     pub fn send(&self, cx: &mut Context, envelope: Envelope) {
+        Tripwire::cross(self.volume, self.me);
         let sender = self.sender.filter(|(id, _)| *id == envelope.to).map(|(_, shard)| shard);
         let Some(shard) = sender.or(self.member(envelope.to).map(|member| member.shard)) else {
             return;
@@ -66,6 +67,7 @@ impl Group {
 
     fn reply(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>, answer: Answer) {
         let (volume, epoch) = (self.volume, self.epoch());
+        Tripwire::cross(self.volume, self.me);
         let late_ms = cx.late_ms(&self.members);
         cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, late_ms, answer });
     }

@@ -105,8 +105,8 @@ impl Target {
     }
 
     pub fn resign(mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
-        self.turn_away_all(cx, group, successor);
         cx.budget_mut().charge_log(&mut self.charged_bytes, 0);
+        self.turn_away_all(cx, group, successor);
     }
 
     /// Whether a host has been acknowledged an entry that this log lacks. It can't prove that, so
