@@ -16,7 +16,7 @@ use baton_proto::{Extent, Generation, Record, Request, ShardId, Stamp, Time, Vol
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::flow::{Budget, FarEnd, Memory, Repairs, Scheduler};
+use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::peers::Peers;
 use crate::store::{Store, Ticket};
@@ -79,6 +79,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub stats: Stats,
     scheduler: Scheduler,
     budget: Budget,
+    backlogs: Backlogs,
     repairs: Repairs,
     health: Health,
     /// The last heartbeat that told of no shortage of room.
@@ -117,6 +118,7 @@ impl<S: Store> Context<S> {
             identity,
             peers: Peers::default(),
             budget: Budget::new(memory),
+            backlogs: Backlogs::new(memory),
             repairs: Repairs::default(),
             scheduler: Scheduler::new(now, memory),
             health: store.health(now),
@@ -148,6 +150,24 @@ impl<S: Store + ?Sized> Context<S> {
     /// Whether there is room, in memory and in the store's log, for a target to log another write.
     pub fn may_admit_writes(&self) -> bool {
         self.budget.has_log_room() && self.store.takes_writes()
+    }
+
+    /// The same for a follower.
+    pub fn takes_appends(&self) -> bool {
+        self.store.takes_writes()
+            && self.store.usage().backlog_bytes <= self.memory().backlog_bytes()
+    }
+
+    pub fn backlogs(&self) -> &Backlogs {
+        &self.backlogs
+    }
+
+    pub fn backlogs_mut(&mut self) -> &mut Backlogs {
+        &mut self.backlogs
+    }
+
+    pub fn may_resume_appends(&self) -> bool {
+        !self.backlogs.is_empty() && self.takes_appends()
     }
 
     /// The shard has taken a read as a target, or a write as any member.

@@ -394,7 +394,7 @@ impl Node {
         self.shards.get(usize::from(index))
     }
 
-    fn store_mut(&mut self, index: u16) -> Option<&mut SimStore> {
+    pub fn store_mut(&mut self, index: u16) -> Option<&mut SimStore> {
         self.shards.get_mut(usize::from(index)).map(Shard::store_mut)
     }
 

@@ -12,6 +12,7 @@
 //!
 //! Nothing here knows of Raft or of messages, and no answer's correctness depends on it.
 
+mod backlogs;
 mod budget;
 mod credit;
 mod limit;
@@ -20,6 +21,7 @@ mod queue;
 mod repairs;
 mod scheduler;
 
+pub use self::backlogs::Backlogs;
 pub use self::budget::{Budget, Memory};
 pub use self::credit::{Credit, FarEnd, PATIENCE_MAX, QUEUED};
 pub use self::limit::RateLimit;

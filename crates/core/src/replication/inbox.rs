@@ -1,9 +1,8 @@
 //! Hands each message from another replica to the part that deals with it: the Raft group, the
 //! election, repair, catch-up or the target.
 
-use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Envelope, Gleaned, Recalled, Round, Space, VoteRequest};
-use baton_proto::{Blocks, Entry, Index, Member, MemberRole, Record, ReplicaId, ShardId, Stamp};
+use baton_proto::peer::{Body, Envelope, Gleaned, Recalled, Round, VoteRequest};
+use baton_proto::{Blocks, Index, Member, MemberRole, ReplicaId, ShardId, Stamp};
 
 use super::doubt::{self, Doubt};
 use super::group::Group;
@@ -199,35 +198,11 @@ impl Replica {
     }
 
     fn handle_append(&mut self, cx: &mut Context, sender: ShardId, mut envelope: Envelope) {
-        let Body::Append { previous, entries, floor, .. } = &mut envelope.body else { return };
+        let Body::Append { previous, entries, floor, .. } = &envelope.body else { return };
         let mut numbered = entries.iter().zip(previous.index + 1..);
         if numbered.any(|(entry, index)| entry.stamp.index != index) {
             return;
         }
-        // Writes that there is no room for are dropped here, and the target sends them again.
-        let is_backlogged = cx.store.usage().backlog_bytes > cx.memory().backlog_bytes()
-            || !cx.store.takes_writes();
-        let sent = entries.len();
-        if !has_room(cx) || is_backlogged {
-            let takes_overwrites = cx.store.health(cx.now).space < Space::Exhausted;
-            let fits = |entry: &&Entry| match entry.record {
-                Record::Write { .. } if is_backlogged => false,
-                Record::Write { is_edge, blocks, .. } => {
-                    is_edge || (takes_overwrites && cx.store.is_overwrite(envelope.volume, blocks))
-                }
-                _ => true,
-            };
-            entries.truncate(entries.iter().take_while(fits).count());
-        }
-        let allowed = entries.len();
-        let (mut writes, mut total) = (0, 0);
-        let fits = |entry: &&Entry| {
-            let Record::Write { blocks, .. } = entry.record else { return true };
-            (writes, total) = (writes + 1, total + u64::from(blocks.count));
-            writes == 1 || cx.store.has_room_for(writes, total)
-        };
-        entries.truncate(entries.iter().take_while(fits).count());
-        let wants_resend = entries.len() < if is_backlogged { sent } else { allowed };
         if !entries.is_empty() {
             self.election.note_activity(cx.now);
         }
@@ -235,12 +210,26 @@ impl Replica {
         if !self.group.repaired {
             Repair::check_room_to_build(cx, &mut self.group);
         }
+        self.intake.screen(cx, &self.group, envelope.epoch, &mut envelope.body);
         let from = envelope.from;
         self.group.receive(cx, envelope);
         self.election.hear_target(cx, &self.group, from, sender);
-        if wants_resend {
-            let has_room_at = cx.store.sync();
-            cx.send_once_flushed(has_room_at, sender, self.group.envelope(from, Body::Resend));
+    }
+
+    /// The store takes writes again, and this follower has kept some.
+    pub fn resume_appends(&mut self, cx: &mut Context) {
+        let is_active = self.is_active();
+        let Self { group, election, intake, .. } = self;
+        let follows = |_: &_| is_active && !election.is_holding_still(cx, group);
+        let Some(target) = election.target(cx, group).filter(follows) else {
+            return intake.abandon(cx);
+        };
+        if let Some(append) = intake.resume(cx, group, target) {
+            let envelope = Envelope { from: target.id, ..group.envelope(group.me, append) };
+            group.sender = Some((target.id, target.shard));
+            group.receive(cx, envelope);
+            self.settle(cx);
+            self.group.sender = None;
         }
     }
 }
@@ -259,13 +248,4 @@ fn may_back(group: &Group, candidate: ReplicaId, request: VoteRequest) -> bool {
     let is_demoted = group.member(candidate).is_some_and(|it| it.role == MemberRole::Demoted)
         && request.committed.index <= group.applied;
     request.last >= group.bar && !(is_demoted && request.round == Round::Vote)
-}
-
-fn has_room(cx: &Context) -> bool {
-    match cx.store.health(cx.now).space {
-        Space::Ample | Space::Low => true,
-        // Until the targets have heard, they also send what they could do without.
-        Space::Scarce => cx.short_of_room_for() >= SILENCE,
-        Space::Exhausted => false,
-    }
 }

@@ -15,6 +15,7 @@ mod election;
 mod gleaning;
 mod group;
 mod inbox;
+mod intake;
 mod reconfiguration;
 mod repair;
 mod source;
@@ -32,6 +33,7 @@ pub use self::doubt::answer_without_replica;
 use self::election::Election;
 use self::gleaning::Gleaner;
 use self::group::Group;
+use self::intake::Intake;
 use self::repair::Repair;
 pub use self::repair::Verdict;
 use self::source::Source;
@@ -56,6 +58,7 @@ pub enum Fate {
 pub struct Replica {
     group: Group,
     election: Election,
+    intake: Intake,
     repair: Repair,
     source: Source,
     gleaner: Gleaner,
@@ -98,6 +101,7 @@ impl Replica {
             election: Election::new(cx, &group),
             reported: group.applied,
             group,
+            intake: Intake::default(),
             repair: Repair::default(),
             source: Source::default(),
             gleaner: Gleaner::default(),
@@ -128,6 +132,7 @@ impl Replica {
             }
         }
         self.repair.retire(cx);
+        self.intake.abandon(cx);
         self.step_down(cx);
     }
 

@@ -157,6 +157,7 @@ impl<S: Store + 'static> Shard<S> {
         self.observe(now);
         self.take_store_events();
         self.release_held();
+        self.resume_appends();
         self.keep_in_touch();
         self.ring_alarms();
         self.call_queues();
@@ -189,7 +190,8 @@ impl<S: Store + 'static> Shard<S> {
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
         let may_call = cx.scheduler().may_call(cx.may_admit_writes());
-        let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
+        let call =
+            (may_call || cx.repairs().may_start() || cx.may_resume_appends()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
         let (peers, store) = (cx.peers.poll_timeout(), cx.store.poll_timeout());
         let others = [
@@ -218,7 +220,7 @@ impl<S: Store + 'static> Shard<S> {
     /// The requests and log entries that are in memory. It takes a pass over all replicas.
     pub fn buffered_bytes(&self) -> usize {
         let logs = self.replicas.values().map(|replica| replica.log_bytes());
-        self.cx.budget().request_bytes() + logs.sum::<usize>()
+        self.cx.budget().request_bytes() + self.cx.backlogs().bytes() + logs.sum::<usize>()
     }
 
     /// What a request would lately have waited for here.
@@ -415,6 +417,16 @@ impl<S: Store + 'static> Shard<S> {
                 }
                 Held::Done(to, done) => self.cx().send(Party::Control(to), Message::Admin(done)),
             }
+        }
+    }
+
+    fn resume_appends(&mut self) {
+        for _ in 0..REPLICAS_PER_TURN {
+            if !self.cx.may_resume_appends() {
+                break;
+            }
+            let volume = self.cx.backlogs_mut().pop().expect("one is waiting");
+            self.with(volume, Replica::resume_appends);
         }
     }
 

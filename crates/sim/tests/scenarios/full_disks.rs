@@ -65,6 +65,25 @@ fn one_full_disk_stops_nothing_and_two_give_a_clear_error() {
     });
 }
 
+#[test]
+fn a_write_that_was_dropped_for_want_of_room_is_repeated_as_soon_as_there_is_some() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    for full_node in [TARGET, 1] {
+        tell(|world| {
+            rest(world)?;
+            world.inflict(Fault::Disk(full_node, full), FOREVER);
+            world.inflict(Fault::Pause(2), ms(3000));
+            world.run_for(ms(2900))?;
+            world.take_longest_stall();
+            world.request(Verb::Write, LEAD, 1024..1536);
+            drain(world, STALL_MAX)?;
+            assert_eq!(world.refused_for_space(), 0);
+            assert_stall(world, ms(500));
+            Ok(())
+        });
+    }
+}
+
 /// The lost node is a follower of some volumes, and the target of others.
 #[test]
 fn one_full_disk_gives_a_clear_error_once_another_node_stays_away() {

@@ -136,6 +136,28 @@ fn disks_that_cannot_keep_up_are_kept_full_of_useful_work() {
     });
 }
 
+#[test]
+fn followers_whose_stores_refuse_writes_for_a_while_are_sent_none_twice() -> Verdict {
+    let mut world = cluster()?;
+    let volumes = world.volumes();
+    world.take_traffic();
+    for round in 0..20 {
+        [1, 2].into_iter().for_each(|node| world.inflict(Fault::Backlog(node), ms(60)));
+        for (step, &volume) in (0..70).zip(volumes.iter().cycle()) {
+            let first = (round + step) % 4 * WRITE_SECTORS;
+            world.offer(Verb::Write, volume, first..first + WRITE_SECTORS);
+            world.offer(Verb::Write, LEAD, first..first + 8);
+            world.run_for(ms(1))?;
+        }
+    }
+    drain(&mut world, ms(100))?;
+    let traffic = world.take_traffic();
+    let copies = traffic.data_bytes(Kind::Append) as f64 / traffic.data_bytes(Kind::Request) as f64;
+    assert!(copies <= 2.0, "each write was sent to followers {copies:.2} times");
+    assert_stall(&mut world, ms(200));
+    world.finish().map(drop)
+}
+
 /// What each class's requests took, shortest first.
 struct Latencies {
     small: Vec<Duration>,

@@ -51,6 +51,8 @@ pub struct Target {
     awaited: Option<(Index, Time)>,
     /// Since when writes of each [`Need`](writes::Need) have found no room.
     cramped_since: [Option<Time>; 2],
+    /// The senders of writes that were dropped for want of room, and have yet to be told so.
+    shed: Vec<(Caller, writes::Need)>,
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
@@ -85,6 +87,7 @@ impl Target {
             dropped_copy: None,
             awaited: None,
             cramped_since: [None; 2],
+            shed: Vec::new(),
             followers: Followers::new(cx, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
@@ -254,7 +257,7 @@ impl Target {
         }
         self.reshaping.due = true;
         self.watch_transfer(cx, group);
-        self.shed_if_cramped(cx, group);
+        self.review_room(cx, group);
         self.followers.probe(cx, group);
         self.retry_queries(cx, group);
     }
@@ -359,6 +362,7 @@ impl Target {
         cx.budget_mut().release_request(self.waiting.iter().map(|(_, it)| it.weight()).sum());
         let proposed = self.proposed.drain(..).map(|(_, caller)| caller);
         let waiting = self.waiting.drain(..).map(|(caller, _)| caller);
+        let waiting = waiting.chain(self.shed.drain(..).map(|(caller, _)| caller));
         let transfer = self.transfer.take().and_then(|transfer| transfer.caller);
         for caller in proposed.chain(waiting).chain(self.queries.abandon(cx)).chain(transfer) {
             group.route(cx, caller, successor);

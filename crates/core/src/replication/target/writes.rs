@@ -8,7 +8,7 @@ use super::queries::Question;
 use crate::context::{Caller, Context};
 use crate::flow::Class;
 use crate::replication::group::Group;
-use crate::tuning::STUCK_AFTER;
+use crate::tuning::{JITTER, STUCK_AFTER};
 
 /// What a write needs of a replica's disk, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl Target {
             {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced))
             }
-            Some(need) if self.may_find_room(cx, group, need) => {}
+            Some(need) if self.may_find_room(cx, group, need) => self.shed(cx, group, caller, need),
             Some(_) => self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace)),
         }
     }
@@ -93,17 +93,37 @@ impl Target {
         has_room
     }
 
-    /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
-    pub(super) fn shed_if_cramped(&mut self, cx: &mut Context, group: &Group) {
-        if self.transfer.is_none() {
-            let mut waiting = std::mem::take(&mut self.waiting);
-            waiting.retain(|(_, record)| {
-                let is_shed = self.unmet_need(cx, group, record).is_some();
-                cx.budget_mut().release_request(if is_shed { record.weight() } else { 0 });
-                !is_shed
-            });
-            self.waiting = waiting;
+    /// A full disk has room only for what is in the log, so the rest is dropped. Its senders are told
+    /// to repeat it as soon as it can be either taken or refused.
+    pub(super) fn review_room(&mut self, cx: &mut Context, group: &mut Group) {
+        if !self.shed.is_empty() || !self.waiting.is_empty() {
+            self.leave_if_full(cx, group);
         }
+        if self.transfer.is_some() {
+            return;
+        }
+        for _ in 0..self.waiting.len() {
+            let (caller, record) = self.waiting.pop_front().expect("they were counted");
+            if let Some(need) = self.unmet_need(cx, group, &record) {
+                cx.budget_mut().release_request(record.weight());
+                self.shed(cx, group, caller, need);
+            } else {
+                self.waiting.push_back((caller, record));
+            }
+        }
+        for (caller, need) in std::mem::take(&mut self.shed) {
+            match !self.has_room(cx, group, need) && self.may_find_room(cx, group, need) {
+                true => self.shed(cx, group, caller, need),
+                false => group.route_here(cx, caller),
+            }
+        }
+    }
+
+    /// A host repeats all of its requests when one is turned away, so its latest is enough.
+    fn shed(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, need: Need) {
+        self.shed.retain(|(earlier, its_need)| (earlier.party, *its_need) != (caller.party, need));
+        self.shed.push((caller, need));
+        group.wake_after(cx, JITTER);
     }
 
     /// ENOSPC pauses a VM until someone resumes it. So while only one disk is known to be full, a
