@@ -164,10 +164,8 @@ impl Replica {
                 self.handle_append(cx, sender, Envelope { body, ..envelope });
             }
 
-            (
-                Body::VoteRequest(VoteRequest { round: Round::PreVote, .. }) | Body::Resigned,
-                Some(target),
-            ) => {
+            (Body::Resigned, Some(target)) => target.handle_resignation(cx, group, from),
+            (Body::VoteRequest(VoteRequest { round: Round::PreVote, .. }), Some(target)) => {
                 target.handle_stray(cx, group, from);
             }
             (

@@ -23,7 +23,8 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, Request, ShardId, Time,
+    Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, ReplicaId, Request, ShardId,
+    Time,
 };
 
 pub use self::checks::check;
@@ -215,6 +216,12 @@ impl Target {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
             _ => self.reshaping.due |= self.followers.handle_answer(cx, group, envelope),
         }
+    }
+
+    /// A member follows nobody: it has stopped after a panic, or has been demoted and lost us.
+    pub fn handle_resignation(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
+        self.followers.handle_resignation(cx, group, from);
+        self.handle_stray(cx, group, from);
     }
 
     pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, call: Call) {

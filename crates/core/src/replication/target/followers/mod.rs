@@ -27,6 +27,8 @@ pub struct Follower {
     waits_for_room: bool,
     /// It has erased its replica.
     gone: bool,
+    /// It has said that it follows nobody, and has answered no append since.
+    has_resigned: bool,
     /// Which run of its shard last answered. After a restart it must be told who the target is.
     life: Option<Life>,
     floor_told: Index,
@@ -199,7 +201,7 @@ impl Followers {
                     (follower.waited_since, follower.probes) = (cx.now, 0);
                     cx.scheduler_mut().handle_appended(path, group.volume, answer.index);
                 }
-                follower.applied = answer.applied;
+                (follower.applied, follower.has_resigned) = (answer.applied, false);
                 follower.waits_for_room = answer.waits_for_room.0;
                 follower.repaired = answer.repaired && answer.applied >= follower.snapshot_up_to;
                 let was_whole = follower.is_whole;
@@ -234,6 +236,14 @@ impl Followers {
             }
             Body::Gone => !std::mem::replace(&mut follower.gone, true),
             _ => false,
+        }
+    }
+
+    /// Writes that it never answered would take the credit of the other volumes on its path.
+    pub fn handle_resignation(&mut self, cx: &mut Context, group: &Group, id: ReplicaId) {
+        if let Some(follower) = self.get_mut(id) {
+            (follower.has_resigned, follower.repaired, follower.is_whole) = (true, false, false);
+            cx.scheduler_mut().handle_refused(follower.sender.path(), group.volume);
         }
     }
 
@@ -364,6 +374,7 @@ impl Follower {
             is_whole: false,
             waits_for_room: false,
             gone: false,
+            has_resigned: false,
             life: None,
             floor_told: 0,
             snapshot_since: 0,

@@ -92,7 +92,8 @@ impl Followers {
     }
 
     fn judge(&self, cx: &Context, group: &Group, follower: &Follower) -> Standing {
-        let Some(peer) = cx.peers.reach(&follower.member) else { return Standing::Away };
+        let peer = cx.peers.reach(&follower.member).filter(|_| !follower.has_resigned);
+        let Some(peer) = peer else { return Standing::Away };
         // To a replica that is being built, even an overwrite is new data.
         if follower.waits_for_room && !follower.member.is_voter() {
             return Standing::Spared;
