@@ -19,6 +19,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
 - [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
+- [Panics](panics.md): one stops its replica, and one in the store ends the node.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
 - [Held offers](held-offers.md): a destination writes only once its source has let go.
@@ -189,7 +190,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md), [T28](bug-T28-an-abandoned-join-stops-renewals.md),
   [T29](bug-T29-held-writes-need-a-controller.md), [T30](bug-T30-a-starved-agent-and-long-reads.md), [T31](bug-T31-a-slow-connection-to-libvirt.md),
   [T32](bug-T32-patches-push-each-other-out.md),
-  [T37](bug-T37-slow-allocation.md), [T36](bug-T36-a-committed-log-that-never-drains.md).
+  [T37](bug-T37-slow-allocation.md), [T33](bug-T33-a-storm-of-resends.md), [T36](bug-T36-a-committed-log-that-never-drains.md).
 
 ## Replaced
 
