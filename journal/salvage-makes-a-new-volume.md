@@ -55,6 +55,6 @@ A copy that 0.1.0 set aside is a remnant as it is.
   - With the new volume deleted and the remnant discarded, the old volume got the name back (W108). A tombstone now prevents that.
   - A migration whose first disk was salvaged was forgotten, even after its switch (W102).
   - A snapshot that may have been deleted got its name back (W103). One of both volumes called both by one name, so a clone got the wrong one (W106).
-- A snapshot's log does not say what its volume was called. So after a rebuild, one that was taken of `db.v7` alone lists that disk as `db`.
+- After a rebuild, a snapshot that was taken of `db.v7` alone listed that disk as `db` (W114). Its label now says whether it came after the salvage.
 - Hosts held I/O for ever on a last disk that was salvaged in mid-migration (H79). An old volume with a majority could not be salvaged once nothing had its name (H81).
 - The new volume could get its third replica on one of the dead nodes, since placement preferred a neighbour that was down to a stranger that ran. One reboot then held it (H82). That order is now reversed, for every new volume.

@@ -55,6 +55,9 @@ pub struct SnapshotLabel {
     /// This volume's place among the snapshot's, and how many those are.
     pub position: u8,
     pub count: u8,
+    /// A salvage had already taken the volume's former name.
+    #[serde(default)]
+    pub is_after_salvage: Since<19, bool>,
 }
 
 /// What a generation is offered for.

@@ -384,3 +384,14 @@ fn a_report_of_a_failed_path_is_not_answered_with_an_earlier_epoch_than_it_names
     let answer = api.post("volumes/disk/republish", json!({ "host": "h1", "epoch": epoch + 1000 }));
     assert!(answer.body["epoch"].as_u64() > Some(epoch), "{answer:?}");
 }
+
+/// W115.
+#[test]
+fn no_node_that_a_rebuild_has_just_asked_is_shown_as_down() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    lose_catalog(&cluster);
+    cluster.api.post("catalog/rebuild", json!({})).ok::<serde_json::Value>();
+    let status: baton_api::Status = cluster.api.get("status").ok();
+    assert_eq!((status.nodes.iter().filter(|it| it.up).count(), status.volumes), (3, 1));
+}

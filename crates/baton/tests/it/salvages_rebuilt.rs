@@ -125,7 +125,7 @@ fn a_snapshot_that_only_a_remnant_has_does_not_get_its_name_back_by_a_salvage() 
     assert_eq!((name(), api.get("snapshots/monday").status), (renamed, 404));
 }
 
-/// W106.
+/// W106, W114.
 #[test]
 fn a_snapshot_of_a_salvaged_volume_and_the_old_one_keeps_them_apart() {
     let cluster = with_a_disk();
@@ -137,9 +137,12 @@ fn a_snapshot_of_a_salvaged_volume_and_the_old_one_keeps_them_apart() {
     let vm = json!({ "name": "vm", "host": "h1", "volumes": [old, "disk"] });
     write(&api.post("attachments", vm).ok::<Attachment>().exports["disk"], 2);
     api.snapshot("both", &[&old, "disk"]);
+    api.snapshot("old", &[&old]);
 
     lose_catalog(&cluster);
     rebuild(&cluster);
+    let disks = |name| api.get(&format!("snapshots/{name}")).body["volumes"].clone();
+    assert_eq!([disks("monday"), disks("old")], [json!(["disk"]), json!([old])]);
     api.clone_of("both", "disk", "clone");
     assert_eq!(visiting(api, "clone", first_byte), 2);
 }

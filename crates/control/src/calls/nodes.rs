@@ -36,11 +36,19 @@ pub struct Stake {
 
 impl Controller {
     pub async fn node(&self, name: &str) -> Result<api::Node> {
+        self.await_admissions().await;
         Ok(self.show_node(self.row("node", name).await?).await)
     }
 
     pub async fn nodes(&self, paging: &Paging) -> Result<Page<api::Node>> {
+        self.await_admissions().await;
         self.page(paging, |node| self.show_node(node)).await
+    }
+
+    pub(super) async fn await_admissions(&self) {
+        if self.catalog.is_open() {
+            self.fleet.await_admissions(|it| self.links.is_responsive(Party::Shard(it))).await;
+        }
     }
 
     pub(super) async fn show_node(&self, node: Node) -> api::Node {

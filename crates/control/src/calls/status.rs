@@ -31,6 +31,7 @@ const NEARLY_FULL_PERCENT: u64 = 85;
 
 impl Controller {
     pub async fn status(&self) -> Result<api::Status> {
+        self.await_admissions().await;
         let roster = self.fleet.roster();
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());

@@ -527,10 +527,12 @@ pub struct SnapshotExport {
 
 impl Snapshot {
     /// For the log of the volume at that position.
-    pub fn label(&self, position: usize) -> SnapshotLabel {
+    pub fn label(&self, position: usize, volume: &Volume) -> SnapshotLabel {
         let (id, name, created_ms) = (self.id, self.name.clone(), self.created_ms);
+        let (former, then) = (volume.lineage.0.former_name.as_ref(), &self.disks[position].volume);
+        let is_after_salvage = baton_proto::Since(former.is_some_and(|former| former != then));
         let (position, count) = (position as u8, self.disks.len() as u8);
-        SnapshotLabel { id, name, created_ms, position, count }
+        SnapshotLabel { id, name, created_ms, position, count, is_after_salvage }
     }
 
     pub fn volume_ids(&self) -> impl Iterator<Item = VolumeId> {

@@ -19,6 +19,8 @@ use crate::failure::Failure;
 /// A shard that has missed this many reports counts as down. It takes fewer to give up a silent
 /// gateway, and to report through another.
 const REPORTS_MISSED_MAX: u32 = 4;
+/// A node is admitted on its next report, or else on the one after.
+const ADMISSION_TIME: Duration = REPORT_INTERVAL.saturating_mul(REPORTS_MISSED_MAX - 1);
 /// How many reports a shard's load is averaged over, roughly.
 const SMOOTHING: f64 = 10.0;
 const TURNED_AWAY_MAX: usize = 64;
@@ -165,6 +167,20 @@ impl Fleet {
         inner.review_last_generation();
         inner.sightings.values_mut().filter(|it| !it.up).for_each(|it| it.at = started);
         inner.turned_away.retain(|_, why| !matches!(why, Failure::Stranger(_)));
+    }
+
+    /// Comes before nodes are shown as up or down. No report counts while the catalog is out of use,
+    /// so a connected shard seems to be down until its first report after that.
+    pub async fn await_admissions(&self, is_connected: impl Fn(ShardId) -> bool) {
+        let is_awaited = || {
+            let (roster, started) = (self.roster(), || self.inner.lock().started);
+            let mut shards = roster.nodes_in_use().flat_map(Node::running_shards);
+            started().elapsed() < ADMISSION_TIME
+                && shards.any(|shard| !self.is_up(shard) && is_connected(shard))
+        };
+        while is_awaited() {
+            tokio::time::sleep(REPORT_INTERVAL / 20).await;
+        }
     }
 
     /// Why, for the first few.

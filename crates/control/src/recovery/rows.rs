@@ -231,12 +231,13 @@ impl Tables {
                 let state = &contents.volumes[&volume].state;
                 let entry = state.snapshots.get(*id).map(|it| it.entry());
                 let label = &state.labels.volume;
-                // A snapshot that has its successor too was taken after it had given up its name.
+                let is_after = state.labels.snapshot(*id).is_some_and(|it| it.is_after_salvage.0);
+                // Its own label may have yet to be committed.
                 let is_successor = |(other, _): &(VolumeId, u64)| {
                     contents.volumes[other].state.labels.volume.lineage.0.replaces.contains(&volume)
                 };
                 let former = label.lineage.0.former_name.as_ref();
-                let former = former.filter(|_| !disks.iter().any(is_successor));
+                let former = former.filter(|_| !is_after && !disks.iter().any(is_successor));
                 SnapshotDisk {
                     volume: former.unwrap_or(&label.name).clone(),
                     id: volume,

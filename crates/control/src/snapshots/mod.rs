@@ -279,8 +279,9 @@ impl<'a> Snapshots<'a> {
             self.0.metrics.undone.inc();
             return Ok(None);
         };
-        let label =
-            |(at, volume)| self.0.targets.label(volume, Label::Snapshot(snapshot.label(at)));
+        let label = |(at, volume)| {
+            self.0.targets.label(volume, Label::Snapshot(snapshot.label(at, volume)))
+        };
         try_join_all((0..).zip(volumes).map(label).collect::<Vec<_>>()).await?;
         snapshot.is_taken = true;
         for (disk, part) in snapshot.disks.iter_mut().zip(parts) {

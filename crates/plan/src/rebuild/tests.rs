@@ -91,8 +91,14 @@ fn own(label: GrantLabel) -> Vec<Record> {
 
 fn take(id: u64, name: Option<&str>) -> Vec<Record> {
     let (created_ms, id) = (id, SnapshotId(id));
-    let label =
-        name.map(|it| SnapshotLabel { id, name: it.into(), created_ms, position: 0, count: 1 });
+    let label = name.map(|it| SnapshotLabel {
+        id,
+        name: it.into(),
+        created_ms,
+        position: 0,
+        count: 1,
+        is_after_salvage: Default::default(),
+    });
     let label = label.map(|label| Record::Label(Label::Snapshot(label).into()));
     [Record::Snapshot(Take { id, cut: 0 })].into_iter().chain(label).collect()
 }

@@ -70,7 +70,8 @@ impl Salvages<'_> {
             let are_labelled =
                 state.snapshots.live().all(|it| state.labels.snapshot(it.id).is_some());
             if renaming.is_some() || !are_labelled {
-                for label in self.snapshot_labels(id, state).await?.into_iter().chain(renaming) {
+                for label in self.snapshot_labels(&volume, state).await?.into_iter().chain(renaming)
+                {
                     self.0.remnants().amend(remnant.id(), label).await?;
                 }
             }
@@ -160,12 +161,12 @@ impl Salvages<'_> {
 
     /// Without its label, a rebuild would take a snapshot for one that was never whole. And an earlier
     /// rebuild may have renamed it.
-    async fn snapshot_labels(&self, id: VolumeId, state: &State) -> Result<Vec<Record>> {
+    async fn snapshot_labels(&self, volume: &Volume, state: &State) -> Result<Vec<Record>> {
         let label = |row: &Snapshot| {
             let entry = state.snapshots.get(row.id)?.entry();
             let position =
-                row.disks.iter().position(|it| (it.id, it.entry) == (id, Some(entry)))?;
-            Some(Record::Label(Label::Snapshot(row.label(position)).into()))
+                row.disks.iter().position(|it| (it.id, it.entry) == (volume.id, Some(entry)))?;
+            Some(Record::Label(Label::Snapshot(row.label(position, volume)).into()))
         };
         Ok(self.0.catalog.all::<Snapshot>("").await?.iter().filter_map(label).collect())
     }
