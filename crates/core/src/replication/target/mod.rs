@@ -5,17 +5,19 @@
 //! [`Target::settle`] applies it once two have it, which checks the fence and gives the answer.
 
 mod checks;
-mod copies;
 mod filled;
 mod followers;
 mod holds;
 mod members;
+mod need;
+mod pending;
 mod queries;
+mod shortage;
 mod stuck;
 mod transfer;
 mod writes;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_proto::admin::Report;
@@ -32,7 +34,9 @@ use self::checks::has_seen;
 use self::filled::Filled;
 use self::followers::Followers;
 use self::members::Reshaping;
+use self::pending::{Pending, has_copy};
 use self::queries::{Queries, Question};
+use self::shortage::Shortage;
 use self::transfer::Transfer;
 use super::group::Group;
 use crate::context::{Caller, Context};
@@ -42,18 +46,10 @@ pub struct Target {
     epoch: Epoch,
     /// This epoch's first entry. Until it is applied, the state may lack acknowledged writes.
     first: Index,
-    /// Records not yet admitted to the log.
-    waiting: VecDeque<(Caller, Record)>,
-    /// Records in the log, not yet applied.
-    proposed: VecDeque<(Index, Caller)>,
-    /// The last copy of one of these that was dropped.
-    dropped_copy: Option<Caller>,
+    pending: Pending,
     /// The entry that is next to be committed, and since when the log has been held without that.
     awaited: Option<(Index, Time)>,
-    /// Since when writes of each [`Need`](writes::Need) have found no room.
-    cramped_since: [Option<Time>; 2],
-    /// The senders of writes that were dropped for want of room, and have yet to be told so.
-    shed: Vec<(Caller, writes::Need)>,
+    shortage: Shortage,
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
@@ -83,12 +79,9 @@ impl Target {
         Self {
             epoch: group.epoch(),
             first: group.log().last().index,
-            waiting: VecDeque::new(),
-            proposed: VecDeque::new(),
-            dropped_copy: None,
+            pending: Pending::default(),
             awaited: None,
-            cramped_since: [None; 2],
-            shed: Vec::new(),
+            shortage: Shortage::default(),
             followers: Followers::new(cx, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
@@ -159,9 +152,7 @@ impl Target {
                 };
                 self.ask(cx, group, caller, Question::Refuse(refusal));
             }
-            Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {
-                self.dropped_copy = Some(caller)
-            }
+            Op::Commit(Record::Write { .. }) if self.pending.drop_if_copy(caller) => {}
             Op::Commit(
                 record @ (Record::Write { .. } | Record::Zero { .. } | Record::Marker { .. }),
             ) => {
@@ -204,7 +195,8 @@ impl Target {
                 self.ask(cx, group, caller, Question::HeldAlone { snapshot, from });
             }
             Op::Locate => group.route_here(cx, caller),
-            Op::Inquire if self.holds(caller) => {}
+            Op::Inquire
+                if self.pending.holds(caller) || has_copy(self.queries.callers(), caller) => {}
             Op::Inquire => group.route_here(cx, caller),
             Op::Transfer { to } => self.transfer_on_request(cx, group, caller, to),
         }
@@ -248,13 +240,9 @@ impl Target {
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
         let working = group.is_in_touch(cx);
         match (std::mem::replace(&mut self.working, working), working) {
-            (true, false) => {
-                // What is in the log may yet commit, and is then answered after all. If only its
-                // resend were, nothing would end while a link flapped faster than those are served.
-                let proposed = self.proposed.clone();
-                self.turn_away_all(cx, group, None);
-                self.proposed = proposed;
-            }
+            // What is in the log may yet commit, and is then answered after all. If only its
+            // resend were, nothing would end while a link flapped faster than those are served.
+            (true, false) => self.turn_away_all(cx, group, None),
             (false, true) => announce(cx, group),
             _ => {}
         }
@@ -264,7 +252,12 @@ impl Target {
         }
         self.reshaping.due = true;
         self.watch_transfer(cx, group);
-        self.review_room(cx, group);
+        if self.shortage.has_dropped() || self.pending.waiting() > 0 {
+            self.leave_if_full(cx, group);
+            if self.transfer.is_none() {
+                self.shortage.review(cx, group, &self.followers, &mut self.pending);
+            }
+        }
         self.followers.probe(cx, group);
         self.retry_queries(cx, group);
     }
@@ -299,8 +292,7 @@ impl Target {
         self.requests = 0;
         if is_idle {
             group.free_buffers();
-            self.waiting.shrink_to_fit();
-            self.proposed.shrink_to_fit();
+            self.pending.free_buffers();
         }
         let current_voters = self.followers.current(cx, group).filter(Member::is_new_voter);
         let are_current = current_voters.count() >= REPLICAS;
@@ -332,7 +324,7 @@ impl Target {
 
     fn has_work(&self, group: &Group) -> bool {
         group.applied < group.log().last().index
-            || !self.waiting.is_empty()
+            || self.pending.waiting() > 0
             || !self.queries.is_empty()
     }
 
@@ -366,15 +358,10 @@ impl Target {
     }
 
     fn turn_away_all(&mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
-        cx.budget_mut().release_request(self.waiting.iter().map(|(_, it)| it.weight()).sum());
-        let proposed = self.proposed.drain(..).map(|(_, caller)| caller);
-        let waiting = self.waiting.drain(..).map(|(caller, _)| caller);
-        let waiting = waiting.chain(self.shed.drain(..).map(|(caller, _)| caller));
-        let transfer = self.transfer.take().and_then(|transfer| transfer.caller);
-        for caller in proposed.chain(waiting).chain(self.queries.abandon(cx)).chain(transfer) {
-            group.route(cx, caller, successor);
-        }
-        self.turn_away_copy(cx, group, successor);
+        let mut callers = self.pending.abandon(cx.budget_mut());
+        callers.extend(self.queries.abandon(cx).chain(self.shortage.take_dropped()));
+        callers.extend(self.transfer.take().and_then(|transfer| transfer.caller));
+        callers.into_iter().for_each(|caller| group.route(cx, caller, successor));
     }
 }
 

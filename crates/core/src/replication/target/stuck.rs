@@ -36,8 +36,7 @@ impl Target {
 
     pub(super) fn shed_if_stuck(&mut self, cx: &mut Context, group: &Group) {
         if !cx.budget().can_spare(0) && self.is_stuck(cx, group) {
-            let dropped = self.waiting.drain(..).map(|(_, record)| record.weight());
-            cx.budget_mut().release_request(dropped.sum());
+            while self.pending.dequeue(cx.budget_mut()).is_some() {}
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
 use crate::replication::group::{Group, Mode};
-use crate::replication::target::writes::Need;
+use crate::replication::target::need::Need;
 use crate::tuning::{ANSWER_TIME, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
