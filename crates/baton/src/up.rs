@@ -91,6 +91,7 @@ impl Up {
             capacity_bytes: self.capacity.or(or.capacity_bytes),
             repair_grace_s: self.repair_grace.or(or.repair_grace_s),
             hold_down_s: or.hold_down_s,
+            emulate: or.emulate,
         }
     }
 }

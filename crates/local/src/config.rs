@@ -78,6 +78,9 @@ fn text(layout: &Layout, member: &Member) -> String {
         }
         config["port"] = json!(subnet.shards_port());
         config["fault_injection"] = json!(true);
+        if let Some(table) = &shape.emulate {
+            config["emulate"] = json!(table);
+        }
         if let Some(capacity) = shape.capacity_bytes {
             config["capacity"] = json!(capacity);
         }

@@ -1,5 +1,6 @@
 //! What a cluster is made of, and where each part lives.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
@@ -34,6 +35,9 @@ pub struct Shape {
     /// How long after the start, or a fault, nothing is balanced.
     #[serde(default)]
     pub hold_down_s: Option<u64>,
+    /// Each node's `emulate` table.
+    #[serde(default)]
+    pub emulate: Option<BTreeMap<String, u32>>,
 }
 
 impl Default for Shape {
@@ -50,6 +54,7 @@ impl Default for Shape {
             capacity_bytes: None,
             repair_grace_s: None,
             hold_down_s: None,
+            emulate: None,
         }
     }
 }

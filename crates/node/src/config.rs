@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
+use std::time::Duration;
 
-use baton_proto::{NAME_RULE, is_valid_name};
+use baton_proto::{NAME_RULE, Version, is_valid_name};
+use baton_store::drive::Rating;
 use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +65,20 @@ pub struct Config {
     /// away. It has no journal entry of its own; journal/health.md has runs with slow drives.
     #[serde(default)]
     pub fault_injection: bool,
+    /// For benchmarks only: it makes the node slower, and gains no speed. Set it to measure a real
+    /// node's drives and caches on a machine that lacks them (journal/emulated-drives.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emulate: Option<Emulation>,
+}
+
+/// Each drive's figures, and how many times smaller the caches are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Emulation {
+    latency_us: Option<u32>,
+    mib_s: Option<NonZeroU32>,
+    iops: Option<NonZeroU32>,
+    cache_divisor: Option<NonZeroU32>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -106,6 +123,22 @@ impl Config {
             |it: &PathBuf| self.drives.iter().chain([&self.data]).any(|on| it.starts_with(on));
         require(!self.runtime.as_ref().is_some_and(is_stored), ConfigError::Runtime)?;
         require(!self.controllers.is_empty(), ConfigError::NoController)
+    }
+
+    pub(crate) fn store(&self) -> baton_store::Config {
+        let divisor = self.emulate.and_then(|it| it.cache_divisor).map_or(1, NonZeroU32::get);
+        baton_store::Config { version_if_new: Version::OLDEST, ..Default::default() }
+            .with_caches_divided(divisor.into())
+    }
+
+    pub(crate) fn rating(&self) -> Option<Rating> {
+        let Emulation { latency_us, mib_s, iops, .. } = self.emulate?;
+        let rating = Rating {
+            latency: Duration::from_micros(latency_us.unwrap_or(0).into()),
+            bytes_per_s: mib_s.and_then(|it| NonZeroU64::new(u64::from(it.get()) << 20)),
+            iops: iops.map(NonZeroU64::from),
+        };
+        (rating != Rating::default()).then_some(rating)
     }
 
     /// `drives`, or its default.

@@ -9,7 +9,7 @@ use baton_daemon::{Labelled, Labelling, write_atomically};
 use baton_net::entropy;
 use baton_proto::Version;
 use baton_proto::admin::{CommandError, DriveCommand};
-use baton_store::drive::{FileDevice, side_by_side};
+use baton_store::drive::{FileDevice, Rating, side_by_side};
 use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, Replayed, Roster};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
@@ -35,6 +35,7 @@ struct List {
     configured: Vec<PathBuf>,
     /// Of each drive.
     capacity_bytes: Option<u64>,
+    rating: Option<Rating>,
     entries: Vec<Entry>,
 }
 
@@ -69,8 +70,7 @@ impl Drives {
                 return Err(PoolError::MayHoldPool(absent).into());
             }
             let has_another = specs.len() > 1;
-            let store =
-                baton_store::Config { version_if_new: Version::OLDEST, ..Default::default() };
+            let store = config.store();
             match Pool::open_warily(specs, &roster, owner, config.cores, store, entropy(), cleared)
             {
                 Ok(pool) => return Ok(Self { pool, list, saved: roster.clone(), roster }),
@@ -281,8 +281,13 @@ impl List {
         let added = changes.added.iter().filter(|path| !configured.contains(path));
         let paths: Vec<_> = kept.chain(added).cloned().collect();
         let capacity_bytes = config.capacity.map(|bytes| bytes / configured.len() as u64);
-        let mut list =
-            Self { data: config.data.clone(), configured, capacity_bytes, entries: Vec::new() };
+        let mut list = Self {
+            data: config.data.clone(),
+            configured,
+            capacity_bytes,
+            rating: config.rating(),
+            entries: Vec::new(),
+        };
         let devices = side_by_side(&paths, |path| open_device(path, &config.data));
         for ((path, device), number) in paths.iter().zip(devices).zip(1..) {
             let opened = match device {
@@ -315,6 +320,9 @@ impl List {
     }
 
     fn set(&mut self, path: &Path, device: Result<FileDevice, String>) {
+        if let (Ok(device), Some(rating)) = (&device, self.rating) {
+            device.emulate(rating);
+        }
         match self.entries.iter_mut().find(|entry| entry.path == path) {
             Some(entry) => entry.device = device,
             None => self.entries.push(Entry { path: path.into(), device }),

@@ -60,6 +60,17 @@ impl Default for Config {
 }
 
 impl Config {
+    /// With `times` less memory for each cache's least size. Its data then fits its caches no better
+    /// than that of a store `times` as large.
+    pub fn with_caches_divided(self, times: u64) -> Self {
+        Self {
+            cached_log_bytes: self.cached_log_bytes / times,
+            cached_pages: (self.cached_pages / times).max(Self::tiny().cached_pages),
+            deltas: (self.deltas / times).max(Self::tiny().deltas),
+            ..self
+        }
+    }
+
     /// So small that a short test meets write-back, the cold log, checkpoints, page loads and the scrub.
     pub fn tiny() -> Self {
         Self {

@@ -1,9 +1,13 @@
 //! What it costs the nodes' devices to store what they are sent.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
+use super::{mib, round};
+
 /// Counts over some span, summed over the nodes.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct DeviceWork {
     pub written_bytes: u64,
     pub read_bytes: u64,
@@ -15,11 +19,40 @@ pub struct DeviceWork {
     pub stored_bytes: u64,
     /// Each counts once, at its target.
     pub write_requests: u64,
+    /// By node, and by the drive's place on its list.
+    pub drives: BTreeMap<(String, usize), DriveWork>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct DriveWork {
+    pub written_bytes: u64,
+    pub read_bytes: u64,
+    pub operations: u64,
+    pub flushes: u64,
+    /// What the operations took, added up.
+    pub micros: u64,
+}
+
+impl DriveWork {
+    fn zip(self, other: Self, with: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            written_bytes: with(self.written_bytes, other.written_bytes),
+            read_bytes: with(self.read_bytes, other.read_bytes),
+            operations: with(self.operations, other.operations),
+            flushes: with(self.flushes, other.flushes),
+            micros: with(self.micros, other.micros),
+        }
+    }
 }
 
 impl DeviceWork {
-    pub fn zip(self, other: Self, with: impl Fn(u64, u64) -> u64) -> Self {
+    pub fn zip(mut self, other: &Self, with: impl Fn(u64, u64) -> u64) -> Self {
+        for (drive, theirs) in &other.drives {
+            let ours = self.drives.entry(drive.clone()).or_default();
+            *ours = ours.zip(*theirs, &with);
+        }
         Self {
+            drives: self.drives,
             written_bytes: with(self.written_bytes, other.written_bytes),
             read_bytes: with(self.read_bytes, other.read_bytes),
             client_read_bytes: with(self.client_read_bytes, other.client_read_bytes),
@@ -42,7 +75,7 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn of(fill: DeviceWork, timed: DeviceWork) -> Self {
+    pub fn of(fill: &DeviceWork, timed: &DeviceWork) -> Self {
         let ratio = |count: u64, per: u64| {
             (per > 0).then(|| (count as f64 / per as f64 * 1000.0).round() / 1000.0)
         };
@@ -54,5 +87,43 @@ impl Device {
             flushes: ratio(timed.flushes, timed.write_requests),
             fill_written: ratio(fill.written_bytes, fill.stored_bytes),
         }
+    }
+}
+
+/// What each drive did over some span.
+#[derive(Serialize)]
+pub struct Drives {
+    /// The most by which a drive's bytes, read and written, exceed the mean of its node's.
+    pub busiest_over_mean: f64,
+    pub nodes: BTreeMap<String, Vec<Drive>>,
+}
+
+#[derive(Serialize)]
+pub struct Drive {
+    written_mib: f64,
+    read_mib: f64,
+    operations: u64,
+    flushes: u64,
+    mean_latency_us: u64,
+}
+
+impl Drives {
+    pub fn of(work: &DeviceWork) -> Self {
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        for ((node, _), work) in &work.drives {
+            nodes.entry(node.clone()).or_default().push(Drive {
+                written_mib: mib(work.written_bytes),
+                read_mib: mib(work.read_bytes),
+                operations: work.operations,
+                flushes: work.flushes,
+                mean_latency_us: work.micros.checked_div(work.operations).unwrap_or(0),
+            });
+        }
+        let excess = |drives: &Vec<Drive>| {
+            let moved = drives.iter().map(|it| it.written_mib + it.read_mib);
+            moved.clone().fold(0.0, f64::max) * drives.len() as f64 / moved.sum::<f64>()
+        };
+        // That of an idle node is no number, which `max` passes over.
+        Self { busiest_over_mean: round(nodes.values().map(excess).fold(1.0, f64::max)), nodes }
     }
 }

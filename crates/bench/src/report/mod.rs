@@ -16,8 +16,8 @@ use crate::tally::{Latencies, Spread, Tally};
 use crate::workload::MIB;
 use crate::{Violation, Workload};
 
-use device::Device;
-pub use device::DeviceWork;
+use device::{Device, Drives};
+pub use device::{DeviceWork, DriveWork};
 pub use summary::milliseconds;
 
 const PAGE: &str = include_str!("page.html");
@@ -100,6 +100,8 @@ pub struct Report {
     #[serde(flatten)]
     cost: Cost,
     device: Option<Device>,
+    drives: Option<Drives>,
+    fill_drives: Option<Drives>,
     balance: Option<Balance>,
     peak_disk_mib: Option<f64>,
     setup_s: f64,
@@ -230,6 +232,7 @@ impl Report {
         let events = happenings.into_iter().map(|it| Event::of(it, &findings)).collect();
         let changes = || findings.target_changes.iter().map(Vec::len);
         let usage = findings.usage.as_ref();
+        let (fill_work, timed_work) = (findings.fill_work.as_ref(), findings.timed_work.as_ref());
         Self {
             name: workload.name.clone(),
             seed: workload.seed,
@@ -254,9 +257,10 @@ impl Report {
             errors: tally.errors.values().sum(),
             errors_by_kind: tally.errors.clone(),
             cost: usage.map(|(before, after)| Cost::of(before, after, done)).unwrap_or_default(),
-            device: findings
-                .fill_work
-                .map(|fill| Device::of(fill, findings.timed_work.unwrap_or_default())),
+            device: fill_work
+                .map(|fill| Device::of(fill, timed_work.unwrap_or(&Default::default()))),
+            drives: timed_work.map(Drives::of),
+            fill_drives: fill_work.map(Drives::of),
             peak_disk_mib: findings.peak_disk_bytes.map(mib),
             setup_s: round(seconds(findings.setup)),
             driver: Driver {

@@ -142,6 +142,12 @@ impl Report {
             )?;
             writeln!(f, "{operations:>14} operations and {flushes} flushes per write request")?;
         }
+        if let Some((timed, fill)) = self.drives.as_ref().zip(self.fill_drives.as_ref())
+            && timed.nodes.values().any(|drives| drives.len() > 1)
+        {
+            let [timed, fill] = [timed, fill].map(|it| it.busiest_over_mean);
+            writeln!(f, "drives   the busiest moved {timed} times the mean; {fill} in the fill")?;
+        }
         Ok(())
     }
 

@@ -8,8 +8,9 @@ use baton_local::Role;
 use futures_util::future::join_all;
 
 use super::Run;
+use crate::clock::micros;
 use crate::http;
-use crate::report::DeviceWork;
+use crate::report::{DeviceWork, DriveWork};
 use crate::workload::BLOCK;
 
 /// A node's counts end with its process, so a kill loses up to this much of them.
@@ -21,12 +22,30 @@ pub struct Metrics(String);
 impl Metrics {
     /// Over all its labels.
     pub fn sum(&self, name: &str) -> u64 {
-        let samples = self.0.lines().filter_map(|line| line.strip_prefix(name));
-        let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
-        samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<u64>().ok()).sum()
+        self.each(name).sum::<f64>() as u64
     }
 
-    fn device_work(&self) -> DeviceWork {
+    fn each(&self, name: &str) -> impl Iterator<Item = f64> {
+        let samples = self.0.lines().filter_map(move |line| line.strip_prefix(name));
+        let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
+        samples.filter_map(|rest| rest.rsplit(' ').next()?.parse().ok())
+    }
+
+    fn drive_work(&self) -> impl Iterator<Item = DriveWork> {
+        let [written, read, operations, flushes, seconds] =
+            ["written_bytes", "read_bytes", "operations", "flushes", "operation_seconds"]
+                .map(|name| Vec::from_iter(self.each(&format!("baton_drive_{name}_total"))));
+        (0..written.len()).map(move |at| DriveWork {
+            written_bytes: written[at] as u64,
+            read_bytes: read[at] as u64,
+            operations: operations[at] as u64,
+            flushes: flushes[at] as u64,
+            micros: micros(seconds[at]),
+        })
+    }
+
+    fn device_work(&self, node: &str) -> DeviceWork {
+        let drives = self.drive_work().enumerate().map(|(at, work)| ((node.into(), at), work));
         let blocks = ["baton_node_appended_blocks_total", "baton_node_repaired_blocks_total"];
         DeviceWork {
             written_bytes: self.sum("baton_device_written_bytes_total"),
@@ -36,6 +55,7 @@ impl Metrics {
             flushes: self.sum("baton_device_flushes_total"),
             stored_bytes: blocks.map(|name| self.sum(name) * BLOCK).iter().sum(),
             write_requests: self.sum("baton_node_writes_total"),
+            drives: drives.collect(),
         }
     }
 }
@@ -46,7 +66,7 @@ pub struct Meter(RefCell<HashMap<(usize, u32), DeviceWork>>);
 
 impl Meter {
     fn total(&self) -> DeviceWork {
-        self.0.borrow().values().fold(DeviceWork::default(), |sum, it| sum.zip(*it, |a, b| a + b))
+        self.0.borrow().values().fold(DeviceWork::default(), |sum, it| sum.zip(it, |a, b| a + b))
     }
 }
 
@@ -79,7 +99,7 @@ impl Run {
             done = work => done,
             _ = polls => unreachable!("the polls go on for ever"),
         };
-        (done, Some(total().await.zip(before, u64::saturating_sub)))
+        (done, Some(total().await.zip(&before, u64::saturating_sub)))
     }
 
     async fn read_meter(&self, node: usize) {
@@ -88,7 +108,10 @@ impl Run {
         if let Some(metrics) = self.metrics(node).await
             && pid() == asked
         {
-            self.meter.0.borrow_mut().insert((node, asked), metrics.device_work());
+            self.meter
+                .0
+                .borrow_mut()
+                .insert((node, asked), metrics.device_work(&self.stage.nodes[node]));
         }
     }
 }

@@ -65,6 +65,7 @@ impl Stage {
             capacity_bytes,
             repair_grace_s: workload.cluster.grace_s,
             hold_down_s: workload.cluster.hold_down_s,
+            emulate: workload.cluster.emulate.clone(),
             ..Shape::default()
         };
         let local = blocking(move || {

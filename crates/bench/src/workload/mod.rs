@@ -15,6 +15,7 @@ pub const SECTOR: u64 = 512;
 pub const BLOCK: u64 = 4096;
 pub const MIB: u64 = 1 << 20;
 const REQUEST_BYTES_MAX: u64 = 32 * MIB;
+const EMULATED: [&str; 4] = ["latency_us", "mib_s", "iops", "cache_divisor"];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +52,8 @@ pub struct Shape {
     capacity_gib: Option<f64>,
     #[serde(default = "number::<1>")]
     pub drives_per_node: usize,
+    /// Each drive's figures, and how many times smaller the nodes' caches are.
+    pub emulate: Option<BTreeMap<String, u32>>,
     /// The controller's. By default it outlasts any run, so that nothing is balanced.
     pub hold_down_s: Option<u64>,
     /// Likewise: by default no lost node's replicas are rebuilt elsewhere.
@@ -142,6 +145,11 @@ impl Workload {
         amount("capacity_gib", workload.cluster.capacity_gib.unwrap_or(0.0))?;
         require(workload.cluster.capacity_bytes() != Some(0), "capacity_gib must be more than 0")?;
         require(workload.cluster.drives_per_node > 0, "a node needs at least 1 drive")?;
+        for (key, value) in workload.cluster.emulate.iter().flatten() {
+            let known = format!("emulate has no {key}, only {}", EMULATED.join(", "));
+            require(EMULATED.contains(&key.as_str()), &known)?;
+            require(*value > 0, &format!("emulate's {key} must be more than 0"))?;
+        }
         amount("rest_s", workload.rest_s)?;
         amount("warmup_s", workload.warmup_s)?;
         amount("duration_s", workload.duration_s)?;
@@ -244,6 +252,8 @@ mod tests {
     #[test]
     fn an_unknown_key_is_an_error_wherever_it_stands() {
         assert!(problem("colour = 1").contains("colour"));
+        let emulated = BASE.replace("hosts = 2", "hosts = 2, emulate = { rpm = 7200 }");
+        assert!(Workload::parse(&emulated).unwrap_err().contains("rpm"));
         assert!(problem("[[events]]\nat_s = 1\ndo = 'kill_control'\nhosts = 1").contains("hosts"));
         assert!(problem("[[events]]\nat_s = 1\ndo = 'pause'\ndisk = 'old'").contains("disk"));
         let mended = "[[events]]\nat_s = 1\ndo = 'fail_drive'\nnodes = 1\nfor_s = 1";

@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
+use super::rating::{Rated, Rating};
 use super::{DEVICE_BYTES_MAX, Device, Operation, Provisioning};
 use crate::layout::Geometry;
 
@@ -56,6 +57,7 @@ struct Files {
     failed_flushes: AtomicU64,
     was_flush_slow: AtomicBool,
     faults: Faults,
+    rated: OnceLock<Rated>,
 }
 
 struct Part {
@@ -144,11 +146,23 @@ impl FileDevice {
             failed_flushes: AtomicU64::new(0),
             was_flush_slow: AtomicBool::new(false),
             faults: Faults::default(),
+            rated: OnceLock::new(),
         })))
     }
 
     pub fn faults(&self) -> &Faults {
         &self.0.faults
+    }
+
+    /// From now on no queue finishes its operations sooner than a drive with these figures would.
+    /// Only the first call counts.
+    pub fn emulate(&self, rating: Rating) {
+        self.0.rated.get_or_init(|| Rated::new(rating, Instant::now()));
+    }
+
+    /// When the emulated drive, if there is one, would end an operation that begins now.
+    pub(super) fn admit(&self, operation: &Operation) -> Option<Instant> {
+        self.0.rated.get().map(|it| it.admit(operation, Instant::now()))
     }
 
     pub(super) fn downgrade(&self) -> WeakDevice {

@@ -1,8 +1,10 @@
 //! What the store needs of its drives, and the real ones: a folder, or a raw block device.
 
+mod alarm;
 mod files;
 mod lockstep;
 mod queue;
+mod rating;
 mod ring;
 mod workers;
 
@@ -14,6 +16,7 @@ pub use baton_proto::{Aligned, Buffer};
 pub use files::{Faults, FileDevice, Slowdown, side_by_side};
 pub use lockstep::Lockstep;
 pub use queue::FileQueue;
+pub use rating::Rating;
 use serde::Serialize;
 
 use crate::layout::{SECTOR_BYTES, bytes, seal};

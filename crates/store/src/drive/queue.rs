@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, eventfd};
 
+use super::alarm::Alarm;
 use super::files::WeakDevice;
 use super::ring::{Answer, Ring};
-use super::workers::Workers;
+use super::workers::{Workers, raise};
 use super::{Completion, FileDevice, Operation, Queue, Tag};
 
 const RESUBMIT_PAUSE: Duration = Duration::from_millis(1);
@@ -23,9 +24,13 @@ pub struct FileQueue {
     signal: Arc<OwnedFd>,
     has_rings: bool,
     lanes: Vec<Lane>,
-    /// The operations under way on drives that a test has slowed, and those that are sitting that out.
-    delays: BTreeMap<Tag, Duration>,
+    /// For each operation under way on a drive that is emulated or slowed: its earliest end, and what
+    /// is added to its end.
+    delays: BTreeMap<Tag, (Option<Instant>, Duration)>,
+    /// Those that are sitting that out.
     delayed: BTreeMap<(Instant, Tag), Completion>,
+    resubmit_at: Option<Instant>,
+    alarm: Option<Alarm>,
 }
 
 struct Lane {
@@ -61,8 +66,19 @@ impl FileQueue {
     /// What [`new`](Self::new) falls back to where io_uring is forbidden.
     pub fn with_threads() -> io::Result<Self> {
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        let (lanes, delays, delayed) = Default::default();
-        Ok(Self { signal, has_rings: false, lanes, delays, delayed })
+        let (lanes, delays, delayed, resubmit_at, alarm) = Default::default();
+        Ok(Self { signal, has_rings: false, lanes, delays, delayed, resubmit_at, alarm })
+    }
+
+    /// Without an alarm, the caller is woken at once, and so polls.
+    fn set_alarm(&mut self) {
+        let first = self.delayed.first_key_value().map(|((due, _), _)| *due);
+        let Some(time) = first.into_iter().chain(self.resubmit_at).min() else { return };
+        self.alarm = self.alarm.take().or_else(|| Alarm::new(self.signal.clone()).ok());
+        match &mut self.alarm {
+            Some(alarm) => alarm.set(time),
+            None => raise(&self.signal),
+        }
     }
 
     fn lane(&mut self, device: &FileDevice) -> &mut Lane {
@@ -84,9 +100,10 @@ impl Queue for FileQueue {
     type Device = FileDevice;
 
     fn push(&mut self, tag: Tag, device: &FileDevice, operation: Operation) {
-        self.delays.extend(
-            Some((tag, device.faults().delay(&operation))).filter(|(_, delay)| !delay.is_zero()),
-        );
+        let delays = (device.admit(&operation), device.faults().delay(&operation));
+        if delays != (None, Duration::ZERO) {
+            self.delays.insert(tag, delays);
+        }
         let suits_ring = matches!(operation, Operation::Read { .. } | Operation::Write { .. })
             && device.is_direct()
             && !device.faults().is_failing();
@@ -99,27 +116,30 @@ impl Queue for FileQueue {
     }
 
     fn submit(&mut self) {
-        for lane in &mut self.lanes {
+        self.resubmit_at = None;
+        for lane in self.lanes.iter_mut().filter(|lane| lane.under_way > 0) {
             if let Some(Err(error)) = lane.ring.as_mut().map(Ring::submit) {
                 tracing::debug!(%error, "the kernel took no more operations");
-                lane.workers.set_alarm(Instant::now() + RESUBMIT_PAUSE);
+                self.resubmit_at = Some(Instant::now() + RESUBMIT_PAUSE);
             }
         }
+        self.set_alarm();
     }
 
     fn poll(&mut self) -> Option<Completion> {
-        for lane in &mut self.lanes {
+        for lane in self.lanes.iter_mut().filter(|lane| lane.under_way > 0) {
             while let Some(done) = lane.poll() {
-                let Some(delay) = self.delays.remove(&done.tag) else { return Some(done) };
-                let due = Instant::now() + delay;
-                lane.workers.set_alarm(due);
-                self.delayed.insert((due, done.tag), done);
+                let Some((end, delay)) = self.delays.remove(&done.tag) else { return Some(done) };
+                let now = Instant::now();
+                self.delayed.insert((end.unwrap_or(now).max(now) + delay, done.tag), done);
             }
         }
-        self.delayed
-            .first_entry()
-            .filter(|first| first.key().0 <= Instant::now())
-            .map(|it| it.remove())
+        let due = self.delayed.first_entry().filter(|first| first.key().0 <= Instant::now());
+        let done = due.map(|it| it.remove());
+        if done.is_none() {
+            self.set_alarm();
+        }
+        done
     }
 }
 

@@ -1,13 +1,11 @@
 //! Threads that do what would block: all of it where there is no io_uring, and otherwise only
 //! flushes, allocations and discards.
 
-use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use crossbeam_channel::{Receiver, Sender};
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 use super::{Completion, Device, FileDevice, Operation, Tag};
@@ -23,13 +21,12 @@ pub struct Workers {
     under_way: usize,
     /// Started as they are needed.
     threads: Vec<JoinHandle<()>>,
-    alarm: Option<Sender<Instant>>,
 }
 
 impl Workers {
     pub fn new(signal: Arc<OwnedFd>) -> Self {
         let (work, done) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
-        Self { signal, work, done, under_way: 0, threads: Vec::new(), alarm: None }
+        Self { signal, work, done, under_way: 0, threads: Vec::new() }
     }
 
     pub fn push(&mut self, tag: Tag, device: FileDevice, operation: Operation) {
@@ -54,34 +51,6 @@ impl Workers {
         self.under_way -= 1;
         Some(done)
     }
-
-    /// Raises the signal at `time`, or once the alarms set before have rung.
-    pub fn set_alarm(&mut self, time: Instant) {
-        let alarm = self.alarm.get_or_insert_with(|| {
-            let (alarm, times) = crossbeam_channel::unbounded::<Instant>();
-            let signal = self.signal.clone();
-            thread::spawn(move || {
-                let mut set = BTreeSet::new();
-                loop {
-                    let next = match set.first() {
-                        Some(first) => times.recv_deadline(*first),
-                        None => times.recv().map_err(RecvTimeoutError::from),
-                    };
-                    match next {
-                        Ok(time) => _ = set.insert(time),
-                        Err(RecvTimeoutError::Disconnected) => return,
-                        Err(RecvTimeoutError::Timeout) => {}
-                    }
-                    while set.first().is_some_and(|first| *first <= Instant::now()) {
-                        set.pop_first();
-                        raise(&signal);
-                    }
-                }
-            });
-            alarm
-        });
-        alarm.send(time).expect("the alarm's thread runs as long as its channel is open");
-    }
 }
 
 /// Waits, so that no write lands after the disk has been closed.
@@ -103,6 +72,6 @@ fn leave_the_shards_cpu() {
 }
 
 /// It fails only if the eventfd's counter is full, and then it is readable anyway.
-fn raise(signal: &OwnedFd) {
+pub fn raise(signal: &OwnedFd) {
     rustix::io::write(signal, &1u64.to_ne_bytes()).ok();
 }
