@@ -70,6 +70,8 @@ fills, which are now one question to the store. It added about 1,300 lines, test
   The cause was a part-built replica that was asked to lend to a clone, and fetched what it lacked as if for a read.
 - The simulator's new judge blamed copies when a dead drive was written off during its drill (seed 91).
 - A learner said that it waited for room only once it had declined a patch. On a busy machine the log's writes came first, and took a node to 91.7%.
+- The first fix for that asked only about the learner's first flaw (H85). Once it had skipped some of the log, that was a missed write, which may be fetched up to 92%.
+  So it said that it had room, and overwrites built the rest of it in the guests' share. It now judges each write by its own extent, and drops one that doesn't fit.
 - Overwrites had a 3 s wait of their own for an absent peer, and began it anew whenever a full node had had room for a moment.
 
 ## Still open

@@ -6,7 +6,6 @@ use baton_proto::{Blocks, Index, Member, MemberRole, ReplicaId, ShardId, Stamp};
 
 use super::doubt::{self, Doubt};
 use super::group::Group;
-use super::repair::Repair;
 use super::source::Source;
 use super::{Fate, Replica, catch_up};
 use crate::context::Context;
@@ -205,10 +204,7 @@ impl Replica {
             self.election.note_activity(cx.now);
         }
         self.group.floor = *floor;
-        if !self.group.repaired {
-            Repair::check_room_to_build(cx, &mut self.group);
-        }
-        self.intake.screen(cx, &self.group, envelope.epoch, &mut envelope.body);
+        self.intake.screen(cx, &mut self.group, envelope.epoch, &mut envelope.body);
         let from = envelope.from;
         self.group.receive(cx, envelope);
         self.election.hear_target(cx, &self.group, from, sender);

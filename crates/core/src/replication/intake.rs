@@ -12,6 +12,7 @@ use baton_proto::{Entry, Epoch, Index, Record, Stamp};
 
 use super::election::Followed;
 use super::group::Group;
+use super::repair::Repair;
 use crate::context::Context;
 
 #[derive(Default)]
@@ -33,7 +34,7 @@ struct Backlog {
 
 impl Intake {
     /// Leaves in an append only what the store can take now.
-    pub fn screen(&mut self, cx: &mut Context, group: &Group, epoch: Epoch, append: &mut Body) {
+    pub fn screen(&mut self, cx: &mut Context, group: &mut Group, epoch: Epoch, append: &mut Body) {
         let Body::Append { previous, entries, commit, .. } = append else { return };
         if let Some(backlog) = &mut self.backlog {
             if (backlog.epoch, backlog.last) == (epoch, *previous) {
@@ -57,7 +58,7 @@ impl Intake {
     }
 
     /// The store takes writes again. Returns an append of as much of the backlog as fits.
-    pub fn resume(&mut self, cx: &mut Context, group: &Group, from: Followed) -> Option<Body> {
+    pub fn resume(&mut self, cx: &mut Context, group: &mut Group, from: Followed) -> Option<Body> {
         let mut backlog = self.backlog.take()?;
         if backlog.epoch != group.epoch() {
             backlog.clear(cx);
@@ -116,9 +117,13 @@ fn count_takeable<'a>(cx: &Context, entries: impl Iterator<Item = &'a Entry>) ->
     entries.take_while(fits).count()
 }
 
-/// Drops the writes that a full disk has no room for, and all behind them. Returns whether it did.
-/// The target hears of the disk by its heartbeats, and sends them again once it has room.
-fn drop_if_full(cx: &Context, group: &Group, entries: &mut Vec<Entry>) -> bool {
+/// Drops the writes that a full disk or a learner has no room for, and all behind them. Returns whether it did.
+/// The target hears of the disk by its heartbeats, or from the learner, and sends them again once it has room.
+fn drop_if_full(cx: &Context, group: &mut Group, entries: &mut Vec<Entry>) -> bool {
+    let sent = entries.len();
+    if !group.repaired {
+        entries.truncate(Repair::check_room_to_build(cx, group, entries));
+    }
     let space = cx.store.health(cx.now).space;
     let has_room = match space {
         Space::Ample | Space::Low => true,
@@ -132,5 +137,8 @@ fn drop_if_full(cx: &Context, group: &Group, entries: &mut Vec<Entry>) -> bool {
         }
         _ => false,
     };
-    !has_room && entries.iter().position(is_refused).map(|at| entries.truncate(at)).is_some()
+    if !has_room && let Some(at) = entries.iter().position(is_refused) {
+        entries.truncate(at);
+    }
+    entries.len() < sent
 }

@@ -6,7 +6,9 @@
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
-use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time, VolumeCopy};
+use baton_proto::{
+    Entry, Extent, Index, Member, MemberRole, Record, ReplicaId, ShardId, Time, VolumeCopy,
+};
 use roaring::RoaringBitmap;
 
 use super::group::Group;
@@ -284,12 +286,26 @@ impl Repair {
 
     /// The log's writes fill a replica that is being built, even while no patch comes. So it says that
     /// it waits for room as soon as there is none, and the target then spares it those.
-    pub fn check_room_to_build(cx: &Context, group: &mut Group) {
-        if group.member(group.me).is_some_and(is_learner)
-            && let Some(want) = cx.store.next_flaw(group.volume, 0)
-        {
-            group.waits_for_room |= !cx.store.has_room_to_fetch(group.volume, want.extent);
+    ///
+    /// Returns how many of the entries it may take. A write to an extent that it has yet to copy
+    /// needs room as that copy would, whatever the target has heard.
+    pub fn check_room_to_build(cx: &Context, group: &mut Group, entries: &[Entry]) -> usize {
+        let (store, volume) = (&cx.store, group.volume);
+        if !group.member(group.me).is_some_and(is_learner) {
+            return entries.len();
         }
+        let lacks_room = |extent| !store.has_room_to_fetch(volume, extent);
+        let refused = entries.iter().position(|entry| match entry.record {
+            Record::Write { blocks, .. } => {
+                lacks_room(blocks.extent())
+                    && store.flaw(volume, blocks.extent()).is_some()
+                    && !store.is_overwrite(volume, blocks)
+            }
+            _ => false,
+        });
+        group.waits_for_room |= refused.is_some()
+            || store.next_flaw(volume, 0).is_some_and(|want| lacks_room(want.extent));
+        refused.unwrap_or(entries.len())
     }
 
     /// A read waits for this extent, so it is fetched at once.

@@ -368,3 +368,37 @@ fn a_full_disks_doubt_ends_though_writes_are_always_under_way() {
         Ok(())
     });
 }
+
+/// The learner's first flaw is a missed write, which it may fetch even where copies have stopped.
+#[test]
+fn overwrites_do_not_build_a_learner_in_the_guests_room() {
+    const EXTENTS: u64 = 32;
+    let overwrite = |world: &mut World| {
+        (0..EXTENTS * EXTENT_SECTORS).step_by(512).try_for_each(|first| {
+            world.request(Verb::Write, LEAD, first..first + 512);
+            drain(world, STALL_MAX)
+        })
+    };
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        drain(world, STALL_MAX)?;
+        overwrite(world)?;
+        world.leave_for_copies(&[(SPARE, 12 << 20)])?;
+        // Its sources are slow, so that the guest is the first to reach most extents.
+        let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
+        (0..SPARE).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
+        world.place(LEAD, [0, 1, SPARE]);
+        let first_flaw = |world: &World| {
+            let store = world.store(SPARE).filter(|store| store.state(LEAD).is_some())?;
+            Some(store.next_flaw(LEAD, 0)?.extent)
+        };
+        wait(world, ms(10_000), "it has an extent", |world| first_flaw(world) > Some(0))?;
+        world.run_for(ms(200))?;
+        world.inflict(Fault::Kill(SPARE), ms(3000));
+        overwrite(world)?;
+        wait(world, ms(10_000), "it has missed a write", |world| first_flaw(world) == Some(0))?;
+        overwrite(world)?;
+        world.run_for(ms(2000))?;
+        world.judge_room(&[SPARE])
+    });
+}
