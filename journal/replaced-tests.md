@@ -1033,3 +1033,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | Each ran one random seed. New acts re-rolled 1800007851, which no longer meets H65, though that is still open. | Each is a scenario that stages its seed's faults. The node must go on or report its doubt within 10 s, and go on within 10 s of the operator's word. The same story without a reboot passes. | Model-reviewed: stricter. No new act can re-roll them. |
+
+## Cinder's guests that left unannounced (H84)
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `…evacuated_from_a_dead_host`, `…first_disk_can_be_unplugged…`, `…all_of_its_calls_at_once` | The guest wrote after the migration began, and its source's connections were deleted though libvirt never said that it had left. With writes held by default, that is rightly refused. | The test's libvirt reports the migration's end first, as a real one does before Nova deletes them. | Model-reviewed: as strict. No assertion has changed, and `…went_on_and_then_ended…` still demands the refusal. |

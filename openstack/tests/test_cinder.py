@@ -182,6 +182,7 @@ class Migrations(unittest.TestCase):
             for host in ("h2", "h1"):
                 there = list(threads.map(lambda it: self.arrive(host, [it])[0], self.volumes))
                 self.pause()
+                cloud.libvirt.end([it.uri for it in here], MIGRATED)
                 list(threads.map(lambda it: it.delete(), here))
                 self.assertFalse(any(writes(it.uri) for it in here))
                 self.resume(here := there)
@@ -244,7 +245,7 @@ class Migrations(unittest.TestCase):
 
     def test_the_first_disk_can_be_unplugged_after_a_move(self):
         destination = self.arrive("h2")
-        self.pause()
+        self.leave()
         for attachment in self.source:
             attachment.delete()
         del self.disks[0], self.volumes[0]
@@ -255,7 +256,7 @@ class Migrations(unittest.TestCase):
 
     def test_a_vm_is_evacuated_from_a_dead_host(self):
         doomed = self.arrive("h3")
-        self.pause()
+        self.leave()
         for attachment in self.source:
             attachment.delete()
         self.resume(doomed)
