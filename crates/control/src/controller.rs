@@ -1,51 +1,89 @@
-//! A controller's parts. Nothing here is lost with the process: the truth is in the volumes' logs
-//! and in the catalog, and any number of controllers may act on it at once.
+//! Makes a controller's parts, each from those that it uses. Nothing here is lost with the process: the
+//! truth is in the volumes' logs and in the catalog, and any number of controllers may act on it at once.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_daemon::ClusterVersion;
-use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
-use crate::calls::Salvages;
-use crate::catalog::{Catalog, Counter};
+use crate::attachments::Attachments;
+use crate::attachments::connections::Connections;
+use crate::attachments::disks::Disks;
+use crate::attachments::exports::Exports;
+use crate::attachments::holds::MigrationHolds;
+use crate::attachments::migrations::Migrations;
+use crate::catalog::Catalog;
+use crate::certificates::Certificates;
+use crate::copies::Copies;
 use crate::deletions::Deletions;
-use crate::failure::{CONTENDED, Failure, Result};
+use crate::hosts::Hosts;
+use crate::http::Calls;
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
 use crate::metrics::Metrics;
-use crate::recovery::{Continuity, Rebuilder};
+use crate::nodes::catch_up::CatchUps;
+use crate::nodes::doubts::Doubts;
+use crate::nodes::drives::Drives;
+use crate::nodes::modes::NodeModes;
+use crate::nodes::stakes::Stakes;
+use crate::nodes::views::NodeViews;
+use crate::numbers::Numbers;
+use crate::reception::Reception;
+use crate::reception::history::Takeovers;
+use crate::reception::joins::Admissions;
+use crate::recovery::Continuity;
+use crate::recovery::Rebuilder;
+use crate::recovery::v18::OldRebuilds;
 use crate::remnants::Remnants;
-use crate::room::{Promises, Room};
-use crate::snapshots::{Parts, Snapshots};
-use crate::upkeep::{Stuck, Unheld};
+use crate::room::Room;
+use crate::salvage::Salvages;
+use crate::salvage::exports::RemnantExports;
+use crate::salvage::replaced::Replaced;
+use crate::salvage::succession::Successions;
+use crate::salvage::v18::OldSalvages;
+use crate::snapshots::Snapshots;
+use crate::snapshots::clones::Clones;
+use crate::snapshots::exports::SnapshotExports;
+use crate::snapshots::holds::Holds;
+use crate::snapshots::keepers::Keepers;
+use crate::status::Status;
+use crate::status::gauges::Gauges;
+use crate::status::nodes::NodeProblems;
+use crate::status::volumes::VolumeProblems;
+use crate::upkeep::audit::Auditor;
+use crate::upkeep::drain::Drains;
+use crate::upkeep::leader::Leadership;
+use crate::upkeep::leftovers::Leftovers;
+use crate::upkeep::lost_disks::LostDisks;
+use crate::upkeep::moves::Mover;
+use crate::upkeep::reconciler::Reconciler;
+use crate::upkeep::removals::Removals;
+use crate::upkeep::unconfirmed::Confirmations;
+use crate::upkeep::unheld::Unheld;
+use crate::upkeep::v18::Absentees;
+use crate::upkeep::write_offs::Approvals;
+use crate::volumes::changes::VolumeChanges;
+use crate::volumes::creation::Creations;
+use crate::volumes::deletion::VolumeDeletions;
+use crate::volumes::last_copies::LastCopies;
+use crate::volumes::v18::OldDeletions;
+use crate::volumes::views::VolumeViews;
 
-/// A call that has not ended by now is answered as retryable.
-const CALL_TIMEOUT: Duration = Duration::from_secs(6);
-const CONTENTION_PAUSE_MAX_MS: u64 = 64;
-
+/// The parts that the process runs or serves.
 pub struct Controller {
-    pub name: String,
-    pub upkeep: Upkeep,
+    pub calls: Arc<Calls>,
     pub catalog: Catalog,
-    pub volume_ids: Counter,
-    pub generations: Counter,
     pub links: Arc<Links>,
-    pub continuity: Arc<Continuity>,
-    pub rebuilder: Rebuilder,
-    pub keys: Keys,
-    pub targets: Targets,
     pub fleet: Arc<Fleet>,
-    pub registrar: Registrar,
-    pub versions: Versions,
-    pub marks: Marks,
-    pub waits: Waits,
-    pub promises: Promises,
-    pub write_offs: Arc<WriteOffs>,
-    pub stuck: Stuck,
-    pub unheld: Unheld,
-    pub metrics: Metrics,
+    pub registrar: Arc<Registrar>,
+    pub versions: Arc<Versions>,
+    pub continuity: Arc<Continuity>,
+    pub keys: Arc<Keys>,
+    pub metrics: Arc<Metrics>,
+    pub reception: Arc<Reception>,
+    pub unheld: Arc<Unheld>,
+    pub reconciler: Arc<Reconciler>,
+    pub leadership: Arc<Leadership>,
 }
 
 impl Controller {
@@ -58,90 +96,283 @@ impl Controller {
         version: ClusterVersion,
         metrics: Metrics,
     ) -> Self {
+        let (keys, metrics) = (Arc::new(keys), Arc::new(metrics));
         let fleet = Arc::new(Fleet::new());
+        let targets = Arc::new(Targets::new(links.clone()));
+        let marks = Arc::new(Marks::new(catalog.clone()));
+        let (waits, write_offs) = (Arc::<Waits>::default(), Arc::<WriteOffs>::default());
+        let registrar = Arc::new(Registrar::new(catalog.clone(), links.clone(), fleet.clone()));
         let continuity = Arc::new(Continuity::new(&catalog, links.clone()));
-        let write_offs = Arc::<WriteOffs>::default();
-        let rebuilder = Rebuilder::new(
+        let rebuilder = Arc::new(Rebuilder::new(
             &catalog,
             links.clone(),
             continuity.clone(),
             write_offs.clone(),
             version.clone(),
+        ));
+        let versions =
+            Arc::new(Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()));
+        let numbers = Numbers::new(&catalog, &fleet);
+        let room = Room::new(&catalog, &links, &targets, &fleet, &versions, &upkeep);
+
+        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions);
+        let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
+        let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);
+        let remnants = Remnants::new(&catalog, &links, &fleet, &versions);
+        let copies = Copies::new(&catalog, &links, &targets, &fleet, &remnants);
+        let stakes = Stakes::new(&catalog, &fleet, &registrar);
+        let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
+        let node_views = NodeViews::new(
+            &upkeep,
+            &catalog,
+            &links,
+            &targets,
+            &fleet,
+            &write_offs,
+            &room,
+            &stakes,
+            &drives,
         );
-        Self {
-            versions: Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()),
-            name,
-            upkeep,
-            volume_ids: Counter::new(catalog.clone(), "volumes"),
-            generations: Counter::new(catalog.clone(), "generations"),
-            targets: Targets::new(links.clone()),
-            registrar: Registrar::new(catalog.clone(), links.clone(), fleet.clone()),
+        let certificates = Certificates::new(&name, &catalog, &fleet, &registrar, &keys);
+        let node_modes =
+            NodeModes::new(&catalog, &targets, &fleet, &registrar, &stakes, &drives, &node_views);
+        let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
+        let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);
+        let holds = Holds::new(&catalog, &deletions);
+        let clones =
+            Clones::new(&catalog, &targets, &fleet, &numbers, &room, &remnants, &keepers, &holds);
+        let snapshot_exports = SnapshotExports::new(
+            &catalog, &links, &targets, &fleet, &registrar, &numbers, &hosts, &deletions,
+            &remnants, &keepers, &holds,
+        );
+        let snapshots = Snapshots::new(
+            &catalog,
+            &targets,
+            &metrics,
+            &numbers,
+            &hosts,
+            &deletions,
+            &keepers,
+            &holds,
+            &snapshot_exports,
+        );
+        let exports = Exports::new(
+            &catalog,
+            &links,
+            &targets,
+            &fleet,
+            &continuity,
+            &hosts,
+            &snapshot_exports,
+        );
+        let disks = Disks::new(&catalog, &targets, &numbers, &hosts, &deletions, &exports);
+        let migrations = Migrations::new(
+            &catalog, &targets, &registrar, &versions, &numbers, &hosts, &exports, &disks,
+        );
+        let migration_holds = MigrationHolds::new(&catalog, &links, &targets, &migrations);
+        let connections = Connections::new(
+            &catalog,
+            &targets,
+            &hosts,
+            &copies,
+            &disks,
+            &migrations,
+            &migration_holds,
+        );
+        let attachments =
+            Attachments::new(&catalog, &hosts, &deletions, &copies, &disks, &migrations);
+        let volume_views =
+            VolumeViews::new(&upkeep, &catalog, &links, &targets, &fleet, &registrar);
+        let old_deletions = OldDeletions::new(&catalog, &targets, &fleet, &deletions);
+        let volume_deletions = VolumeDeletions::new(
+            &catalog,
+            &targets,
+            &deletions,
+            &copies,
+            &holds,
+            &snapshots,
+            &old_deletions,
+        );
+        let creations = Creations::new(
+            &catalog,
+            &links,
+            &targets,
+            &fleet,
+            &marks,
+            &numbers,
+            &room,
+            &remnants,
+            &stakes,
+            &clones,
+            &volume_views,
+            &volume_deletions,
+        );
+        let volume_changes =
+            VolumeChanges::new(&catalog, &targets, &numbers, &clones, &exports, &volume_views);
+        let volume_problems =
+            VolumeProblems::new(&upkeep, &catalog, &targets, &fleet, &volume_views);
+        let last_copies = LastCopies::new(&catalog, &targets, &fleet, &volume_views);
+        let successions = Successions::new(&catalog, &targets, &fleet, &numbers, &hosts, &copies);
+        let old_salvages = OldSalvages::new(&links, &targets, &fleet, &registrar);
+        let replaced =
+            Replaced::new(&catalog, &targets, &deletions, &remnants, &successions, &old_salvages);
+        let remnant_exports = RemnantExports::new(
+            &catalog,
+            &links,
+            &numbers,
+            &hosts,
+            &remnants,
+            &copies,
+            &snapshot_exports,
+        );
+        let leftovers =
+            Leftovers::new(&catalog, &links, &targets, &fleet, &continuity, &deletions, &copies);
+        let unheld = Unheld::new(&catalog, &targets, &fleet, &leftovers);
+        let salvages = Salvages::new(
+            &catalog,
+            &targets,
+            &remnants,
+            &copies,
+            &volume_views,
+            &creations,
+            &successions,
+            &replaced,
+        );
+        let mover = Mover::new(
+            &upkeep, &catalog, &links, &targets, &fleet, &metrics, &deletions, &copies, &stakes,
+            &clones, &exports,
+        );
+        let auditor =
+            Auditor::new(&catalog, &links, &fleet, &deletions, &remnants, &exports, &leftovers);
+        let drains = Drains::new(&catalog, &links, &fleet);
+        let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
+        let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers);
+        let approvals =
+            Approvals::new(&catalog, &links, &targets, &fleet, &write_offs, &stakes, &drives);
+        let confirmations = Confirmations::new(&catalog, &targets, &continuity);
+        let absentees = Absentees::new(
+            &catalog,
+            &targets,
+            &fleet,
+            &registrar,
+            &continuity,
+            &deletions,
+            &stakes,
+            &leftovers,
+        );
+        let leadership = Leadership::new(
+            &name,
+            &catalog,
+            &fleet,
+            &metrics,
+            &room,
+            &mover,
+            &auditor,
+            &drains,
+            &lost_disks,
+            &removals,
+            &approvals,
+            &confirmations,
+            &absentees,
+        );
+        let reconciler = Reconciler::new(
+            &catalog,
+            &metrics,
+            &deletions,
+            &holds,
+            &clones,
+            &snapshots,
+            &exports,
+            &disks,
+            &migrations,
+            &old_deletions,
+            &volume_deletions,
+            &creations,
+            &volume_changes,
+            &replaced,
+        );
+        let doubts = Doubts::new(&catalog, &links, &fleet, &holds);
+        let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
+        let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
+        let status = Status::new(
+            &name,
+            &catalog,
+            &fleet,
+            &versions,
+            &waits,
+            &continuity,
+            &keys,
+            &room,
+            &hosts,
+            &node_views,
+            &migrations,
+            &migration_holds,
+            &volume_problems,
+            &unheld,
+            &reconciler,
+            &doubts,
+            &node_problems,
+        );
+        let takeovers = Takeovers::new(&catalog, &targets, &fleet);
+        let admissions = Admissions::new(&catalog, &links, &fleet, &registrar, &keys, &exports);
+        let reception = Reception::new(
+            &links,
+            &fleet,
+            &registrar,
+            &versions,
+            &marks,
+            &waits,
+            &write_offs,
+            &continuity,
+            &keys,
+            &metrics,
+            &gauges,
+            &takeovers,
+            &admissions,
+        );
+
+        let calls = Arc::new(Calls {
+            attachments,
+            catch_ups,
+            certificates,
+            connections,
+            copies,
+            creations,
+            doubts,
+            drives,
+            hosts,
+            keys: keys.clone(),
+            last_copies,
+            migrations,
+            node_modes,
+            node_views,
             rebuilder,
-            continuity,
-            fleet,
-            marks: Marks::new(catalog.clone()),
-            waits: Waits::default(),
-            promises: Promises::default(),
-            write_offs,
-            stuck: Stuck::default(),
-            unheld: Unheld::default(),
+            registrar: registrar.clone(),
+            remnant_exports,
+            replaced,
+            salvages,
+            snapshot_exports,
+            snapshots,
+            status,
+            versions: versions.clone(),
+            volume_changes,
+            volume_deletions,
+            volume_views,
+        });
+        Self {
+            calls,
             catalog,
             links,
-            keys,
-            metrics,
-        }
-    }
-
-    pub fn deletions(&self) -> Deletions<'_> {
-        let Self { catalog, links, targets, fleet, continuity, .. } = self;
-        Deletions { catalog, links, targets, fleet, continuity }
-    }
-
-    pub fn room(&self) -> Room<'_> {
-        let Self { catalog, links, targets, fleet, upkeep, promises, .. } = self;
-        Room { catalog, links, targets, fleet, upkeep, version: self.versions.in_force(), promises }
-    }
-
-    pub fn remnants(&self) -> Remnants<'_> {
-        let Self { catalog, links, fleet, versions, .. } = self;
-        Remnants { catalog, links, fleet, versions }
-    }
-
-    pub fn salvages(&self) -> Salvages<'_> {
-        Salvages(self)
-    }
-
-    pub fn snapshots(&self) -> Snapshots<'_> {
-        let Self { catalog, generations, links, targets, fleet, registrar, .. } = self;
-        let (deletions, metrics) = (self.deletions(), &self.metrics.snapshots);
-        Snapshots::new(Parts {
-            catalog,
-            generations,
-            links,
-            targets,
             fleet,
             registrar,
-            deletions,
-            room: self.room(),
-            remnants: self.remnants(),
+            versions,
+            continuity,
+            keys,
             metrics,
-        })
-    }
-}
-
-/// Runs a call, and again from its start whenever another has got in its way. To give up on it
-/// half-way is no worse than a crash, which every call is built to survive.
-pub async fn repeat<T, F: Future<Output = Result<T>>>(mut call: impl FnMut() -> F) -> Result<T> {
-    let tries = async {
-        let mut pause_ms = 1;
-        loop {
-            match call().await {
-                Err(CONTENDED) => {}
-                result => return result,
-            }
-            sleep(Duration::from_millis(rand::random_range(0..pause_ms))).await;
-            pause_ms = CONTENTION_PAUSE_MAX_MS.min(2 * pause_ms);
+            reception,
+            unheld,
+            reconciler,
+            leadership,
         }
-    };
-    timeout(CALL_TIMEOUT, tries).await.unwrap_or(Err(Failure::TimedOut))
+    }
 }

@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_plan::ended::{Reach, has_ended};
@@ -23,21 +24,23 @@ use crate::catalog::rows::{Unconfirmed, Unfinished, Volume, VolumeName, Work};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Targets};
-use crate::recovery::{Continuity, v18};
+use crate::part::part;
+use crate::recovery::v18::OldRebuilds;
 
 /// A target answers well within this time, so most calls never ask whether a volume has ended.
 const HEAD_START: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy)]
-pub struct Deletions<'a> {
-    pub catalog: &'a Catalog,
-    pub links: &'a Links,
-    pub targets: &'a Targets,
-    pub fleet: &'a Fleet,
-    pub continuity: &'a Continuity,
+part! {
+    pub struct Deletions {
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        old_rebuilds: Arc<OldRebuilds>,
+    }
 }
 
-impl Deletions<'_> {
+impl Deletions {
     /// For the transaction that takes the name.
     pub async fn work(&self, kind: &str, name: &str, deletion: Deletion) -> Result<Unfinished> {
         let era = self.catalog.era().await?;
@@ -59,7 +62,7 @@ impl Deletions<'_> {
     /// Comes before a call is confirmed because there is nothing to delete. A rebuild may have read that
     /// deletion at the end of a log, where it may yet be dropped.
     pub async fn check_absence_is_sure(&self) -> Result<()> {
-        v18::check_nothing_is_left_out(*self).await?;
+        self.old_rebuilds.check_nothing_is_left_out().await?;
         let rows = self.catalog.page::<Unconfirmed>(Unconfirmed::prefix(true), None, 1).await?;
         let Some(row) = rows.first() else { return Ok(()) };
         let volume = self.catalog.volume(row.id).await?;
@@ -128,7 +131,7 @@ impl Deletions<'_> {
         let Ok(Some(VolumeName { deleted: true, era, .. })) = row else { return 0 };
         let erase = async |&shard: &ShardId| {
             if era < self.catalog.era().await? {
-                v18::check_erasure(*self, shard, &self.held(shard, id).await?, era).await?;
+                self.old_rebuilds.check_erasure(shard, &self.held(shard, id).await?, era).await?;
             }
             self.command(shard, Deletion::Volume(id).command(era)).await
         };
@@ -216,5 +219,19 @@ impl Deletions<'_> {
     pub async fn command(&self, shard: ShardId, command: Command) -> Result<Done> {
         let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
         answer.and_then(Result::ok).ok_or_else(|| Failure::Silent(shard.to_string()))
+    }
+
+    /// `as_of` is the version of the placement under which they were found to be needless, and
+    /// `salvages` is the history that was found to have that placement.
+    pub async fn remove_replicas(
+        &self,
+        volume: VolumeId,
+        salvages: u16,
+        as_of: u64,
+        shards: &[ShardId],
+    ) {
+        let command = || Command::Remove { volume, salvages, as_of };
+        let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
+        join_all(shards.iter().map(remove)).await;
     }
 }

@@ -1,14 +1,11 @@
 //! What a controller tells Prometheus.
 
-use baton_api::CatalogState;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-
-use crate::controller::Controller;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 pub struct Call {
@@ -27,26 +24,26 @@ pub struct Metrics {
     pub snapshots: SnapshotMetrics,
     pub calls: Family<Call, Counter>,
     pub call_seconds: Histogram,
-    leader: Gauge,
+    pub leader: Gauge,
     pub unfinished: Gauge,
     pub stuck: Gauge,
     pub moves: Gauge,
     pub volumes_waiting_for_room: Gauge,
     pub room_needed_bytes: Gauge,
     pub machines: Gauge,
-    catalog_up: Gauge,
-    catalog_old: Gauge,
-    nodes: Gauge,
-    nodes_down: Gauge,
-    hosts: Gauge,
-    hosts_down: Gauge,
-    volumes_served: Gauge,
-    volumes_degraded: Gauge,
-    volumes_unavailable: Gauge,
-    volumes_unreadable: Gauge,
-    volumes_set_aside: Gauge,
-    volumes_filling: Gauge,
-    volume_snapshots: Gauge,
+    pub catalog_up: Gauge,
+    pub catalog_old: Gauge,
+    pub nodes: Gauge,
+    pub nodes_down: Gauge,
+    pub hosts: Gauge,
+    pub hosts_down: Gauge,
+    pub volumes_served: Gauge,
+    pub volumes_degraded: Gauge,
+    pub volumes_unavailable: Gauge,
+    pub volumes_unreadable: Gauge,
+    pub volumes_set_aside: Gauge,
+    pub volumes_filling: Gauge,
+    pub volume_snapshots: Gauge,
 }
 
 impl Metrics {
@@ -111,33 +108,6 @@ impl Metrics {
             metrics.leader.set(0);
             metrics.moves.set(0);
         })
-    }
-}
-
-impl Controller {
-    pub fn update_gauges(&self) {
-        let (metrics, roster) = (&self.metrics, self.fleet.roster());
-        let nodes: Vec<_> = roster.nodes_in_use().map(|node| self.node_as_reported(node)).collect();
-        metrics.catalog_up.set(self.fleet.catalog_failure().is_none().into());
-        metrics.catalog_old.set((self.catalog_state() == CatalogState::Old).into());
-        metrics.nodes.set(nodes.len() as i64);
-        metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
-        let (hosts, absent_hosts) = self.hosts_and_absentees(&roster);
-        metrics.hosts.set(hosts as i64);
-        metrics.hosts_down.set(absent_hosts.len() as i64);
-        let reports = self.fleet.reports();
-        let service = reports.service(self.unheld.list());
-        for (gauge, count) in [
-            (&metrics.volumes_served, service.served),
-            (&metrics.volumes_filling, service.filling),
-            (&metrics.volume_snapshots, service.snapshots),
-            (&metrics.volumes_unavailable, service.unavailable.count()),
-            (&metrics.volumes_degraded, service.degraded.count()),
-            (&metrics.volumes_unreadable, reports.by_targets(|it| &it.unreadable).count()),
-            (&metrics.volumes_set_aside, reports.by_replicas(|it| &it.remnants).count()),
-        ] {
-            gauge.set(count as i64);
-        }
     }
 }
 

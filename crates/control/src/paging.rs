@@ -21,3 +21,13 @@ pub async fn page<R: Row>(catalog: &Catalog, paging: &Paging) -> Result<Page<R>>
     items.truncate(limit);
     Ok(Page { items, next })
 }
+
+/// A page of rows, each turned into what the API shows of it.
+pub async fn shown<R: Row, T, F: Future<Output = T>>(
+    catalog: &Catalog,
+    paging: &Paging,
+    show: impl Fn(R) -> F,
+) -> Result<Page<T>> {
+    let Page { items: rows, next } = page(catalog, paging).await?;
+    Ok(Page { items: futures_util::future::join_all(rows.into_iter().map(show)).await, next })
+}

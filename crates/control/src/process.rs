@@ -16,10 +16,9 @@ use tokio::task::JoinSet;
 use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::controller::Controller;
 use crate::keys::{Keys, Signer};
-use crate::members::{self, Links, Peers, Reception, VersionError, Versions};
+use crate::members::{Links, Peers, VersionError, Versions};
 use crate::metrics::Metrics;
 use crate::tls::{self, TlsError};
-use crate::upkeep::{self, Election, Reconciler};
 use crate::{Config, ConfigError, http};
 
 /// Few, so that a pileup can't take the cores of nodes on the same machine.
@@ -133,21 +132,22 @@ async fn serve(config: Config) -> Result<(), Error> {
     let Controller { catalog, links, fleet, .. } = &*controller;
     let (name, address) = (config.name.clone(), at(config.port));
     parts.spawn(Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone()).run());
-    parts.spawn(Reception::new(controller.clone()).run(notices));
+    parts.spawn(controller.reception.clone().run(notices));
     parts.spawn({
         let it = controller.clone();
         async move { it.registrar.keep_publishing(&it.versions, &it.continuity).await }
     });
-    parts.spawn(members::digest_reports(controller.clone()));
-    parts.spawn(members::save_marks(controller.clone()));
-    parts.spawn(upkeep::watch_for_unheld(controller.clone()));
-    parts.spawn(Reconciler::new(controller.clone()).run());
+    parts.spawn(controller.reception.clone().digest_reports());
+    parts.spawn(controller.reception.clone().save_marks());
+    parts.spawn(controller.unheld.clone().watch());
+    parts.spawn(controller.reconciler.clone().run());
     match config.etcd.is_empty() {
-        true => parts.spawn(upkeep::lead(controller.clone())),
-        false => parts.spawn(Election::new(controller.clone()).run()),
+        true => parts.spawn(controller.leadership.clone().lead()),
+        false => parts.spawn(controller.leadership.clone().stand_for_election()),
     };
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
+    let router = http::router(controller.calls.clone(), controller.metrics.clone(), &config);
     let revoked = || controller.fleet.roster().former_members();
     tokio::select! {
         biased;
@@ -157,7 +157,7 @@ async fn serve(config: Config) -> Result<(), Error> {
         error = controller.versions.run() => Err(error.into()),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
         () = controller.keys.invitations.keep_sweeping() => Err(Error::Stopped),
-        served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
+        served = http::serve(api, api_tls, router) => {
             served.map_err(listening(config.api_port))
         }
         _ = parts.join_next() => Err(Error::Stopped),

@@ -4,27 +4,32 @@
 //! any that it finds on a remnant and then not in the catalog.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use baton_plan::salvage::rank;
 use baton_proto::admin::{Command, Done};
-use baton_proto::{CopyId, Grant, Party, Pin, Reader, Record, Remnant, ShardId, SnapshotId, Stamp};
-use baton_proto::{Version, VolumeCopy, VolumeId};
+use baton_proto::{
+    CopyId, Grant, Party, Pin, Reader, Record, Remnant, ShardId, SnapshotId, Stamp, Version,
+    VolumeCopy, VolumeId,
+};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::catalog::rows::{Hold, Node, Pinned, RemnantOn, Volume, VolumeName};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Versions};
+use crate::part::part;
 
-#[derive(Clone, Copy)]
-pub struct Remnants<'a> {
-    pub catalog: &'a Catalog,
-    pub links: &'a Links,
-    pub fleet: &'a Fleet,
-    pub versions: &'a Versions,
+part! {
+    pub struct Remnants {
+        catalog: Catalog,
+        links: Arc<Links>,
+        fleet: Arc<Fleet>,
+        versions: Arc<Versions>,
+    }
 }
 
-impl Remnants<'_> {
+impl Remnants {
     /// It is recorded first, since a command may be carried out unanswered.
     pub async fn freeze(&self, id @ CopyId { volume, shard, copy }: CopyId) -> Result<Remnant> {
         let sighting = self.fleet.sighting(shard).filter(|sighting| sighting.up);
@@ -189,5 +194,12 @@ impl Remnants<'_> {
 
     fn node(&self, shard: ShardId) -> String {
         format!("node {}", self.fleet.roster().node_name(shard))
+    }
+
+    pub fn check_version(&self) -> Result<()> {
+        match self.versions.in_force() >= Version::REMNANTS {
+            true => Ok(()),
+            false => Err(Failure::SalvageUnfinalised),
+        }
     }
 }

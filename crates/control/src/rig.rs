@@ -17,6 +17,7 @@ use serde_json::json;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Host, RosterVersion, Volume, VolumeName};
 use crate::controller::Controller;
+use crate::http::Calls;
 use crate::keys::{Keys, Signer};
 use crate::members::Links;
 use crate::metrics::Metrics;
@@ -24,7 +25,8 @@ use crate::metrics::Metrics;
 const HOSTS: [&str; 2] = ["h1", "h2"];
 
 pub struct Rig {
-    pub controller: Controller,
+    pub calls: Arc<Calls>,
+    pub catalog: Catalog,
     pub members: Arc<Mutex<Members>>,
     _folder: tempfile::TempDir,
 }
@@ -75,9 +77,9 @@ impl Rig {
             Keys::new(&config, Signer::open(&config, credentials).unwrap(), &catalog, &links);
         let version = ClusterVersion::new(Version::NEWEST, Vec::new());
         let metrics = Metrics::new(&mut Default::default());
-        let controller =
+        let Controller { calls, catalog, .. } =
             Controller::new(config.name, config.upkeep, catalog, links, keys, version, metrics);
-        Self { controller, members, _folder: folder }
+        Self { calls, catalog, members, _folder: folder }
     }
 
     pub async fn add_volume(&self, name: &str) {
@@ -88,7 +90,7 @@ impl Rig {
             "limits": {}, "limits_version": 0, "highest": 0, "owner_changes": 0, "created_ms": 0,
         });
         self.members.lock().volumes.insert(id, state);
-        let mut transaction = self.controller.catalog.transaction();
+        let mut transaction = self.catalog.transaction();
         transaction.put(&serde_json::from_value::<Volume>(row).unwrap());
         transaction.put(&VolumeName { id, name: name.into(), deleted: false, era: 0 });
         transaction.commit().await.unwrap();

@@ -218,6 +218,11 @@ pub struct VolumeName {
 }
 
 impl super::Catalog {
+    /// The row that a caller has named.
+    pub async fn known<R: Row>(&self, kind: &'static str, name: &str) -> Result<R, Failure> {
+        crate::failure::known(self.get(name).await?, kind, name)
+    }
+
     /// By its id, since it may have lost its name. `None` once it has been erased.
     pub async fn volume(&self, id: VolumeId) -> Result<Option<Volume>, Failure> {
         let name = self.get::<VolumeName>(&id.to_string()).await?;

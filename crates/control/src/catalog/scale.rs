@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use super::rows::*;
 use super::tests::Etcd;
 use super::{Catalog, CatalogError};
-use crate::controller::repeat;
+use crate::repeat::repeat;
 
 const NODES: u64 = 1000;
 const HOSTS: u64 = 6000;

@@ -11,8 +11,8 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use super::*;
-use crate::controller::repeat;
 use crate::members::Marks;
+use crate::repeat::repeat;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Count {

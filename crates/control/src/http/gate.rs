@@ -15,9 +15,9 @@ use tokio::time::timeout;
 use super::BODY_BYTES_MAX;
 use super::caller::Socket;
 use super::extract::malformed;
-use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 use crate::metrics::Call;
+use crate::metrics::Metrics;
 use crate::{Config, Tokens};
 
 /// Calls of each kind that run at once. This bounds the load that a pileup puts on the nodes.
@@ -30,7 +30,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const JOIN_BYTES_MAX: usize = 4096;
 
 pub struct Gate {
-    controller: Arc<Controller>,
+    metrics: Arc<Metrics>,
     admin_tokens: Tokens,
     read_tokens: Tokens,
     /// Each kind waits in a lane of its own, so that a flood of one starves no other.
@@ -69,16 +69,16 @@ pub async fn guard(State(gate): State<Arc<Gate>>, request: Request, next: Next) 
     let method =
         known.iter().find(|known| known == request.method()).map_or("", Method::as_str).to_owned();
     let response = gate.clone().admit(request, next).await.into_response();
-    let metrics = &gate.controller.metrics;
+    let metrics = &gate.metrics;
     metrics.calls.get_or_create(&Call { method, route, status: response.status().as_u16() }).inc();
     metrics.call_seconds.observe(start.elapsed().as_secs_f64());
     response
 }
 
 impl Gate {
-    pub fn new(controller: Arc<Controller>, config: &Config) -> Self {
+    pub fn new(metrics: Arc<Metrics>, config: &Config) -> Self {
         Self {
-            controller,
+            metrics,
             admin_tokens: config.admin_tokens.clone(),
             read_tokens: config.read_tokens.clone(),
             changes: Lane::new(),

@@ -1,6 +1,7 @@
 //! The HTTP API.
 
 mod caller;
+mod calls;
 mod crowd;
 mod extract;
 mod gate;
@@ -21,10 +22,11 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use baton_api::{ApiError, Code};
 
 use self::caller::Acceptor;
+pub use self::calls::Calls;
 use self::crowd::Crowd;
 use crate::Config;
-use crate::controller::Controller;
 use crate::failure::Failure;
+use crate::metrics::Metrics;
 
 /// How long a connection may be idle, or take over a request's headers.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -72,10 +74,10 @@ pub async fn serve(
     }
 }
 
-pub fn router(controller: Arc<Controller>, config: &Config) -> Router {
+pub fn router(parts: Arc<Calls>, metrics: Arc<Metrics>, config: &Config) -> Router {
     let (calls, document) = routes::calls();
     let document = document.to_json().expect("the document is plain JSON");
-    let gate = Arc::new(gate::Gate::new(controller.clone(), config));
+    let gate = Arc::new(gate::Gate::new(metrics, config));
     calls
         .fallback(async || Failure::NoSuchCall)
         .method_not_allowed_fallback(async || Failure::NoSuchCall)
@@ -85,7 +87,7 @@ pub fn router(controller: Arc<Controller>, config: &Config) -> Router {
         .route("/", get(Html(include_str!("page.html"))))
         .method_not_allowed_fallback(async || Failure::NoSuchCall)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(controller)
+        .with_state(parts)
 }
 
 impl IntoResponse for Failure {

@@ -13,13 +13,14 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::calls::Calls;
 use super::extract::{Body, Filtered, Label, Names, Options, Paged};
 use super::gate::Admin;
-use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 use crate::intent::Intent;
+use crate::repeat::repeat;
 
-type Control = State<Arc<Controller>>;
+type Control = State<Arc<Calls>>;
 
 const OF_VOLUME: &[&str] = &["if_id", "if_revision"];
 
@@ -31,7 +32,7 @@ const OF_VOLUME: &[&str] = &["if_id", "if_revision"];
 )]
 struct Document;
 
-pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
+pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
     let (router, mut document) =
         OpenApiRouter::with_openapi(<Document as utoipa::OpenApi>::openapi())
             .routes(routes!(create_volume, volumes))
@@ -111,21 +112,21 @@ async fn create_volume(
     State(control): Control,
     Body(body): Body<NewVolume>,
 ) -> Result<Json<Volume>> {
-    repeat(|| control.create_volume(&body)).await.map(Json)
+    repeat(|| control.creations.create(&body)).await.map(Json)
 }
 
 /// Lists the volumes.
 #[utoipa::path(get, path = "/v1/volumes", params(Paging),
     responses((status = OK, body = Page<Volume>)))]
 async fn volumes(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Volume>>> {
-    repeat(|| control.volumes(&paging)).await.map(Json)
+    repeat(|| control.volume_views.page(&paging)).await.map(Json)
 }
 
 /// Describes a volume, as its replicas have it.
 #[utoipa::path(get, path = "/v1/volumes/{name}", params(("name" = String, Path)),
     responses((status = OK, body = Volume)))]
 async fn volume(State(control): Control, Names([name]): Names<1>) -> Result<Json<Volume>> {
-    repeat(|| control.volume(&name)).await.map(Json)
+    repeat(|| control.volume_views.get(&name)).await.map(Json)
 }
 
 /// Grows a volume, or sets its limits. It may be attached.
@@ -138,7 +139,7 @@ async fn change_volume(
     Body(body): Body<VolumeChange>,
 ) -> Result<Json<Volume>> {
     let intent = intent.taking(OF_VOLUME)?;
-    repeat(|| control.change_volume(&name, &body, &intent)).await.map(Json)
+    repeat(|| control.volume_changes.change(&name, &body, &intent)).await.map(Json)
 }
 
 /// Deletes a volume that is not attached. Its snapshots and clones live on.
@@ -150,7 +151,9 @@ async fn delete_volume(
     Names([name]): Names<1>,
 ) -> Result<StatusCode> {
     let intent = intent.taking(OF_VOLUME)?;
-    repeat(|| control.delete_volume(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.volume_deletions.delete(&name, &intent))
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Answers a path-failure report with the current target, and moves nothing.
@@ -161,15 +164,14 @@ async fn republish(
     Names([name]): Names<1>,
     Body(body): Body<Republish>,
 ) -> Result<Json<Route>> {
-    repeat(|| control.republish(&name, &body)).await.map(Json)
+    repeat(|| control.volume_views.republish(&name, &body)).await.map(Json)
 }
 
 /// Lists what the nodes hold of a volume: its replicas, and the remnants of it and of those that it replaced.
 #[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
     responses((status = OK, body = Copies)))]
 async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copies>> {
-    let salvages = control.salvages();
-    repeat(|| salvages.copies(&name)).await.map(Json)
+    repeat(|| control.copies.list(&name)).await.map(Json)
 }
 
 /// Erases remnants, on the nodes that are up. It never erases a replica.
@@ -182,8 +184,7 @@ async fn discard(
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
     let intent = intent.taking(OF_VOLUME)?;
-    let salvages = control.salvages();
-    repeat(|| salvages.discard(&name, &body, &intent)).await.map(Json)
+    repeat(|| control.copies.discard(&name, &body, &intent)).await.map(Json)
 }
 
 /// Serves a remnant read-only on a host. It needs no other node than the remnant's.
@@ -194,8 +195,7 @@ async fn export_remnant(
     Names([name]): Names<1>,
     Body(body): Body<NewRemnantExport>,
 ) -> Result<Json<RemnantExport>> {
-    let salvages = control.salvages();
-    repeat(|| salvages.export(&name, &body)).await.map(Json)
+    repeat(|| control.remnant_exports.export(&name, &body)).await.map(Json)
 }
 
 /// Closes those exports on a host, even a dead one.
@@ -205,8 +205,7 @@ async fn unexport_remnant(
     State(control): Control,
     Names([name, host]): Names<2>,
 ) -> Result<StatusCode> {
-    let salvages = control.salvages();
-    repeat(|| salvages.unexport(&name, &host)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.remnant_exports.unexport(&name, &host)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Says what a write-off of this volume would give up. It changes nothing.
@@ -217,7 +216,7 @@ async fn plan_volume_write_off(
     Label(name): Label,
     Filtered(kind): Filtered<WriteOffKind>,
 ) -> Result<Json<WriteOffPlan>> {
-    repeat(|| control.plan_volume_write_off(&name, kind.fill)).await.map(Json)
+    repeat(|| control.last_copies.plan(&name, kind.fill)).await.map(Json)
 }
 
 /// Gives up the old replicas that a move has kept, or the rest of a stalled fill.
@@ -228,7 +227,7 @@ async fn write_off_volume(
     Label(name): Label,
     Body(body): Body<VolumeWriteOff>,
 ) -> Result<Json<Volume>> {
-    control.write_off_volume(&name, &body).await.map(Json)
+    control.last_copies.write_off(&name, &body).await.map(Json)
 }
 
 /// Says which copy a salvage would take, and what would be lost. It changes nothing.
@@ -239,8 +238,7 @@ async fn plan_salvage(
     Label(name): Label,
     Filtered(filter): Filtered,
 ) -> Result<Json<SalvagePlan>> {
-    let salvages = control.salvages();
-    repeat(|| salvages.plan(&name, &filter)).await.map(Json)
+    repeat(|| control.salvages.plan(&name, &filter)).await.map(Json)
 }
 
 /// Gives the name to a new volume, made from one copy. It may lack acknowledged writes.
@@ -253,15 +251,14 @@ async fn salvage(
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
     let intent = intent.taking(OF_VOLUME)?;
-    let salvages = control.salvages();
-    repeat(|| salvages.salvage(&name, &body, &intent)).await.map(Json)
+    repeat(|| control.salvages.salvage(&name, &body, &intent)).await.map(Json)
 }
 
 /// Gives a volume's latest owners, targets and moves, with the reason for each.
 #[utoipa::path(get, path = "/v1/volumes/{name}/history", params(("name" = String, Path)),
     responses((status = OK, body = History)))]
 async fn history(State(control): Control, Names([name]): Names<1>) -> Result<Json<History>> {
-    repeat(|| control.history(&name)).await.map(Json)
+    repeat(|| control.volume_views.history(&name)).await.map(Json)
 }
 
 /// Puts a volume that is not attached back as it was in one of its snapshots.
@@ -274,7 +271,7 @@ async fn revert(
     Body(body): Body<Revert>,
 ) -> Result<Json<Volume>> {
     let intent = intent.taking(&["if_id", "if_revision", "if_snapshot"])?;
-    repeat(|| control.revert(&name, &body, &intent)).await.map(Json)
+    repeat(|| control.volume_changes.revert(&name, &body, &intent)).await.map(Json)
 }
 
 /// Snapshots one volume, or several of one attachment at one instant. No I/O pauses.
@@ -284,24 +281,21 @@ async fn take_snapshot(
     State(control): Control,
     Body(body): Body<NewSnapshot>,
 ) -> Result<Json<Snapshot>> {
-    let snapshots = control.snapshots();
-    repeat(|| snapshots.take(&body)).await.map(Json)
+    repeat(|| control.snapshots.take(&body)).await.map(Json)
 }
 
 /// Lists the snapshots.
 #[utoipa::path(get, path = "/v1/snapshots", params(Paging),
     responses((status = OK, body = Page<Snapshot>)))]
 async fn snapshots(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Snapshot>>> {
-    let snapshots = control.snapshots();
-    repeat(|| snapshots.page(&paging)).await.map(Json)
+    repeat(|| control.snapshots.page(&paging)).await.map(Json)
 }
 
 /// Gives a snapshot, with its exports and the space that it holds alone.
 #[utoipa::path(get, path = "/v1/snapshots/{name}", params(("name" = String, Path)),
     responses((status = OK, body = Snapshot)))]
 async fn snapshot(State(control): Control, Names([name]): Names<1>) -> Result<Json<Snapshot>> {
-    let snapshots = control.snapshots();
-    repeat(|| snapshots.get(&name)).await.map(Json)
+    repeat(|| control.snapshots.get(&name)).await.map(Json)
 }
 
 /// Deletes a snapshot that is not exported. Its clones live on.
@@ -313,8 +307,7 @@ async fn delete_snapshot(
     Names([name]): Names<1>,
 ) -> Result<StatusCode> {
     let intent = intent.taking(&["if_id"])?;
-    let snapshots = control.snapshots();
-    repeat(|| snapshots.delete(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.snapshots.delete(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Serves a snapshot read-only on a host, with the blocks that changed `since` an earlier one.
@@ -325,8 +318,7 @@ async fn export_snapshot(
     Names([name]): Names<1>,
     Body(body): Body<NewSnapshotExport>,
 ) -> Result<Json<SnapshotExport>> {
-    let exports = control.snapshots().exports();
-    repeat(|| exports.open(&name, &body)).await.map(Json)
+    repeat(|| control.snapshot_exports.open(&name, &body)).await.map(Json)
 }
 
 /// Closes all of a snapshot's exports on a host, even a dead one.
@@ -339,8 +331,9 @@ async fn unexport_snapshot(
     Names([name, host]): Names<2>,
 ) -> Result<StatusCode> {
     let intent = intent.taking(&["if_id", "if_generation"])?;
-    let exports = control.snapshots().exports();
-    repeat(|| exports.close(&name, &host, &intent)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.snapshot_exports.close(&name, &host, &intent))
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Makes a host the owner of a VM's volumes, and exports them there.
@@ -350,7 +343,7 @@ async fn attach(
     State(control): Control,
     Body(body): Body<NewAttachment>,
 ) -> Result<Json<Attachment>> {
-    repeat(|| control.attach(&body)).await.map(Json)
+    repeat(|| control.attachments.attach(&body)).await.map(Json)
 }
 
 /// Lists the attachments.
@@ -360,14 +353,14 @@ async fn attachments(
     State(control): Control,
     Paged(paging): Paged,
 ) -> Result<Json<Page<Attachment>>> {
-    repeat(|| control.attachments(&paging)).await.map(Json)
+    repeat(|| control.attachments.page(&paging)).await.map(Json)
 }
 
 /// Gives an attachment, with its current host and exports.
 #[utoipa::path(get, path = "/v1/attachments/{name}", params(("name" = String, Path)),
     responses((status = OK, body = Attachment)))]
 async fn attachment(State(control): Control, Names([name]): Names<1>) -> Result<Json<Attachment>> {
-    repeat(|| control.attachment(&name)).await.map(Json)
+    repeat(|| control.attachments.get(&name)).await.map(Json)
 }
 
 /// Detaches a VM's volumes, even from a dead host.
@@ -379,7 +372,7 @@ async fn detach(
     Names([name]): Names<1>,
 ) -> Result<StatusCode> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.detach(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.attachments.detach(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Adds a disk to a VM.
@@ -390,7 +383,7 @@ async fn add_disk(
     State(control): Control,
     Names([name, volume]): Names<2>,
 ) -> Result<Json<Attachment>> {
-    repeat(|| control.add_disk(&name, &volume)).await.map(Json)
+    repeat(|| control.attachments.add_disk(&name, &volume)).await.map(Json)
 }
 
 /// Takes a disk away from a VM.
@@ -403,7 +396,7 @@ async fn remove_disk(
     Names([name, volume]): Names<2>,
 ) -> Result<Json<Attachment>> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.remove_disk(&name, &volume, &intent)).await.map(Json)
+    repeat(|| control.attachments.remove_disk(&name, &volume, &intent)).await.map(Json)
 }
 
 /// Gives a VM one volume on a host. On a second host, it begins a migration of all of the VM's.
@@ -414,7 +407,7 @@ async fn connect(
     Names([name]): Names<1>,
     Body(body): Body<NewConnection>,
 ) -> Result<Json<Connected>> {
-    repeat(|| control.connect(&name, &body)).await.map(Json)
+    repeat(|| control.connections.connect(&name, &body)).await.map(Json)
 }
 
 /// Ends a connection, even on a dead host. That may detach its volume, or end its VM's migration.
@@ -425,7 +418,9 @@ async fn disconnect(
     State(control): Control,
     Names([name, connection]): Names<2>,
 ) -> Result<StatusCode> {
-    repeat(|| control.disconnect(&name, &connection)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| control.connections.disconnect(&name, &connection))
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Offers a VM's volumes to another host, whose first write is the switch.
@@ -437,7 +432,7 @@ async fn begin_migration(
     Body(body): Body<NewMigration>,
 ) -> Result<Json<Migration>> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.begin_migration(&body, &intent)).await.map(Json)
+    repeat(|| control.migrations.begin(&body, &intent)).await.map(Json)
 }
 
 /// Lists the migrations that are under way, or ended in the last week.
@@ -447,14 +442,14 @@ async fn migrations(
     State(control): Control,
     Paged(paging): Paged,
 ) -> Result<Json<Page<Migration>>> {
-    repeat(|| control.migrations(&paging)).await.map(Json)
+    repeat(|| control.migrations.page(&paging)).await.map(Json)
 }
 
 /// Gives a migration, as its lead volume has decided it.
 #[utoipa::path(get, path = "/v1/migrations/{id}", params(("id" = String, Path)),
     responses((status = OK, body = Migration)))]
 async fn migration(State(control): Control, Names([id]): Names<1>) -> Result<Json<Migration>> {
-    repeat(|| control.migration(&id)).await.map(Json)
+    repeat(|| control.migrations.get(&id)).await.map(Json)
 }
 
 /// Moves ownership now, without the source's help.
@@ -466,7 +461,7 @@ async fn switch_migration(
     Names([id]): Names<1>,
 ) -> Result<Json<Migration>> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.switch_migration(&id, &intent)).await.map(Json)
+    repeat(|| control.migrations.switch(&id, &intent)).await.map(Json)
 }
 
 /// Switches if need be, and detaches the source, even a dead one.
@@ -478,7 +473,7 @@ async fn finish_migration(
     Names([id]): Names<1>,
 ) -> Result<Json<Migration>> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.finish_migration(&id, &intent)).await.map(Json)
+    repeat(|| control.migrations.finish(&id, &intent)).await.map(Json)
 }
 
 /// Detaches the destination, unless it is too late: `already_switched`.
@@ -490,21 +485,21 @@ async fn abort_migration(
     Names([id]): Names<1>,
 ) -> Result<Json<Migration>> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.abort_migration(&id, &intent)).await.map(Json)
+    repeat(|| control.migrations.abort(&id, &intent)).await.map(Json)
 }
 
 /// Lists the storage nodes.
 #[utoipa::path(get, path = "/v1/nodes", params(Paging),
     responses((status = OK, body = Page<Node>)))]
 async fn nodes(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Node>>> {
-    repeat(|| control.nodes(&paging)).await.map(Json)
+    repeat(|| control.node_views.page(&paging)).await.map(Json)
 }
 
 /// Gives a node, and so the progress of its drain or removal.
 #[utoipa::path(get, path = "/v1/nodes/{name}", params(("name" = String, Path)),
     responses((status = OK, body = Node)))]
 async fn node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
-    repeat(|| control.node(&name)).await.map(Json)
+    repeat(|| control.node_views.get(&name)).await.map(Json)
 }
 
 /// Starts to move a node's targets away, unless a volume would lose its majority with it.
@@ -516,16 +511,16 @@ async fn drain_node(
     Options(options): Options<DrainOptions>,
 ) -> Result<Json<Node>> {
     if options.if_draining {
-        return repeat(|| control.check_drain(&name)).await.map(Json);
+        return repeat(|| control.node_modes.check_drain(&name)).await.map(Json);
     }
-    repeat(|| control.set_node_mode(&name, NodeMode::Draining)).await.map(Json)
+    repeat(|| control.node_modes.set(&name, NodeMode::Draining)).await.map(Json)
 }
 
 /// Ends a drain or a removal. What has moved stays where it is.
 #[utoipa::path(post, path = "/v1/nodes/{name}/undrain", params(("name" = String, Path)),
     responses((status = OK, body = Node)))]
 async fn undrain_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
-    repeat(|| control.set_node_mode(&name, NodeMode::Active)).await.map(Json)
+    repeat(|| control.node_modes.set(&name, NodeMode::Active)).await.map(Json)
 }
 
 /// Asks the targets of a node's volumes whether its replicas are current.
@@ -536,21 +531,21 @@ async fn catch_up(
     Names([name]): Names<1>,
     Filtered(from): Filtered<CatchUpFrom>,
 ) -> Result<Json<CatchUp>> {
-    repeat(|| crate::calls::catch_up(&control, &name, from.from_id)).await.map(Json)
+    repeat(|| control.catch_ups.check(&name, from.from_id)).await.map(Json)
 }
 
 /// Starts to move a node's replicas away, whether it is alive or not.
 #[utoipa::path(post, path = "/v1/nodes/{name}/remove", params(("name" = String, Path)),
     responses((status = OK, body = Node)))]
 async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
-    repeat(|| control.set_node_mode(&name, NodeMode::Removing)).await.map(Json)
+    repeat(|| control.node_modes.set(&name, NodeMode::Removing)).await.map(Json)
 }
 
 /// Lists all of a node's drives, and so the progress of a drive's drain. The node must answer.
 #[utoipa::path(get, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
     responses((status = OK, body = Page<Drive>)))]
 async fn drives(State(control): Control, Names([name]): Names<1>) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.drives(&name)).await.map(Json)
+    repeat(|| control.drives.list(&name)).await.map(Json)
 }
 
 /// Adds an empty folder or a blank block device, or puts it in the place of a failed drive.
@@ -561,7 +556,7 @@ async fn add_drive(
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Add)).await.map(Json)
+    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Add)).await.map(Json)
 }
 
 /// Starts to move what a drive holds to the node's other drives, if they have room.
@@ -572,7 +567,7 @@ async fn drain_drive(
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Drain)).await.map(Json)
+    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Drain)).await.map(Json)
 }
 
 /// Ends a drive's drain. What has moved stays where it is.
@@ -583,7 +578,7 @@ async fn undrain_drive(
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Undrain)).await.map(Json)
+    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Undrain)).await.map(Json)
 }
 
 /// Approves the write-off that a node waits for. **What it gives up may be the last copy.**
@@ -596,14 +591,14 @@ async fn write_off(
     Names([name]): Names<1>,
 ) -> Result<Json<Page<Drive>>> {
     let intent = intent.taking(&["if_id"])?;
-    repeat(|| control.write_off(&name, &intent)).await.map(Json)
+    repeat(|| control.drives.write_off(&name, &intent)).await.map(Json)
 }
 
 /// Lists the volumes that wait because a node has rebooted while another is away.
 #[utoipa::path(get, path = "/v1/doubts", responses((status = OK, body = baton_api::Doubts)))]
 async fn doubts(State(control): Control) -> Result<Json<baton_api::Doubts>> {
-    control.check_that_doubts_are_known().await?;
-    Ok(Json(control.doubts().await))
+    control.doubts.check_that_doubts_are_known().await?;
+    Ok(Json(control.doubts.get().await))
 }
 
 /// Lets those volumes go on. **If a disk lost writes in its reboot, acknowledged writes are lost.**
@@ -613,7 +608,7 @@ async fn trust_disks(
     State(control): Control,
     Body(order): Body<baton_api::TrustDisks>,
 ) -> Result<Json<baton_api::Doubts>> {
-    control.trust_disks(&order).await.map(Json)
+    control.doubts.trust_disks(&order).await.map(Json)
 }
 
 /// Forgets a drive that is drained or has failed.
@@ -624,28 +619,28 @@ async fn remove_drive(
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Remove)).await.map(Json)
+    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Remove)).await.map(Json)
 }
 
 /// Lists the hosts.
 #[utoipa::path(get, path = "/v1/hosts", params(Paging),
     responses((status = OK, body = Page<Host>)))]
 async fn hosts(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Host>>> {
-    repeat(|| control.hosts(&paging)).await.map(Json)
+    repeat(|| control.hosts.page(&paging)).await.map(Json)
 }
 
 /// Gives a host.
 #[utoipa::path(get, path = "/v1/hosts/{name}", params(("name" = String, Path)),
     responses((status = OK, body = Host)))]
 async fn host(State(control): Control, Names([name]): Names<1>) -> Result<Json<Host>> {
-    repeat(|| control.host(&name)).await.map(Json)
+    repeat(|| control.hosts.get(&name)).await.map(Json)
 }
 
 /// Shuts a member out for good.
 #[utoipa::path(post, path = "/v1/revocations", request_body = Revocation,
     responses((status = OK, body = Revocation)))]
 async fn revoke(State(control): Control, Body(body): Body<Revocation>) -> Result<Json<Revocation>> {
-    repeat(|| control.revoke(&body)).await.map(Json)
+    repeat(|| control.certificates.revoke(&body)).await.map(Json)
 }
 
 /// Lists the members that are shut out.
@@ -655,7 +650,7 @@ async fn revocations(
     State(control): Control,
     Paged(paging): Paged,
 ) -> Result<Json<Page<Revocation>>> {
-    repeat(|| control.revocations(&paging)).await.map(Json)
+    repeat(|| control.certificates.revocations(&paging)).await.map(Json)
 }
 
 /// Lists each member's certificate.
@@ -665,13 +660,13 @@ async fn certificates(
     State(control): Control,
     Paged(paging): Paged,
 ) -> Result<Json<Page<Certificate>>> {
-    repeat(|| control.certificates(&paging)).await.map(Json)
+    repeat(|| control.certificates.page(&paging)).await.map(Json)
 }
 
 /// Gives the cluster's authority, and so the progress of its replacement.
 #[utoipa::path(get, path = "/v1/authority", responses((status = OK, body = Authority)))]
 async fn authority(State(control): Control) -> Result<Json<Authority>> {
-    repeat(|| control.authority()).await.map(Json)
+    repeat(|| control.certificates.authority()).await.map(Json)
 }
 
 /// Starts to replace the authority. It is retired once every member has its successor.
@@ -681,7 +676,7 @@ async fn replace_authority(
     State(control): Control,
     Body(old): Body<AuthorityNumber>,
 ) -> Result<Json<Authority>> {
-    repeat(|| control.replace_authority(old.number)).await.map(Json)
+    repeat(|| control.certificates.replace_authority(old.number)).await.map(Json)
 }
 
 /// Retires a replaced authority now, which shuts out the members that still depend on it.
@@ -691,7 +686,7 @@ async fn retire_authority(
     State(control): Control,
     Body(old): Body<AuthorityNumber>,
 ) -> Result<Json<Authority>> {
-    repeat(|| control.retire_authority(old.number)).await.map(Json)
+    repeat(|| control.certificates.retire_authority(old.number)).await.map(Json)
 }
 
 /// Gives the cluster's version, and what each member runs.
@@ -750,7 +745,7 @@ async fn rebuild_catalog(
 ) -> Result<Json<Rebuild>> {
     let report = repeat(|| control.rebuilder.rebuild(options.clone())).await?;
     // The reconciler does whatever this can't do yet.
-    drop(control.salvages().recover().await);
+    drop(control.replaced.recover().await);
     Ok(Json(report))
 }
 
@@ -763,5 +758,5 @@ async fn distrust_catalog(State(control): Control) -> Result<StatusCode> {
 /// Says what is wrong, and what to do about it.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(State(control): Control) -> Result<Json<Status>> {
-    repeat(|| control.status()).await.map(Json)
+    repeat(|| control.status.get()).await.map(Json)
 }

@@ -183,6 +183,16 @@ impl Fleet {
         }
     }
 
+    /// A drain is done when the node shows no targets, so no earlier report may be shown: it may
+    /// be from before the node had any. Likewise, after a restart, for other nodes' reports of
+    /// what it still lacks.
+    pub async fn await_reports(&self) {
+        let now = Instant::now();
+        while self.sightings().iter().any(|(_, sighting)| sighting.at < now) {
+            tokio::time::sleep(REPORT_INTERVAL / 20).await;
+        }
+    }
+
     /// Why, for the first few.
     pub fn turned_away_here(&self) -> Vec<String> {
         let inner = self.inner.lock();

@@ -1,21 +1,18 @@
 //! Nodes and hosts: the way to them, who they are, and what they report.
 //!
 //! ```text
-//!  sockets ─▶ links ─▶ switchboard ─▶ reception ─┬─▶ joins ─▶ registrar ─▶ roster ─▶ publisher
-//!               ▲                                └─▶ fleet, marks, latency, history, versions
+//!  sockets ─▶ links ─▶ switchboard ─▶ (reception) ─┬─▶ registrar ─▶ roster ─▶ publisher
+//!               ▲                                  └─▶ fleet, marks, latency, versions
 //!  calls ─▶ targets        peers: finds the other controllers
 //! ```
 
 mod fleet;
-mod history;
-mod joins;
 mod latency;
 mod links;
 mod marks;
 mod muster;
 mod peers;
 mod publisher;
-mod reception;
 mod registrar;
 mod roster;
 mod screening;
@@ -32,11 +29,9 @@ pub use links::Links;
 pub use marks::Marks;
 pub use muster::{Mustered, muster};
 pub use peers::Peers;
-pub use reception::{Reception, digest_reports, save_marks};
 pub use registrar::Registrar;
 pub use roster::Roster;
-pub use switchboard::Machine;
-use switchboard::Notice;
+pub use switchboard::{Machine, Notice};
 pub use tally::{Reports, Tally};
 pub use targets::{Described, Targets};
 pub use versions::{VersionError, Versions};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use baton_api::NodeMode;
+use baton_api::{CatalogState, NodeMode};
 use baton_plan::rebuild::continuity::{Poll, bears};
 use baton_proto::NodeId;
 use baton_proto::admin::{AdminMessage, CatalogMark, Command, Done};
@@ -71,6 +71,14 @@ impl Continuity {
     /// Why the catalog can't be used, if it can't.
     pub fn check(&self) -> Result<(), CatalogError> {
         self.guard.check()
+    }
+
+    pub fn state(&self) -> CatalogState {
+        match self.check() {
+            Ok(()) => CatalogState::Current,
+            Err(CatalogError::Old(_)) => CatalogState::Old,
+            Err(_) => CatalogState::Unconfirmed,
+        }
     }
 
     /// Stops every controller's use of the catalog, until it has been rebuilt.

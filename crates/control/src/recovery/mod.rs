@@ -15,7 +15,6 @@ mod continuity;
 mod rewrite;
 mod rows;
 mod survey;
-mod unconfirmed;
 pub mod v18;
 
 use std::sync::Arc;
@@ -33,7 +32,6 @@ use tokio::time::{sleep, timeout};
 pub use self::continuity::Continuity;
 pub use self::rewrite::Rewrite;
 use self::survey::Surveyed;
-pub use self::unconfirmed::confirm_volumes;
 use crate::catalog::rows::{Era, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result, check_name, known};

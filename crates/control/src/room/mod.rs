@@ -8,6 +8,7 @@ mod v18;
 mod waits;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use baton_plan::placement::NoPlace;
 use baton_plan::room::{Account, footprint_bytes};
@@ -16,29 +17,32 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{NodeId, Party, ShardId, SnapshotId, Version, VolumeId};
 use futures_util::future::join_all;
 
-pub use self::v18::Promises;
-pub use self::waits::watch;
+use self::v18::Promises;
 use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::Volume;
 use crate::failure::{Failure, Result};
-use crate::members::{Fleet, Links, Targets};
+use crate::members::{Fleet, Links, Targets, Versions};
+use crate::part::part;
 
-#[derive(Clone, Copy)]
-pub struct Room<'a> {
-    pub catalog: &'a Catalog,
-    pub links: &'a Links,
-    pub targets: &'a Targets,
-    pub fleet: &'a Fleet,
-    pub upkeep: &'a Upkeep,
-    pub version: Version,
-    pub promises: &'a Promises,
+part! {
+    pub struct Room {
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        versions: Arc<Versions>,
+        upkeep: Upkeep,
+    }
+    owns {
+        promises: Promises,
+    }
 }
 
 /// Room on some shards for one volume's fill. Unless that begins soon, the nodes take it back.
 #[must_use]
 pub struct Reservation<'a> {
-    room: Room<'a>,
+    room: &'a Room,
     volume: VolumeId,
     /// What each replica holds, and what the fill will add.
     held_bytes: u64,
@@ -46,21 +50,21 @@ pub struct Reservation<'a> {
     shards: BTreeSet<ShardId>,
 }
 
-impl<'a> Room<'a> {
+impl Room {
     /// What each replica of a clone would take.
-    pub async fn growth_by_clone(self, source: &Volume, snapshot: SnapshotId) -> Result<u64> {
-        match self.version >= Version::RESERVED_ROOM {
+    pub async fn growth_by_clone(&self, source: &Volume, snapshot: SnapshotId) -> Result<u64> {
+        match self.versions.in_force() >= Version::RESERVED_ROOM {
             true => self.targets.growth_by_clone(source, snapshot).await,
-            false => v18::growth_by_clone(self.targets, source, snapshot).await,
+            false => v18::growth_by_clone(&self.targets, source, snapshot).await,
         }
     }
 
     /// Places a new volume on nodes that each reserve this much for it. Its first target comes first.
     pub async fn place(
-        self,
+        &self,
         volume: VolumeId,
         bytes: u64,
-    ) -> Result<([ShardId; REPLICAS], Reservation<'a>)> {
+    ) -> Result<([ShardId; REPLICAS], Reservation<'_>)> {
         let (mut reservation, mut full) = (self.reservation(volume, 0, bytes), Vec::new());
         let mut least_lacked = u64::MAX;
         'placing: loop {
@@ -91,7 +95,7 @@ impl<'a> Room<'a> {
     }
 
     /// A majority will do, as for a write. The third replica then fills once its node has room.
-    pub async fn reserve_to_revert(self, volume: &Volume, bytes: u64) -> Result<Reservation<'a>> {
+    pub async fn reserve_to_revert(&self, volume: &Volume, bytes: u64) -> Result<Reservation<'_>> {
         let held_bytes = footprint_bytes(&self.targets.describe(volume).await?.description);
         let (mut reservation, mut refusals) = (self.reservation(volume.id, held_bytes, bytes), 0);
         for shard in BTreeSet::from(volume.placement.shards) {
@@ -105,13 +109,13 @@ impl<'a> Room<'a> {
     }
 
     /// By the latest reports. `None` if the node has sent none.
-    pub fn account(self, node: NodeId) -> Option<Account> {
+    pub fn account(&self, node: NodeId) -> Option<Account> {
         let roster = self.fleet.roster();
         let sightings = roster.nodes.get(&node)?.running_shards().map(|it| self.fleet.sighting(it));
         sightings.map(|it| Some(Account::reported(&it?.report))).sum()
     }
 
-    fn reservation(self, volume: VolumeId, held_bytes: u64, more_bytes: u64) -> Reservation<'a> {
+    fn reservation(&self, volume: VolumeId, held_bytes: u64, more_bytes: u64) -> Reservation<'_> {
         Reservation { room: self, volume, held_bytes, more_bytes, shards: BTreeSet::new() }
     }
 }
@@ -137,7 +141,7 @@ impl Reservation<'_> {
             Vec::from_iter(self.shards.iter().copied().filter(|it| it.node != shard.node));
         self.release_all_but(&elsewhere).await;
         let account = self.room.account(shard.node);
-        let lacked = match self.room.version >= Version::RESERVED_ROOM {
+        let lacked = match self.room.versions.in_force() >= Version::RESERVED_ROOM {
             // A node that is down counts the fill once it is back.
             true => self
                 .tell(shard, self.footprint_bytes())
@@ -153,7 +157,7 @@ impl Reservation<'_> {
 
     async fn release_all_but(&mut self, kept: &[ShardId]) {
         let released: Vec<_> = self.shards.extract_if(.., |it| !kept.contains(it)).collect();
-        if self.room.version >= Version::RESERVED_ROOM {
+        if self.room.versions.in_force() >= Version::RESERVED_ROOM {
             join_all(released.into_iter().map(|shard| self.tell(shard, 0))).await;
         } else {
             released.iter().for_each(|it| self.room.promises.take_back(it.node, self.more_bytes));

@@ -48,11 +48,7 @@ pub async fn growth_by_clone(targets: &Targets, source: &Volume, id: SnapshotId)
 }
 
 /// Reports have no sizes. So some of the volumes are asked, and each stands for those next to it.
-pub async fn sizes(
-    room: Room<'_>,
-    placed: &[Placed],
-    patience: Duration,
-) -> HashMap<VolumeId, u64> {
+pub async fn sizes(room: &Room, placed: &[Placed], patience: Duration) -> HashMap<VolumeId, u64> {
     let ask = async |alike: &[Placed]| {
         let volume = room.catalog.get::<Volume>(&alike[0].name).await.ok()??;
         let bytes = room.targets.describe(&volume).await.ok()?.description.used_bytes;

@@ -11,28 +11,14 @@ use tokio::time::{sleep, timeout};
 
 use super::{Room, mib, v18};
 use crate::catalog::rows::{Placed, VolumeName};
-use crate::controller::Controller;
 use crate::failure::Result;
+use crate::metrics::Metrics;
 
 const LISTED_MAX: usize = 50;
 const NAMED_MAX: usize = 8;
 /// For each step. Status must answer even if the catalog or a volume does not.
 const PATIENCE: Duration = Duration::from_millis(500);
 const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
-
-/// Keeps the leader's gauges up to date.
-pub async fn watch(controller: &Controller) {
-    let set = |volumes: u64, bytes: u64| {
-        controller.metrics.volumes_waiting_for_room.set(volumes as i64);
-        controller.metrics.room_needed_bytes.set(bytes as i64);
-    };
-    let _step_down = scopeguard::guard((), |()| set(0, 0));
-    loop {
-        sleep(GAUGE_INTERVAL).await;
-        let Waits { volumes, needed_bytes } = controller.room().waits().await;
-        set(volumes.count, needed_bytes.values().sum());
-    }
-}
 
 pub struct Waits {
     pub volumes: api::Sample,
@@ -62,8 +48,22 @@ impl Waits {
     }
 }
 
-impl Room<'_> {
-    pub async fn waits(self) -> Waits {
+impl Room {
+    /// Keeps the leader's gauges up to date.
+    pub async fn watch(&self, metrics: &Metrics) {
+        let set = |volumes: u64, bytes: u64| {
+            metrics.volumes_waiting_for_room.set(volumes as i64);
+            metrics.room_needed_bytes.set(bytes as i64);
+        };
+        let _step_down = scopeguard::guard((), |()| set(0, 0));
+        loop {
+            sleep(GAUGE_INTERVAL).await;
+            let Waits { volumes, needed_bytes } = self.waits().await;
+            set(volumes.count, needed_bytes.values().sum());
+        }
+    }
+
+    pub async fn waits(&self) -> Waits {
         let needs = self.needs().await;
         let forecast = self.fleet.cluster(self.upkeep.policy()).forecast();
         let Shortfall { waiting, mut lacked_bytes } = forecast.shortfall(needs);
@@ -91,10 +91,10 @@ impl Room<'_> {
     }
 
     /// The replicas that are still placed on lost or leaving shards, and whose volumes have targets.
-    async fn needs(self) -> Vec<(VolumeId, Need)> {
+    async fn needs(&self) -> Vec<(VolumeId, Need)> {
         let placed = timeout(PATIENCE, self.leaving()).await.ok().and_then(Result::ok);
         let Some(placed) = placed.filter(|it| !it.is_empty()) else { return Vec::new() };
-        let sizes: HashMap<_, _> = if self.version >= Version::RESERVED_ROOM {
+        let sizes: HashMap<_, _> = if self.versions.in_force() >= Version::RESERVED_ROOM {
             let sightings = self.fleet.sightings();
             let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
             served.map(|it| (it.volume, it.footprint_bytes)).collect()
@@ -107,7 +107,7 @@ impl Room<'_> {
         placed.into_iter().filter_map(need).collect()
     }
 
-    async fn leaving(self) -> Result<Vec<Placed>> {
+    async fn leaving(&self) -> Result<Vec<Placed>> {
         let shards = self.fleet.recent_cluster(self.upkeep.policy()).leaving();
         let mut placed = Vec::new();
         for shard in shards {

@@ -3,30 +3,47 @@
 //! A clone is placed like any new volume, and its replicas fill themselves from those of its source.
 //! Until they are full, a pin in the source's log keeps the snapshot, and a hold keeps the source.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api as api;
-use baton_proto::Placement;
 use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Extents, Generation, Outcome, Record, ShardId, SnapshotId, VolumeId};
-use baton_proto::{Remnant, Since};
+use baton_proto::{
+    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, VolumeId,
+};
 use futures_util::future::join_all;
 
-use super::{Holds, Parts, taken};
-use crate::catalog::Transaction;
 use crate::catalog::rows::{Deed, Source, Volume, Work};
+use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
-use crate::room::Reservation;
+use crate::members::{Fleet, Targets};
+use crate::numbers::Numbers;
+use crate::part::part;
+use crate::remnants::Remnants;
+use crate::room::{Reservation, Room};
+use crate::snapshots::holds::Holds;
+use crate::snapshots::keepers::{Keepers, taken};
 
 /// Half of what a call may take.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 const TOLD_AT_ONCE: usize = 128;
 
-pub struct Clones<'a>(pub(super) Parts<'a>);
+part! {
+    pub struct Clones {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        numbers: Arc<Numbers>,
+        room: Arc<Room>,
+        remnants: Arc<Remnants>,
+        keepers: Arc<Keepers>,
+        holds: Arc<Holds>,
+    }
+}
 
-impl Clones<'_> {
+impl Clones {
     /// The source of a new clone, and its size, which is at least the snapshot's.
     pub async fn plan(
         &self,
@@ -42,15 +59,15 @@ impl Clones<'_> {
         if size_blocks.is_some_and(|blocks| blocks < disk.size_blocks) {
             return Err(Failure::SmallClone(disk.size_blocks * BLOCK_BYTES as u64));
         }
-        let source = self.0.volume(disk.id).await?.ok_or(CONTENDED)?;
-        let keeper = self.0.keeper(&source, &snapshot).await;
+        let source = self.catalog.volume(disk.id).await?.ok_or(CONTENDED)?;
+        let keeper = self.keepers.keeper(&source, &snapshot).await;
         if keeper.is_err() {
             // It may just have been deleted, which has another answer.
             transaction.commit().await?;
         }
         let (state, remnant) = keeper?;
         let entry = state.snapshots.get_kept(snapshot.id).expect("its keeper has it").entry();
-        let pin = self.0.new_number(&[state]).await?;
+        let pin = self.numbers.pin(&[state]).await?;
         let source = Source {
             volume: source.id,
             placement: remnant.map_or(source.placement, |it| Placement::of_remnant(it.shard)),
@@ -71,20 +88,20 @@ impl Clones<'_> {
     /// Pins a clone's snapshot, and returns the extents that have data. The inner error says that
     /// the pin was refused, so that the clone can never be founded.
     pub async fn pin(&self, clone: &Volume, source: &Source) -> Result<Result<Extents>> {
-        let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
+        let volume = self.catalog.volume(source.volume).await?.ok_or(CONTENDED)?;
         let (snapshot, pin) = (source.snapshot, source.pin_for(clone.id));
         if let Some(shard) = source.placement.remnant() {
             let Some(remnant) = self.remnant_on(shard, source).await? else {
                 return Ok(Err(Failure::NoRemnant(volume.name)));
             };
-            return match self.0.remnants.amend(remnant.id(), Record::Pin(pin)).await? {
+            return match self.remnants.amend(remnant.id(), Record::Pin(pin)).await? {
                 Done::Extents(extents) => Ok(Ok(extents)),
                 _ => Err(CONTENDED),
             };
         }
-        Ok(match self.0.targets.commit(&volume, Record::Pin(pin)).await? {
+        Ok(match self.targets.commit(&volume, Record::Pin(pin)).await? {
             Outcome::Applied | Outcome::Repeated => {
-                Ok(self.0.targets.extents(&volume, snapshot).await?)
+                Ok(self.targets.extents(&volume, snapshot).await?)
             }
             Outcome::TooMany => Err(Failure::TooManyPins(
                 clone.from.clone().map(|it| it.snapshot).unwrap_or_default(),
@@ -95,7 +112,7 @@ impl Clones<'_> {
 
     /// The remnant there that has what the clone is made from.
     async fn remnant_on(&self, shard: ShardId, source: &Source) -> Result<Option<Remnant>> {
-        let all = self.0.remnants.on(shard, source.volume).await?;
+        let all = self.remnants.on(shard, source.volume).await?;
         Ok(all.into_iter().find(|it| match it.state.view_of_remnant(it.copy.id, source.snapshot) {
             Some(view) => source.is(view.snapshot().map_or(it.state.applied, |it| it.entry())),
             None => false,
@@ -105,7 +122,7 @@ impl Clones<'_> {
     /// Comes before each step of their source's move, which replaces one replica. So a clone always
     /// knows of two that are there, and its reads need no controller.
     pub async fn tell_all(&self, clones: &[VolumeId]) -> Result<()> {
-        let tell = async |id: &VolumeId| match self.0.volume(*id).await? {
+        let tell = async |id: &VolumeId| match self.catalog.volume(*id).await? {
             Some(clone) if clone.founders.is_some() => Err(CONTENDED),
             _ => self.tend(&id.0.to_string()).await,
         };
@@ -120,34 +137,34 @@ impl Clones<'_> {
     /// Tells a clone where its source has moved to, and lets the source go once the clone is full.
     pub async fn tend(&self, id: &str) -> Result<()> {
         let id = VolumeId(id.parse().map_err(|_| Failure::BadName(id.to_owned()))?);
-        let Some(Volume { name, .. }) = self.0.volume(id).await? else { return Ok(()) };
-        let mut transaction = self.0.catalog.transaction();
+        let Some(Volume { name, .. }) = self.catalog.volume(id).await? else { return Ok(()) };
+        let mut transaction = self.catalog.transaction();
         let clone = transaction.get::<Volume>(&name).await?.filter(|volume| volume.id == id);
         let mut clone = clone.ok_or(CONTENDED)?;
         let Some(source) = clone.source.take_if(|_| clone.founders.is_none()) else {
             return Ok(());
         };
-        let of = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
+        let of = self.catalog.volume(source.volume).await?.ok_or(CONTENDED)?;
         if clone.is_replaced() {
-            self.0.remnants.amend_all(&clone, Record::Relocate(of.placement.clone())).await?;
-            if self.0.targets.is_dormant(&clone).await {
+            self.remnants.amend_all(&clone, Record::Relocate(of.placement.clone())).await?;
+            if self.targets.is_dormant(&clone).await {
                 return Ok(());
             }
         }
-        let state = self.0.targets.describe(&clone).await?.description.state;
+        let state = self.targets.describe(&clone).await?.description.state;
         match state.snapshots.origin().and_then(|it| it.source.as_ref()) {
             Some((_, known)) => {
                 let placement = self.lenders(id, &of, &source, known).await?;
                 if placement.version > known.version {
-                    self.0.targets.commit(&clone, Record::Relocate(placement)).await?;
+                    self.targets.commit(&clone, Record::Relocate(placement)).await?;
                 }
             }
-            None if self.0.remnants.may_need_origin(id).await? => {}
+            None if self.remnants.may_need_origin(id).await? => {}
             None => {
                 Self::end(&mut transaction, id, &source).await?;
                 transaction.put(&clone);
                 transaction.commit().await?;
-                Holds(self.0).try_to_release(source.pin.0).await;
+                self.holds.try_to_release(source.pin.0).await;
             }
         }
         Ok(())
@@ -162,16 +179,16 @@ impl Clones<'_> {
         known: &Placement,
     ) -> Result<Placement> {
         let mut placement = std::cmp::max_by_key(&of.placement, known, |it| it.version).clone();
-        let remnants = self.0.remnants;
+        let remnants = &self.remnants;
         if known.remnant().is_none()
-            && self.0.targets.is_dormant(of).await
+            && self.targets.is_dormant(of).await
             && let Some(remnant) =
                 remnants.with_snapshot(of, source.snapshot, |it| source.is(it)).await
         {
             remnants.amend(remnant.id(), Record::Pin(source.pin_for(clone))).await?;
             if !placement.shards.contains(&remnant.shard) {
                 let worth =
-                    |it: &&mut ShardId| (it.node != remnant.shard.node, self.0.fleet.is_up(**it));
+                    |it: &&mut ShardId| (it.node != remnant.shard.node, self.fleet.is_up(**it));
                 *placement.shards.iter_mut().min_by_key(worth).expect("it has three") =
                     remnant.shard;
                 placement.version += 1;
@@ -192,14 +209,14 @@ impl Clones<'_> {
 
     /// What each replica of a new clone will take.
     pub async fn size(&self, source: &Source) -> Result<u64> {
-        let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
-        let (remnants, snapshot) = (self.0.remnants, source.snapshot);
+        let volume = self.catalog.volume(source.volume).await?.ok_or(CONTENDED)?;
+        let (remnants, snapshot) = (&self.remnants, source.snapshot);
         let remnant = if let Some(shard) = source.placement.remnant() {
             self.remnant_on(shard, source).await?
-        } else if self.0.targets.is_dormant(&volume).await {
+        } else if self.targets.is_dormant(&volume).await {
             remnants.with_snapshot(&volume, snapshot, |it| source.is(it)).await
         } else {
-            return self.0.room.growth_by_clone(&volume, snapshot).await;
+            return self.room.growth_by_clone(&volume, snapshot).await;
         };
         let remnant = remnant.ok_or(Failure::NoTarget(volume.name))?;
         remnants.growth_by_clone(remnant.id(), snapshot).await
@@ -214,12 +231,12 @@ impl Clones<'_> {
         volume: &Volume,
         snapshot: SnapshotId,
     ) -> Result<(Reservation<'_>, u64)> {
-        let growth = self.0.targets.growth_by_revert(volume, snapshot);
+        let growth = self.targets.growth_by_revert(volume, snapshot);
         let (counted, uncounted) = match tokio::time::timeout(COUNT_TIMEOUT, growth).await {
             Ok(growth) => (growth?, 0),
-            Err(_) => (0, self.0.room.growth_by_clone(volume, snapshot).await?),
+            Err(_) => (0, self.room.growth_by_clone(volume, snapshot).await?),
         };
-        let reservation = self.0.room.reserve_to_revert(volume, counted).await?;
+        let reservation = self.room.reserve_to_revert(volume, counted).await?;
         let bytes = reservation.footprint_bytes().saturating_add(uncounted);
         Ok((reservation, bytes))
     }
@@ -228,7 +245,7 @@ impl Clones<'_> {
     /// has a higher one, and so fences a revert that is late.
     pub async fn revert(&self, name: &str, to: &api::Revert, intent: &Intent) -> Result<()> {
         check_name(&to.snapshot)?;
-        let mut transaction = self.0.catalog.transaction();
+        let mut transaction = self.catalog.transaction();
         let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
         let snapshot = taken(&mut transaction, &to.snapshot).await?;
         if let Some(attachment) = volume.attachment {
@@ -239,19 +256,19 @@ impl Clones<'_> {
         }
         let deed = Some(Deed::Revert(snapshot.id));
         intent.check_volume(&volume, deed)?;
-        let state = self.0.targets.describe(&volume).await?.description.state;
+        let state = self.targets.describe(&volume).await?.description.state;
         let is_under_way = state.snapshots.origin().is_some_and(|it| it.snapshot == snapshot.id);
         if is_under_way && state.snapshots.was_reverted_by(state.ownership.highest) {
             // This call is a repeat, and no host has had the volume since.
             return Ok(());
         }
-        self.0.check_room(&volume, "the old blocks could not be copied back")?;
+        self.keepers.check_room(&volume, "the old blocks could not be copied back")?;
         let (reservation, bytes) = match state.snapshots.origin() {
             None => Some(self.reserve(&volume, snapshot.id).await?).unzip(),
             Some(_) => (None, None),
         };
         let floor = volume.highest.max(state.ownership.highest);
-        let generation = Generation(self.0.generations.next_above(floor.0).await?);
+        let generation = Generation(self.numbers.above(floor.0).await?);
         volume.highest = generation;
         volume.revise(deed);
         transaction.put(&volume);
@@ -259,7 +276,7 @@ impl Clones<'_> {
         // A node may have missed its reservation, or refused it.
         let revert =
             Record::Revert { snapshot: snapshot.id, generation, footprint_bytes: Since(bytes) };
-        let outcome = self.0.targets.commit(&volume, revert).await?;
+        let outcome = self.targets.commit(&volume, revert).await?;
         if let Some(reservation) =
             reservation.filter(|_| !matches!(outcome, Outcome::Applied | Outcome::Repeated))
         {

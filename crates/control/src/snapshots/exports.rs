@@ -3,34 +3,57 @@
 //! Each has a generation of its own, like an attachment. That is pinned in each volume's log, which
 //! lets the one host read the one snapshot, and it names the export's socket.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::{self as api, Meant};
-use baton_proto::Since;
-use baton_proto::admin::{self, Command, Done, ExportedSnapshot, ExportedVolume, Limits};
-use baton_proto::{Generation, Grant, HostId, Label, Outcome, Party, Pin, Reader, Record, State};
+use baton_proto::admin::{Command, Done, ExportedSnapshot, ExportedVolume, Limits};
+use baton_proto::{
+    Generation, Grant, HostId, Label, Outcome, Party, Pin, Reader, Record, Since, State, admin,
+};
 use futures_util::future::{join, try_join_all};
 
-use super::{Holds, Parts, taken};
-use crate::catalog::Transaction;
 use crate::catalog::rows::{Pinned, Snapshot, SnapshotExport, Volume, Work};
+use crate::catalog::{Catalog, Transaction};
+use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::hosts::Hosts;
 use crate::intent::{Caller, Intent};
+use crate::members::{Fleet, Links, Registrar, Targets};
+use crate::numbers::Numbers;
+use crate::part::part;
+use crate::remnants::Remnants;
+use crate::snapshots::holds::Holds;
+use crate::snapshots::keepers::{Keepers, taken};
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub struct Exports<'a>(pub(super) Parts<'a>);
+part! {
+    pub struct SnapshotExports {
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        registrar: Arc<Registrar>,
+        numbers: Arc<Numbers>,
+        hosts: Arc<Hosts>,
+        deletions: Arc<Deletions>,
+        remnants: Arc<Remnants>,
+        keepers: Arc<Keepers>,
+        holds: Arc<Holds>,
+    }
+}
 
-impl Exports<'_> {
+impl SnapshotExports {
     pub async fn open(
         &self,
         name: &str,
         new: &api::NewSnapshotExport,
     ) -> Result<api::SnapshotExport> {
         new.since.iter().chain([&new.host]).try_for_each(|name| check_name(name))?;
-        let mut transaction = self.0.catalog.transaction();
+        let mut transaction = self.catalog.transaction();
         let mut snapshot = taken(&mut transaction, name).await?;
-        let volumes = self.0.volumes_of(&snapshot).await?;
+        let volumes = self.keepers.volumes_of(&snapshot).await?;
         let since = match &new.since {
             Some(since) => Some(taken(&mut transaction, since).await),
             None => None,
@@ -49,7 +72,7 @@ impl Exports<'_> {
                 // One from before a salvage is opened afresh, from the remnant.
                 for volume in &volumes {
                     if snapshot.exports[index].remnant_of(volume.id).is_none()
-                        && self.0.targets.is_dormant(volume).await
+                        && self.targets.is_dormant(volume).await
                     {
                         self.remove(&mut transaction, &mut snapshot, index).await?;
                         return Err(CONTENDED);
@@ -79,7 +102,7 @@ impl Exports<'_> {
     pub async fn close(&self, name: &str, host: &str, intent: &Intent) -> Result<()> {
         let mut has_closed_any = false;
         loop {
-            let mut transaction = self.0.catalog.transaction();
+            let mut transaction = self.catalog.transaction();
             let snapshot = transaction.get::<Snapshot>(name).await?;
             let Some(mut snapshot) = snapshot.filter(|it| !intent.began_on_other_than(it.id.0))
             else {
@@ -94,14 +117,14 @@ impl Exports<'_> {
                 return if has_closed_any {
                     Ok(())
                 } else {
-                    self.0.deletions.check_absence_is_sure().await
+                    self.deletions.check_absence_is_sure().await
                 };
             };
             has_closed_any = true;
             // The logs come first, so that a repeat finds the export until they all have this.
             let unpin = Record::Unpin(snapshot.exports[index].generation);
-            let volumes = self.0.volumes_of(&snapshot).await?;
-            let commit = |volume| self.0.deletions.commit(volume, unpin.clone());
+            let volumes = self.keepers.volumes_of(&snapshot).await?;
+            let commit = |volume| self.deletions.commit(volume, unpin.clone());
             try_join_all(volumes.iter().map(commit).collect::<Vec<_>>()).await?;
             self.remove(&mut transaction, &mut snapshot, index).await?;
         }
@@ -109,18 +132,19 @@ impl Exports<'_> {
 
     /// The exports of snapshots that a host should have.
     pub async fn on(&self, host: HostId) -> Result<Vec<Pinned>> {
-        Ok(self.0.catalog.all(&format!("{host}/")).await?)
+        Ok(self.catalog.all(&format!("{host}/")).await?)
     }
 
     /// Tells a host of an export again, and so where its volumes are now.
     pub async fn resend(&self, Pinned { grant, snapshot }: &Pinned) -> Result<()> {
-        let mut transaction = self.0.catalog.transaction();
+        let mut transaction = self.catalog.transaction();
         let Some(mut snapshot) = transaction.get::<Snapshot>(snapshot).await? else {
             return Ok(());
         };
         let is_it = |it: &SnapshotExport| it.grant() == *grant && it.socket.is_some();
         let Some(index) = snapshot.exports.iter().position(is_it) else { return Ok(()) };
-        let (export, volumes) = (&snapshot.exports[index], self.0.volumes_of(&snapshot).await?);
+        let (export, volumes) =
+            (&snapshot.exports[index], self.keepers.volumes_of(&snapshot).await?);
         let socket = Some(self.send(&snapshot, export, &volumes).await?);
         // The path changes with the host's config.
         if export.socket != socket {
@@ -132,12 +156,8 @@ impl Exports<'_> {
     }
 
     /// Opens those that are recorded and have no socket yet.
-    pub(super) async fn finish(
-        &self,
-        mut transaction: Transaction,
-        mut snapshot: Snapshot,
-    ) -> Result<()> {
-        let volumes = self.0.volumes_of(&snapshot).await?;
+    pub async fn finish(&self, mut transaction: Transaction, mut snapshot: Snapshot) -> Result<()> {
+        let volumes = self.keepers.volumes_of(&snapshot).await?;
         while let Some(index) = snapshot.exports.iter().position(|it| it.socket.is_none()) {
             self.serve(&mut transaction, &mut snapshot, index, &volumes).await?;
         }
@@ -151,8 +171,8 @@ impl Exports<'_> {
         host: &str,
         since: Option<Snapshot>,
     ) -> Result<SnapshotExport> {
-        self.0.check_up(self.0.registrar.known_host(host).await?)?;
-        let keepers: Vec<_> = volumes.iter().map(|it| self.0.keeper(it, snapshot)).collect();
+        self.hosts.check_up(self.registrar.known_host(host).await?)?;
+        let keepers: Vec<_> = volumes.iter().map(|it| self.keepers.keeper(it, snapshot)).collect();
         let (states, remnants): (Vec<_>, Vec<_>) = try_join_all(keepers).await?.into_iter().unzip();
         let mut compared = Vec::new();
         for State { snapshots, .. } in &states {
@@ -170,7 +190,7 @@ impl Exports<'_> {
         }
         Ok(SnapshotExport {
             host: host.to_owned(),
-            generation: self.0.new_number(&states).await?,
+            generation: self.numbers.pin(&states).await?,
             since: since.map(|since| (since.name, since.id)),
             is_compared: compared.iter().map(Option::is_some).collect(),
             socket: None,
@@ -193,14 +213,13 @@ impl Exports<'_> {
             let pin = Pin { generation, snapshot: snapshot.id, since, reader: Reader::Host(host) };
             if let Some((remnant, _)) = export.remnant_of(volume.id) {
                 return self
-                    .0
                     .remnants
                     .amend(remnant, Record::Pin(pin))
                     .await
                     .and(Ok(Outcome::Applied));
             }
-            let outcome = self.0.targets.commit(volume, Record::Pin(pin)).await?;
-            self.0.targets.label(volume, Label::Reader(generation, export.host.clone())).await?;
+            let outcome = self.targets.commit(volume, Record::Pin(pin)).await?;
+            self.targets.label(volume, Label::Reader(generation, export.host.clone())).await?;
             Ok(outcome)
         };
         let pins: Vec<_> = volumes.iter().zip(&export.is_compared).map(pin).collect();
@@ -229,11 +248,11 @@ impl Exports<'_> {
         export: &SnapshotExport,
         volumes: &[Volume],
     ) -> Result<String> {
-        let roster = self.0.fleet.roster();
+        let roster = self.fleet.roster();
         let volumes = snapshot.disks.iter().zip(volumes).map(|(disk, volume)| {
             let (id, shards) = match export.remnant_of(disk.id) {
                 Some((remnant, slot)) => (slot, vec![remnant.shard]),
-                None => (disk.id, self.0.targets.shards(volume)),
+                None => (disk.id, self.targets.shards(volume)),
             };
             ExportedVolume {
                 id,
@@ -265,9 +284,9 @@ impl Exports<'_> {
             volumes,
             snapshot: Some(ExportedSnapshot { since }),
         };
-        match self.0.command(grant.host, Command::Export(Box::new(export))).await? {
+        match self.hosts.command(grant.host, Command::Export(Box::new(export))).await? {
             Done::Exported { socket } => Ok(socket),
-            _ => Err(Failure::Silent(self.0.host_name(grant.host))),
+            _ => Err(Failure::Silent(self.hosts.host_name(grant.host))),
         }
     }
 
@@ -285,9 +304,9 @@ impl Exports<'_> {
         record(transaction, snapshot).await?;
         // A host that misses this is reconciled when it is back.
         let close =
-            self.0.links.command_if_alive(Party::Host(host), Command::Unexport { generation });
+            self.links.command_if_alive(Party::Host(host), Command::Unexport { generation });
         let close = tokio::time::timeout(UNEXPORT_TIMEOUT, close);
-        drop(join(close, Holds(self.0).try_to_release(number)).await);
+        drop(join(close, self.holds.try_to_release(number)).await);
         Ok(())
     }
 }
@@ -303,7 +322,7 @@ async fn record(transaction: &mut Transaction, snapshot: &Snapshot) -> Result<()
     Ok(transaction.commit().await?)
 }
 
-pub(super) fn shown(snapshot: &Snapshot, export: &SnapshotExport) -> api::SnapshotExport {
+pub fn shown(snapshot: &Snapshot, export: &SnapshotExport) -> api::SnapshotExport {
     let uri = |volume: &String| Some((volume.clone(), api::uri(volume, export.socket.as_ref()?)));
     api::SnapshotExport {
         host: export.host.clone(),

@@ -7,25 +7,33 @@
 //! A snapshot or a pin ends in the catalog first. The same commit leaves a release: the record that
 //! ends it in the volumes' logs too, which the reconciler repeats until each of them has it.
 
+use std::sync::Arc;
+
 use baton_proto::limits::PINS_MAX;
 use baton_proto::{Pin, Record, SnapshotId, VolumeId};
 use futures_util::future::join_all;
 
-use super::Parts;
-use crate::catalog::Transaction;
 use crate::catalog::rows::{Hold, Release, VolumeName, Work, is_nameless};
+use crate::catalog::{Catalog, Transaction};
+use crate::deletions::Deletions;
 use crate::failure::Result;
+use crate::part::part;
 
-pub struct Holds<'a>(pub(super) Parts<'a>);
+part! {
+    pub struct Holds {
+        catalog: Catalog,
+        deletions: Arc<Deletions>,
+    }
+}
 
-impl Holds<'_> {
+impl Holds {
     /// The transaction must depend on the volume's name, or on another hold on it.
-    pub(super) fn begin(transaction: &mut Transaction, volume: VolumeId, number: u64) {
+    pub fn begin(transaction: &mut Transaction, volume: VolumeId, number: u64) {
         transaction.put(&Hold::new(volume, number));
     }
 
     /// Ends a snapshot or a pin, and any holds that it has on these volumes.
-    pub(super) async fn end(
+    pub async fn end(
         transaction: &mut Transaction,
         number: u64,
         record: Record,
@@ -45,12 +53,12 @@ impl Holds<'_> {
 
     /// Once a nameless volume is found with no hold, it can never have another.
     pub async fn is_held(&self, volume: VolumeId) -> Result<bool> {
-        Ok(!self.0.catalog.page::<Hold>(&format!("{volume}/"), None, 1).await?.is_empty())
+        Ok(!self.catalog.page::<Hold>(&format!("{volume}/"), None, 1).await?.is_empty())
     }
 
     /// Of the clones that are still filling from this volume.
     pub async fn pins_of_clones(&self, source: VolumeId) -> Result<Vec<Pin>> {
-        let holds = self.0.catalog.all::<Hold>(&format!("{source}/")).await?;
+        let holds = self.catalog.all::<Hold>(&format!("{source}/")).await?;
         Ok(holds.into_iter().filter_map(|hold| hold.pin).collect())
     }
 
@@ -69,20 +77,20 @@ impl Holds<'_> {
     }
 
     /// What it can't do now is left to the reconciler.
-    pub(super) async fn try_to_release(&self, number: u64) {
+    pub async fn try_to_release(&self, number: u64) {
         drop(self.release(&number.to_string()).await);
     }
 
     pub async fn release(&self, number: &str) -> Result<()> {
-        let mut transaction = self.0.catalog.transaction();
+        let mut transaction = self.catalog.transaction();
         let Some(release) = transaction.get::<Release>(number).await? else { return Ok(()) };
         let commit = async |&id| {
-            let Some(volume) = self.0.volume(id).await? else { return Ok(()) };
+            let Some(volume) = self.catalog.volume(id).await? else { return Ok(()) };
             let record = match release.record {
                 Record::DeleteSnapshot(it) => self.deletion(id, it).await?,
                 ref record => record.clone(),
             };
-            self.0.deletions.commit(&volume, record).await
+            self.deletions.commit(&volume, record).await
         };
         let commits: Vec<_> = release.volumes.iter().map(commit).collect();
         join_all(commits).await.into_iter().collect::<Result<()>>()?;

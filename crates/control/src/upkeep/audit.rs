@@ -1,6 +1,7 @@
 //! Slow rounds that compare what members hold with the catalog, and clear away what is over.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::MigrationState as State;
@@ -10,12 +11,15 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use super::leftovers;
-use crate::catalog::Row;
-use crate::catalog::rows::{Ended, Migration, VolumeName};
-use crate::catalog::rows::{WRITES_MAX, now_ms};
-use crate::controller::Controller;
+use crate::attachments::exports::Exports;
+use crate::catalog::rows::{Ended, Migration, VolumeName, WRITES_MAX, now_ms};
+use crate::catalog::{Catalog, Row};
+use crate::deletions::Deletions;
 use crate::failure::{Failure, Result};
+use crate::members::{Fleet, Links};
+use crate::part::part;
+use crate::remnants::Remnants;
+use crate::upkeep::leftovers::Leftovers;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,37 +43,38 @@ struct Audited {
     again_after: Duration,
 }
 
-pub struct Auditor<'a> {
-    controller: &'a Controller,
-    audited: HashMap<ShardId, Audited>,
-    /// The migrations that were old by the clocks, and when they were found.
-    expired: (Vec<Ended>, Instant),
+part! {
+    pub struct Auditor {
+        catalog: Catalog,
+        links: Arc<Links>,
+        fleet: Arc<Fleet>,
+        deletions: Arc<Deletions>,
+        remnants: Arc<Remnants>,
+        exports: Arc<Exports>,
+        leftovers: Arc<Leftovers>,
+    }
 }
 
-impl<'a> Auditor<'a> {
-    pub fn new(controller: &'a Controller) -> Self {
-        Self { controller, audited: HashMap::new(), expired: (Vec::new(), Instant::now()) }
-    }
-
-    pub async fn run(mut self) {
+impl Auditor {
+    pub async fn run(&self) {
+        let (mut audited, mut expired) = (HashMap::new(), (Vec::new(), Instant::now()));
         // Whatever fails in one round is found again in a later one.
         for round in 0_u64.. {
             sleep(ROUND_INTERVAL).await;
-            self.audit_shards().await;
+            self.audit_shards(&mut audited).await;
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
             drop(timeout(AUDIT_TIMEOUT, self.audit_remnants()).await);
-            drop(timeout(AUDIT_TIMEOUT, self.controller.remnants().forget_discarded()).await);
-            let mut hosts: Vec<_> = self.controller.fleet.roster().hosts.keys().copied().collect();
+            drop(timeout(AUDIT_TIMEOUT, self.remnants.forget_discarded()).await);
+            let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
                 .await;
-            drop(self.forget_old_migrations().await);
+            drop(self.forget_old_migrations(&mut expired).await);
         }
     }
 
-    async fn audit_shards(&mut self) {
-        let Self { controller, audited, .. } = self;
-        let mut due = controller.fleet.sightings();
+    async fn audit_shards(&self, audited: &mut HashMap<ShardId, Audited>) {
+        let mut due = self.fleet.sightings();
         due.retain(|(shard, sighting)| {
             audited
                 .get(shard)
@@ -78,7 +83,7 @@ impl<'a> Auditor<'a> {
         due.sort_by_key(|(shard, _)| audited.get(shard).map(|last| last.at));
         let due: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(|(shard, _)| shard).collect();
         let at = Instant::now();
-        let audits: Vec<_> = due.iter().map(|&shard| leftovers::clear(controller, shard)).collect();
+        let audits: Vec<_> = due.iter().map(|&shard| self.leftovers.clear(shard)).collect();
         for (&shard, is_clean) in due.iter().zip(join_all(audits).await) {
             let again_after = if is_clean { SHARD_INTERVAL } else { RETRY_INTERVAL };
             audited.insert(shard, Audited { at, again_after });
@@ -88,17 +93,17 @@ impl<'a> Auditor<'a> {
     /// A replica that missed its volume's deletion reports that the others are gone. The return of
     /// a node waits for such reports to end, so it can't wait for its shard's turn.
     async fn audit_troubled_replicas(&self) {
-        let sightings = self.controller.fleet.sightings();
+        let sightings = self.fleet.sightings();
         let troubled = sightings.iter().flat_map(|(shard, sighting)| {
             let report = &sighting.report;
             report.degraded.first.iter().chain(&report.leaderless.first).map(|&id| (id, *shard))
         });
         let chosen = troubled.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
         let remove_if_deleted = async |(id, shard): (VolumeId, ShardId)| {
-            let row = self.controller.catalog.get::<VolumeName>(&id.to_string()).await;
+            let row = self.catalog.get::<VolumeName>(&id.to_string()).await;
             if matches!(row, Ok(Some(VolumeName { deleted: true, .. }))) {
                 tracing::info!(%shard, volume = %id, "removing a deleted volume's replica");
-                self.controller.deletions().erase(id, &[shard]).await;
+                self.deletions.erase(id, &[shard]).await;
             }
         };
         join_all(chosen.into_iter().map(remove_if_deleted).collect::<Vec<_>>()).await;
@@ -106,17 +111,17 @@ impl<'a> Auditor<'a> {
 
     /// A remnant goes only at an operator's word, which its volume's deletion is.
     async fn audit_remnants(&self) {
-        let sightings = self.controller.fleet.sightings();
+        let sightings = self.fleet.sightings();
         let all = sightings.iter().flat_map(|(shard, sighting)| {
             sighting.report.remnants.first.iter().map(|&id| (id, *shard))
         });
         let chosen = all.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
         let audit = async |(id, shard): (VolumeId, ShardId)| -> Result<()> {
-            match self.controller.catalog.get::<VolumeName>(&id.to_string()).await? {
+            match self.catalog.get::<VolumeName>(&id.to_string()).await? {
                 Some(row) if row.deleted => {
-                    self.controller.deletions().erase(id, &[shard]).await;
+                    self.deletions.erase(id, &[shard]).await;
                 }
-                Some(_) => self.controller.remnants().audit(shard, id).await?,
+                Some(_) => self.remnants.audit(shard, id).await?,
                 None => {}
             }
             Ok(())
@@ -125,20 +130,21 @@ impl<'a> Auditor<'a> {
     }
 
     async fn audit_host(&self, host: HostId) -> Result<()> {
-        match self.controller.links.command_if_alive(Party::Host(host), Command::Exports).await {
-            Some(Ok(Done::Generations(exported))) => {
-                self.controller.reconcile_exports(host, &exported).await
-            }
+        match self.links.command_if_alive(Party::Host(host), Command::Exports).await {
+            Some(Ok(Done::Generations(exported))) => self.exports.reconcile(host, &exported).await,
             _ => Err(Failure::Silent(host.to_string())),
         }
     }
 
-    async fn forget_old_migrations(&mut self) -> Result<()> {
-        let (expired, found_at) = &mut self.expired;
+    /// It is given those that were old by the clocks, and when they were found.
+    async fn forget_old_migrations(
+        &self,
+        (expired, found_at): &mut (Vec<Ended>, Instant),
+    ) -> Result<()> {
         if expired.is_empty() {
             let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
             let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
-            *expired = self.controller.catalog.before(&horizon, EXPIRED_MAX).await?;
+            *expired = self.catalog.before(&horizon, EXPIRED_MAX).await?;
             *found_at = Instant::now();
         }
         if found_at.elapsed() < MIGRATION_MEMORY_MIN {
@@ -146,7 +152,7 @@ impl<'a> Auditor<'a> {
         }
         // Each has two rows, and perhaps a signpost. What fails is found again.
         let old = expired.split_off(expired.len().saturating_sub(WRITES_MAX / 3));
-        let mut transaction = self.controller.catalog.transaction();
+        let mut transaction = self.catalog.transaction();
         let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
         let migrations = transaction.get_each::<Migration>(&ids).await?;
         // After a rebuild, the id may have passed to one that is under way.

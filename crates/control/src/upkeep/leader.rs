@@ -5,54 +5,70 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
-use super::audit::Auditor;
-use super::moves::Mover;
-use super::{drain, lost_disks, removals, write_offs};
+use crate::catalog::Catalog;
 use crate::catalog::rows::Leader;
-use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::recovery::{confirm_volumes, v18};
+use crate::members::Fleet;
+use crate::metrics::Metrics;
+use crate::part::part;
+use crate::room::Room;
+use crate::upkeep::audit::Auditor;
+use crate::upkeep::drain::Drains;
+use crate::upkeep::lost_disks::LostDisks;
+use crate::upkeep::moves::Mover;
+use crate::upkeep::removals::Removals;
+use crate::upkeep::unconfirmed::Confirmations;
+use crate::upkeep::v18::Absentees;
+use crate::upkeep::write_offs::Approvals;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A leader whose heartbeat stands still for this long, on another's clock, is replaced by it.
 const TERM: Duration = Duration::from_secs(8);
 
-/// Does the leader's work for ever. A lone controller calls this with no election.
-pub async fn lead(controller: Arc<Controller>) {
-    let _leading = controller.metrics.lead();
-    tokio::join!(
-        Mover::new(controller.clone()).run(),
-        Auditor::new(&controller).run(),
-        confirm_volumes(&controller),
-        lost_disks::run(&controller),
-        v18::take_in_absentees(&controller),
-        removals::run(&controller),
-        crate::room::watch(&controller),
-        drain::run(&controller),
-        write_offs::run(&controller),
-    );
+part! {
+    pub struct Leadership {
+        name: String,
+        catalog: Catalog,
+        fleet: Arc<Fleet>,
+        metrics: Arc<Metrics>,
+        room: Arc<Room>,
+        mover: Arc<Mover>,
+        auditor: Arc<Auditor>,
+        drains: Arc<Drains>,
+        lost_disks: Arc<LostDisks>,
+        removals: Arc<Removals>,
+        approvals: Arc<Approvals>,
+        confirmations: Arc<Confirmations>,
+        absentees: Arc<Absentees>,
+    }
 }
 
-pub struct Election {
-    controller: Arc<Controller>,
-    /// The row as it was last found, and since when it has been so.
-    seen: Option<Leader>,
-    seen_since: Instant,
-}
-
-impl Election {
-    pub fn new(controller: Arc<Controller>) -> Self {
-        Self { controller, seen: None, seen_since: Instant::now() }
+impl Leadership {
+    /// Does the leader's work for ever. A lone controller calls this with no election.
+    pub async fn lead(self: Arc<Self>) {
+        let _leading = self.metrics.lead();
+        tokio::join!(
+            self.mover.clone().run(),
+            self.auditor.run(),
+            self.confirmations.run(),
+            self.lost_disks.run(),
+            self.absentees.run(),
+            self.removals.run(),
+            self.room.watch(&self.metrics),
+            self.drains.run(),
+            self.approvals.run(),
+        );
     }
 
     /// Leads whenever no other controller does.
-    pub async fn run(mut self) {
+    pub async fn stand_for_election(self: Arc<Self>) {
+        let mut seen = Seen { row: None, since: Instant::now() };
         loop {
-            if self.is_in_office().await {
+            if self.is_in_office(&mut seen).await {
                 tracing::info!("this controller is the leader");
-                let leading = lead(self.controller.clone());
+                let leading = self.clone().lead();
                 let in_office = async {
-                    while self.is_in_office().await {
+                    while self.is_in_office(&mut seen).await {
                         sleep(HEARTBEAT_INTERVAL).await;
                     }
                 };
@@ -65,30 +81,30 @@ impl Election {
         }
     }
 
-    async fn is_in_office(&mut self) -> bool {
-        let fleet = self.controller.fleet.clone();
+    async fn is_in_office(&self, seen: &mut Seen) -> bool {
+        let fleet = &self.fleet;
         // It could repair nothing, and the peer that it is cut off from may do better.
         if !fleet.cut_off().is_empty() && fleet.sightings().is_empty() {
             return false;
         }
-        let claimed = self.claim().await;
+        let claimed = self.claim(seen).await;
         // If no leader can write, every controller comes to try, and so finds that out.
         let is_refusal = |failure: &Failure| *failure != CONTENDED;
-        let is_open = self.controller.catalog.is_open();
+        let is_open = self.catalog.is_open();
         fleet.note_catalog_writes(claimed.clone().err().filter(|it| is_open && is_refusal(it)));
         claimed == Ok(true)
     }
 
     /// Takes or keeps the office if it can, and says whether it did.
-    async fn claim(&mut self) -> Result<bool> {
-        let Controller { catalog, name, .. } = &*self.controller;
+    async fn claim(&self, seen: &mut Seen) -> Result<bool> {
+        let Self { catalog, name, .. } = self;
         let mut transaction = catalog.transaction();
         let holder = transaction.get::<Leader>("").await?;
-        if holder != self.seen {
-            (self.seen, self.seen_since) = (holder.clone(), Instant::now());
+        if holder != seen.row {
+            (seen.row, seen.since) = (holder.clone(), Instant::now());
         }
         let is_anothers = holder.as_ref().is_some_and(|holder| holder.controller != *name);
-        if is_anothers && self.seen_since.elapsed() < TERM {
+        if is_anothers && seen.since.elapsed() < TERM {
             return Ok(false);
         }
         let heartbeat = holder.map_or(0, |holder| holder.heartbeat + 1);
@@ -96,4 +112,10 @@ impl Election {
         transaction.commit().await?;
         Ok(true)
     }
+}
+
+/// The leader's row as it was last found, and since when it has been so.
+struct Seen {
+    row: Option<Leader>,
+    since: Instant,
 }

@@ -1,88 +1,105 @@
 //! Replicas that a shard holds, though the catalog does not place them there.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_proto::admin::{Command, DELETED, Done};
 use baton_proto::{Party, ShardId, VolumeId};
 use tokio::time::timeout;
 
-use super::moves::record_placement;
+use crate::catalog::Catalog;
 use crate::catalog::rows::{Left, Placed, Volume, VolumeName};
-use crate::controller::Controller;
+use crate::copies::Copies;
+use crate::deletions::Deletions;
 use crate::failure::{Failure, Result};
+use crate::members::{Fleet, Links, Targets};
+use crate::part::part;
+use crate::recovery::Continuity;
+use crate::upkeep::moves::record_placement;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Removes the shard's leftovers, and says whether none remains.
-pub async fn clear(controller: &Controller, shard: ShardId) -> bool {
-    timeout(TIMEOUT, try_to_clear(controller, shard)).await == Ok(Ok(true))
+part! {
+    pub struct Leftovers {
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        continuity: Arc<Continuity>,
+        deletions: Arc<Deletions>,
+        copies: Arc<Copies>,
+    }
 }
 
-async fn try_to_clear(controller: &Controller, shard: ShardId) -> Result<bool> {
-    let held = list(controller, shard).await?;
-    let placed = controller.catalog.all::<Placed>(&format!("{shard}/")).await?;
-    let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
-    let mut is_clean = true;
-    for id in held.into_iter().filter(|id| !placed.contains(id)) {
-        if let Ok(Some((salvages, as_of))) = leftover_as_of(controller, id, shard).await {
-            tracing::info!(%shard, volume = %id, "removing a leftover replica");
-            match as_of {
-                DELETED => is_clean &= controller.deletions().erase(id, &[shard]).await > 0,
-                _ => controller.remove_replicas(id, salvages, as_of, &[shard]).await,
+impl Leftovers {
+    /// Removes the shard's leftovers, and says whether none remains.
+    pub async fn clear(&self, shard: ShardId) -> bool {
+        timeout(TIMEOUT, self.try_to_clear(shard)).await == Ok(Ok(true))
+    }
+
+    async fn try_to_clear(&self, shard: ShardId) -> Result<bool> {
+        let held = self.list(shard).await?;
+        let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
+        let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
+        let mut is_clean = true;
+        for id in held.into_iter().filter(|id| !placed.contains(id)) {
+            if let Ok(Some((salvages, as_of))) = self.leftover_as_of(id, shard).await {
+                tracing::info!(%shard, volume = %id, "removing a leftover replica");
+                match as_of {
+                    DELETED => is_clean &= self.deletions.erase(id, &[shard]).await > 0,
+                    _ => self.deletions.remove_replicas(id, salvages, as_of, &[shard]).await,
+                }
+            } else {
+                is_clean = false;
             }
-        } else {
-            is_clean = false;
         }
+        for left in self.catalog.all::<Left>(&format!("{}/", shard.node)).await? {
+            self.copies.forget_left(&left).await?;
+        }
+        Ok(is_clean)
     }
-    for left in controller.catalog.all::<Left>(&format!("{}/", shard.node)).await? {
-        controller.salvages().forget_left(&left).await?;
-    }
-    Ok(is_clean)
-}
 
-/// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
-/// returns the history and the version of the placement that show it. A placement that is newer
-/// than the catalog's, as after a restore, is recorded on the way.
-pub async fn leftover_as_of(
-    controller: &Controller,
-    id: VolumeId,
-    shard: ShardId,
-) -> Result<Option<(u16, u64)>> {
-    let name = match controller.catalog.get::<VolumeName>(&id.to_string()).await? {
-        Some(VolumeName { deleted: false, name, .. }) => name,
-        Some(_) => return Ok(Some((0, DELETED))),
-        None => {
-            // A volume is in the catalog before any node has it, and its name's row outlives it.
-            let node = controller.fleet.roster().node_name(shard);
-            controller.continuity.condemn(format!("node {node} knows more than it does")).await?;
+    /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
+    /// returns the history and the version of the placement that show it. A placement that is newer
+    /// than the catalog's, as after a restore, is recorded on the way.
+    pub async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<(u16, u64)>> {
+        let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
+            Some(VolumeName { deleted: false, name, .. }) => name,
+            Some(_) => return Ok(Some((0, DELETED))),
+            None => {
+                // A volume is in the catalog before any node has it, and its name's row outlives it.
+                let node = self.fleet.roster().node_name(shard);
+                self.continuity.condemn(format!("node {node} knows more than it does")).await?;
+                return Ok(None);
+            }
+        };
+        let mut transaction = self.catalog.transaction();
+        let volume = transaction.get::<Volume>(&name).await?;
+        let Some(mut volume) =
+            volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
+        else {
+            return Ok(None);
+        };
+        let description = self.targets.describe(&volume).await?.description;
+        if description.state.placement.version > volume.placement.version {
+            record_placement(&mut transaction, &mut volume, description.state.placement);
+            transaction.commit().await?;
             return Ok(None);
         }
-    };
-    let mut transaction = controller.catalog.transaction();
-    let volume = transaction.get::<Volume>(&name).await?;
-    let Some(mut volume) = volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
-    else {
-        return Ok(None);
-    };
-    let description = controller.targets.describe(&volume).await?.description;
-    if description.state.placement.version > volume.placement.version {
-        record_placement(&mut transaction, &mut volume, description.state.placement);
-        transaction.commit().await?;
-        return Ok(None);
+        let as_of = (description.state.salvages(), volume.placement.version);
+        Ok(description.has_come_to(&volume.placement).then_some(as_of))
     }
-    let as_of = (description.state.salvages(), volume.placement.version);
-    Ok(description.has_come_to(&volume.placement).then_some(as_of))
-}
 
-pub async fn list(controller: &Controller, shard: ShardId) -> Result<Vec<VolumeId>> {
-    let mut held = Vec::new();
-    loop {
-        let list = Command::List { after: held.last().copied().unwrap_or_default() };
-        match controller.links.command_if_alive(Party::Shard(shard), list).await {
-            Some(Ok(Done::Volumes(page))) if page.is_empty() => return Ok(held),
-            Some(Ok(Done::Volumes(page))) => held.extend(page),
-            _ => return Err(Failure::Silent(shard.to_string())),
+    pub async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {
+        let mut held = Vec::new();
+        loop {
+            let list = Command::List { after: held.last().copied().unwrap_or_default() };
+            match self.links.command_if_alive(Party::Shard(shard), list).await {
+                Some(Ok(Done::Volumes(page))) if page.is_empty() => return Ok(held),
+                Some(Ok(Done::Volumes(page))) => held.extend(page),
+                _ => return Err(Failure::Silent(shard.to_string())),
+            }
         }
     }
 }

@@ -4,17 +4,15 @@
 //! the leader, also repairs, drains, balances and audits. Having only one merely limits the pace:
 //! two at once would do no harm.
 
-mod audit;
-mod drain;
-mod leader;
+pub mod audit;
+pub mod drain;
+pub mod leader;
 pub mod leftovers;
-mod lost_disks;
-mod moves;
-mod reconciler;
-mod removals;
-mod unheld;
-mod write_offs;
-
-pub use leader::{Election, lead};
-pub use reconciler::{Reconciler, Stuck};
-pub use unheld::{Unheld, watch_for_unheld};
+pub mod lost_disks;
+pub mod moves;
+pub mod reconciler;
+pub mod removals;
+pub mod unconfirmed;
+pub mod unheld;
+pub mod v18;
+pub mod write_offs;

@@ -13,71 +13,88 @@ use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-use crate::catalog::Transaction;
-use crate::catalog::rows::{Happening, Left, Move, Placed, Volume, VolumeName};
-use crate::catalog::rows::{Work, event};
-use crate::controller::Controller;
+use crate::Upkeep;
+use crate::attachments::exports::Exports;
+use crate::catalog::rows::{Happening, Left, Move, Placed, Volume, VolumeName, Work, event};
+use crate::catalog::{Catalog, Transaction};
+use crate::copies::Copies;
+use crate::deletions::Deletions;
 use crate::failure::Result;
-use crate::members::Described;
+use crate::members::{Described, Fleet, Links, Targets};
+use crate::metrics::Metrics;
+use crate::nodes::stakes::Stakes;
+use crate::part::part;
+use crate::snapshots::clones::Clones;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 const PAGES_AT_ONCE: usize = 16;
 
-pub struct Mover {
-    controller: Arc<Controller>,
-    planner: Mutex<Planner>,
+part! {
+    pub struct Mover {
+        upkeep: Upkeep,
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        metrics: Arc<Metrics>,
+        deletions: Arc<Deletions>,
+        copies: Arc<Copies>,
+        stakes: Arc<Stakes>,
+        clones: Arc<Clones>,
+        exports: Arc<Exports>,
+    }
 }
 
 impl Mover {
-    pub fn new(controller: Arc<Controller>) -> Arc<Self> {
-        let planner = Mutex::new(Planner::new(controller.upkeep.policy()));
-        Arc::new(Self { controller, planner })
-    }
-
     pub async fn run(self: Arc<Self>) {
         // Each volume has a task of its own, so that one with no target delays no round.
         let (mut tasks, mut looks) = (JoinSet::new(), HashMap::<VolumeId, AbortHandle>::new());
+        // What an earlier term of office has planned may be out of date.
+        let planner = Arc::new(Mutex::new(Planner::new(self.upkeep.policy())));
         let began = Instant::now();
         loop {
-            let due = self.volumes_due(Time(0) + began.elapsed()).await;
+            let due = self.volumes_due(&planner, Time(0) + began.elapsed()).await;
             while tasks.try_join_next().is_some() {}
             looks.retain(|_, look| !look.is_finished());
             // What fails is looked at afresh in a later round.
             for (id, name) in due.unwrap_or_default() {
-                let this = self.clone();
-                let look = async move { drop(this.look_at(id, &name).await) };
+                let (this, planner) = (self.clone(), planner.clone());
+                let look = async move { drop(this.look_at(&planner, id, &name).await) };
                 looks.entry(id).or_insert_with(|| tasks.spawn(look));
             }
             sleep(BUSY_INTERVAL).await;
-            if !self.planner.lock().is_busy() {
+            if !planner.lock().is_busy() {
                 sleep(IDLE_INTERVAL - BUSY_INTERVAL).await;
             }
         }
     }
 
     /// The volumes that are moving, and then those that perhaps should, the most urgent first.
-    async fn volumes_due(&self, now: Time) -> Result<Vec<(VolumeId, String)>> {
-        let moves = self.controller.catalog.all::<Move>("").await?;
-        self.controller.metrics.moves.set(moves.len() as i64);
-        let cluster = self.controller.fleet.cluster(self.controller.upkeep.policy());
+    async fn volumes_due(
+        &self,
+        planner: &Mutex<Planner>,
+        now: Time,
+    ) -> Result<Vec<(VolumeId, String)>> {
+        let moves = self.catalog.all::<Move>("").await?;
+        self.metrics.moves.set(moves.len() as i64);
+        let cluster = self.fleet.cluster(self.upkeep.policy());
         let pages =
-            self.planner.lock().observe(now, cluster, moves.iter().map(|it| (it.id, it.shards())));
+            planner.lock().observe(now, cluster, moves.iter().map(|it| (it.id, it.shards())));
         let mut due: Vec<_> = moves.into_iter().map(|it| (it.id, it.name)).collect();
         for some in pages.chunks(PAGES_AT_ONCE) {
             let reads: Vec<_> = some.iter().map(|&page| self.read_page(page)).collect();
             for (&page, rows) in some.iter().zip(join_all(reads).await) {
                 let Ok(rows) = rows else { continue };
                 let volumes: Vec<_> = rows.iter().map(|row| (row.id, row.shards)).collect();
-                let picks = self.planner.lock().pick(page, &volumes);
+                let picks = planner.lock().pick(page, &volumes);
                 let picked = rows.into_iter().filter(|row| picks.contains(&row.id));
                 due.extend(picked.map(|row| (row.id, row.name)));
             }
         }
-        let busy = self.planner.lock().pick_busy();
-        let rows = busy
-            .iter()
-            .map(async |id| self.controller.catalog.get::<VolumeName>(&id.to_string()).await);
+        let busy = planner.lock().pick_busy();
+        let rows =
+            busy.iter().map(async |id| self.catalog.get::<VolumeName>(&id.to_string()).await);
         let rows = join_all(rows.collect::<Vec<_>>()).await;
         due.extend(rows.into_iter().flatten().flatten().map(|row| (row.id, row.name)));
         Ok(due)
@@ -85,12 +102,12 @@ impl Mover {
 
     async fn read_page(&self, Page { shard, after, limit, .. }: Page) -> Result<Vec<Placed>> {
         let after = after.map(|id| format!("{shard}/{id}"));
-        Ok(self.controller.catalog.page(&format!("{shard}/"), after.as_deref(), limit).await?)
+        Ok(self.catalog.page(&format!("{shard}/"), after.as_deref(), limit).await?)
     }
 
     /// Asks the volume's target how it is, and does what the planner then decides.
-    async fn look_at(&self, id: VolumeId, name: &str) -> Result<()> {
-        let mut transaction = self.controller.catalog.transaction();
+    async fn look_at(&self, planner: &Mutex<Planner>, id: VolumeId, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
         let volume = transaction.get::<Volume>(name).await?.filter(|volume| volume.id == id);
         let moving = transaction.get::<Move>(&id.to_string()).await?;
         let Some(mut volume) = volume else {
@@ -98,17 +115,15 @@ impl Mover {
             let Some(moving) = moving.filter(|it| it.name == name) else { return Ok(()) };
             transaction.delete(&moving);
             transaction.commit().await?;
-            self.controller.deletions().erase(id, &moving.from).await;
+            self.deletions.erase(id, &moving.from).await;
             return Ok(());
         };
         if volume.founders.is_some() {
             return Ok(());
         }
-        let Described { target, description, .. } =
-            self.controller.targets.describe(&volume).await?;
+        let Described { target, description, .. } = self.targets.describe(&volume).await?;
         let shards = moving.as_ref().map(Move::shards);
-        let decision =
-            self.planner.lock().decide(id, &volume.placement, shards.as_ref(), &description);
+        let decision = planner.lock().decide(id, &volume.placement, shards.as_ref(), &description);
         let clones = Vec::from_iter(description.state.snapshots.clones());
         match decision {
             Decision::Wait => return Ok(()),
@@ -122,20 +137,17 @@ impl Mover {
                 transaction.put(&volume);
                 transaction.commit().await?;
                 let salvages = description.state.salvages();
-                self.controller
+                self.deletions
                     .remove_replicas(id, salvages, volume.placement.version, &leftovers)
                     .await;
                 for shard in &leftovers {
-                    self.controller.salvages().forget_left(&left(shard)).await?;
+                    self.copies.forget_left(&left(shard)).await?;
                 }
                 return Ok(());
             }
             Decision::Transfer { to } => {
                 tracing::info!(volume = name, from = %target, %to, "transferring a busy target");
-                self.controller
-                    .links
-                    .request(target, id, Op::Transfer { to: Some(to) }, false)
-                    .await;
+                self.links.request(target, id, Op::Transfer { to: Some(to) }, false).await;
                 return Ok(());
             }
             Decision::Resend => {}
@@ -143,19 +155,17 @@ impl Mover {
             Decision::Start { .. }
                 if !clones.is_empty() && description.state.placement != volume.placement => {}
             Decision::Start { placement, next, cause, from, to } => {
-                let told = self.controller.snapshots().clones().tell_all(&clones).await;
+                let told = self.clones.tell_all(&clones).await;
                 // A clone that can't be told holds up only a move that can wait.
-                if self.controller.fleet.is_up(from)
-                    && !matches!(cause, Cause::Starved | Cause::Full)
-                {
+                if self.fleet.is_up(from) && !matches!(cause, Cause::Starved | Cause::Full) {
                     told?;
                 }
                 let mut new = placement.shards.to_vec();
                 new.retain(|shard| !volume.placement.shards.contains(shard));
                 // A move that gives way goes back, even to a node whose removal waits for it.
                 new.retain(|shard| !moving.iter().any(|it| it.from.contains(shard)));
-                self.controller.check_staying(&mut transaction, &new).await?;
-                let (roster, version) = (self.controller.fleet.roster(), placement.version);
+                self.stakes.check_staying(&mut transaction, &new).await?;
+                let (roster, version) = (self.fleet.roster(), placement.version);
                 record_placement(&mut transaction, &mut volume, placement);
                 let reason = format!("{} {}", roster.node_name(from), explain(cause));
                 let moved = event(Change::Replica, Some(&roster.node_name(to)), version, reason);
@@ -167,9 +177,8 @@ impl Mover {
             }
         }
         // A move can be over before the reconciler would come to the hosts. It tells those that miss this.
-        let tell = volume.attachment.as_deref().map(|name| self.controller.update_exports(name));
-        let place =
-            self.controller.targets.commit(&volume, Record::Place(volume.placement.clone()));
+        let tell = volume.attachment.as_deref().map(|name| self.exports.update(name));
+        let place = self.targets.commit(&volume, Record::Place(volume.placement.clone()));
         join(place, OptionFuture::from(tell)).await.0.map(drop)
     }
 }

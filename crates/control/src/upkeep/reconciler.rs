@@ -7,9 +7,24 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 
+use crate::attachments::disks::Disks;
+use crate::attachments::exports::Exports;
+use crate::attachments::migrations::Migrations;
+use crate::catalog::Catalog;
 use crate::catalog::rows::{Unfinished, Work};
-use crate::controller::{Controller, repeat};
+use crate::deletions::Deletions;
 use crate::failure::{Failure, Result};
+use crate::metrics::Metrics;
+use crate::part::part;
+use crate::repeat::repeat;
+use crate::salvage::replaced::Replaced;
+use crate::snapshots::Snapshots;
+use crate::snapshots::clones::Clones;
+use crate::snapshots::holds::Holds;
+use crate::volumes::changes::VolumeChanges;
+use crate::volumes::creation::Creations;
+use crate::volumes::deletion::VolumeDeletions;
+use crate::volumes::v18::OldDeletions;
 
 const INTERVAL_MIN: Duration = Duration::from_secs(1);
 const INTERVAL_MAX: Duration = Duration::from_secs(6);
@@ -21,16 +36,6 @@ const PAUSE_MIN: Duration = Duration::from_secs(3);
 /// Work that keeps failing is tried less often, so that it does not crowd out the rest.
 const PAUSE_MAX: Duration = Duration::from_secs(12);
 const AT_ONCE: usize = 64;
-
-/// The work that the reconciler could not finish, and why.
-#[derive(Default)]
-pub struct Stuck(Mutex<Vec<(Unfinished, Failure)>>);
-
-impl Stuck {
-    pub fn list(&self) -> Vec<(Unfinished, Failure)> {
-        self.0.lock().clone()
-    }
-}
 
 struct Watched {
     since: Instant,
@@ -44,22 +49,41 @@ impl Watched {
     }
 }
 
-pub struct Reconciler {
-    controller: Arc<Controller>,
+part! {
+    pub struct Reconciler {
+        catalog: Catalog,
+        metrics: Arc<Metrics>,
+        deletions: Arc<Deletions>,
+        holds: Arc<Holds>,
+        clones: Arc<Clones>,
+        snapshots: Arc<Snapshots>,
+        exports: Arc<Exports>,
+        disks: Arc<Disks>,
+        migrations: Arc<Migrations>,
+        old_deletions: Arc<OldDeletions>,
+        volume_deletions: Arc<VolumeDeletions>,
+        creations: Arc<Creations>,
+        volume_changes: Arc<VolumeChanges>,
+        replaced: Arc<Replaced>,
+    }
+    owns {
+        stuck: Mutex<Vec<(Unfinished, Failure)>>,
+    }
 }
 
 impl Reconciler {
-    pub fn new(controller: Arc<Controller>) -> Self {
-        Self { controller }
+    /// The work that it could not finish, and why.
+    pub fn stuck(&self) -> Vec<(Unfinished, Failure)> {
+        self.stuck.lock().clone()
     }
 
-    pub async fn run(self) {
+    pub async fn run(self: Arc<Self>) {
         let mut watched = HashMap::<Unfinished, Watched>::new();
         let mut interval = INTERVAL_MIN;
         loop {
             tokio::time::sleep(interval).await;
             let began = Instant::now();
-            let Ok(unfinished) = self.controller.catalog.all::<Unfinished>("").await else {
+            let Ok(unfinished) = self.catalog.all::<Unfinished>("").await else {
                 continue;
             };
             interval = (began.elapsed() * REST_RATIO).clamp(INTERVAL_MIN, INTERVAL_MAX);
@@ -76,9 +100,9 @@ impl Reconciler {
                 .iter()
                 .filter_map(|(work, state)| Some((work.clone(), state.failure.clone()?)));
             let stuck: Vec<_> = stuck.collect();
-            self.controller.metrics.unfinished.set(watched.len() as i64);
-            self.controller.metrics.stuck.set(stuck.len() as i64);
-            *self.controller.stuck.0.lock() = stuck;
+            self.metrics.unfinished.set(watched.len() as i64);
+            self.metrics.stuck.set(stuck.len() as i64);
+            *self.stuck.lock() = stuck;
         }
     }
 
@@ -90,23 +114,22 @@ impl Reconciler {
     }
 
     async fn resume(&self, Unfinished { work, name }: &Unfinished) -> Result<()> {
-        let controller = &self.controller;
         match work {
-            Work::Creation => controller.finish_creation(name).await,
-            Work::Attachment => controller.finish_attachment(name).await,
-            Work::Update => controller.update_exports(name).await,
-            Work::Migration => controller.tend_migration(name).await,
-            Work::Snapshot => controller.snapshots().finish(name).await,
-            Work::Fill => controller.snapshots().clones().tend(name).await,
-            Work::Release => controller.snapshots().holds().release(name).await,
-            Work::Erasure => controller.erase_unless_held(name).await,
-            Work::Growth => controller.finish_growth(name).await,
-            Work::Deletion => controller.finish_deletion(&work.on(name)).await,
+            Work::Creation => self.creations.finish(name).await,
+            Work::Attachment => self.disks.finish(name).await,
+            Work::Update => self.exports.update(name).await,
+            Work::Migration => self.migrations.tend(name).await,
+            Work::Snapshot => self.snapshots.finish(name).await,
+            Work::Fill => self.clones.tend(name).await,
+            Work::Release => self.holds.release(name).await,
+            Work::Erasure => self.volume_deletions.erase_unless_held(name).await,
+            Work::Growth => self.volume_changes.finish_growth(name).await,
+            Work::Deletion => self.volume_deletions.finish(&work.on(name)).await,
             Work::Use => {
-                crate::recovery::v18::finish_use(controller.deletions(), name).await?;
-                controller.deletions().strike_off(&work.on(name)).await
+                self.old_deletions.finish_use(name).await?;
+                self.deletions.strike_off(&work.on(name)).await
             }
-            Work::Salvage => controller.salvages().tend(name).await,
+            Work::Salvage => self.replaced.tend(name).await,
         }
     }
 }

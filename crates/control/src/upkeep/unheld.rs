@@ -11,10 +11,12 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::leftovers;
-use crate::catalog::rows::{Placed, Volume};
-use crate::controller::Controller;
+use crate::catalog::rows::{Placed, Unfinished, Volume, Work};
+use crate::catalog::{Catalog, Row};
 use crate::failure::Result;
+use crate::members::{Fleet, Targets};
+use crate::part::part;
+use crate::upkeep::leftovers::Leftovers;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How often the catalog is read again for a shard that lacks some of its volumes.
@@ -23,12 +25,93 @@ const SHARDS_PER_ROUND: usize = 32;
 /// A volume may have a target where it is not placed. Beyond this many, none is looked for.
 const ASKED_MAX: usize = 256;
 
-#[derive(Default)]
-pub struct Unheld(Mutex<BTreeSet<VolumeId>>);
+part! {
+    pub struct Unheld {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        leftovers: Arc<Leftovers>,
+    }
+    owns {
+        found: Mutex<BTreeSet<VolumeId>>,
+    }
+}
 
 impl Unheld {
     pub fn list(&self) -> BTreeSet<VolumeId> {
-        self.0.lock().clone()
+        self.found.lock().clone()
+    }
+
+    pub async fn watch(self: Arc<Self>) {
+        let mut lacking = HashMap::new();
+        loop {
+            sleep(INTERVAL).await;
+            if self.catalog.is_open() {
+                self.refresh(&mut lacking).await;
+                let mut unheld = self.confirm(&lacking).await;
+                unheld.extend(self.unplaced().await.unwrap_or_default());
+                *self.found.lock() = unheld;
+            }
+        }
+    }
+
+    async fn refresh(&self, lacking: &mut HashMap<ShardId, Lacking>) {
+        let roster = self.fleet.roster();
+        let since = |shard| self.fleet.sighting(shard).filter(|it| it.up).map(|it| it.since);
+        lacking.retain(|&shard, known| known.since == since(shard));
+        let mut due: Vec<_> =
+            roster.nodes_with_replicas().flat_map(|node| node.running_shards()).collect();
+        due.retain(|shard| {
+            lacking.get(shard).is_none_or(|known| {
+                let may_change = known.since.is_none() || !known.volumes.is_empty();
+                may_change && known.found_at.elapsed() > REFRESH_INTERVAL
+            })
+        });
+        due.sort_by_key(|shard| lacking.get(shard).map(|known| known.found_at));
+        let find = async |shard: ShardId| -> Result<_> {
+            let since = since(shard);
+            let mut volumes = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
+            if since.is_some() && !volumes.is_empty() {
+                let held = BTreeSet::from_iter(self.leftovers.list(shard).await?);
+                volumes.retain(|placed| !held.contains(&placed.id));
+            }
+            Ok((shard, Lacking { since, found_at: Instant::now(), volumes }))
+        };
+        let found: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(find).collect();
+        // What fails is looked at afresh in the next round.
+        lacking.extend(join_all(found).await.into_iter().flatten());
+    }
+
+    async fn confirm(&self, lacking: &HashMap<ShardId, Lacking>) -> BTreeSet<VolumeId> {
+        let mut lacks = BTreeMap::<_, usize>::new();
+        for placed in lacking.values().flat_map(|known| &known.volumes) {
+            *lacks.entry((placed.id, placed.name.clone())).or_default() += 1;
+        }
+        lacks.retain(|_, count| *count >= REPLICAS);
+        let confirm = async |(rank, (id, name)): (usize, (VolumeId, String))| {
+            if rank < ASKED_MAX {
+                let volume = self.catalog.get::<Volume>(&name).await.ok()??;
+                let is_founded = volume.id == id && volume.founders.is_none();
+                if !is_founded || self.targets.describe(&volume).await.is_ok() {
+                    return None;
+                }
+            }
+            Some(id)
+        };
+        let confirmed: Vec<_> = lacks.into_keys().enumerate().map(confirm).collect();
+        join_all(confirmed).await.into_iter().flatten().collect()
+    }
+
+    /// The salvaged volumes that wait for a second node.
+    pub async fn unplaced(&self) -> Result<Vec<VolumeId>> {
+        let mut waiting = Vec::new();
+        if self.fleet.reports().by_replicas(|report| &report.remnants).count() > 0 {
+            for work in self.catalog.all::<Unfinished>(&Work::Creation.on("").key()).await? {
+                let volume = self.catalog.get::<Volume>(&work.name).await?;
+                waiting.extend(volume.filter(Volume::is_unplaced).map(|it| it.id));
+            }
+        }
+        Ok(waiting)
     }
 }
 
@@ -38,67 +121,4 @@ struct Lacking {
     since: Option<Instant>,
     found_at: Instant,
     volumes: Vec<Placed>,
-}
-
-pub async fn watch_for_unheld(controller: Arc<Controller>) {
-    let mut lacking = HashMap::new();
-    loop {
-        sleep(INTERVAL).await;
-        if controller.catalog.is_open() {
-            refresh(&controller, &mut lacking).await;
-            let mut unheld = confirm(&controller, &lacking).await;
-            unheld.extend(controller.salvages().unplaced().await.unwrap_or_default());
-            *controller.unheld.0.lock() = unheld;
-        }
-    }
-}
-
-async fn refresh(controller: &Controller, lacking: &mut HashMap<ShardId, Lacking>) {
-    let roster = controller.fleet.roster();
-    let since = |shard| controller.fleet.sighting(shard).filter(|it| it.up).map(|it| it.since);
-    lacking.retain(|&shard, known| known.since == since(shard));
-    let mut due: Vec<_> =
-        roster.nodes_with_replicas().flat_map(|node| node.running_shards()).collect();
-    due.retain(|shard| {
-        lacking.get(shard).is_none_or(|known| {
-            let may_change = known.since.is_none() || !known.volumes.is_empty();
-            may_change && known.found_at.elapsed() > REFRESH_INTERVAL
-        })
-    });
-    due.sort_by_key(|shard| lacking.get(shard).map(|known| known.found_at));
-    let find = async |shard: ShardId| -> Result<_> {
-        let since = since(shard);
-        let mut volumes = controller.catalog.all::<Placed>(&format!("{shard}/")).await?;
-        if since.is_some() && !volumes.is_empty() {
-            let held = BTreeSet::from_iter(leftovers::list(controller, shard).await?);
-            volumes.retain(|placed| !held.contains(&placed.id));
-        }
-        Ok((shard, Lacking { since, found_at: Instant::now(), volumes }))
-    };
-    let found: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(find).collect();
-    // What fails is looked at afresh in the next round.
-    lacking.extend(join_all(found).await.into_iter().flatten());
-}
-
-async fn confirm(
-    controller: &Controller,
-    lacking: &HashMap<ShardId, Lacking>,
-) -> BTreeSet<VolumeId> {
-    let mut lacks = BTreeMap::<_, usize>::new();
-    for placed in lacking.values().flat_map(|known| &known.volumes) {
-        *lacks.entry((placed.id, placed.name.clone())).or_default() += 1;
-    }
-    lacks.retain(|_, count| *count >= REPLICAS);
-    let confirm = async |(rank, (id, name)): (usize, (VolumeId, String))| {
-        if rank < ASKED_MAX {
-            let volume = controller.catalog.get::<Volume>(&name).await.ok()??;
-            let is_founded = volume.id == id && volume.founders.is_none();
-            if !is_founded || controller.targets.describe(&volume).await.is_ok() {
-                return None;
-            }
-        }
-        Some(id)
-    };
-    let confirmed: Vec<_> = lacks.into_keys().enumerate().map(confirm).collect();
-    join_all(confirmed).await.into_iter().flatten().collect()
 }

@@ -1,0 +1,320 @@
+//! Connections: attaching and migrating for an orchestrator that speaks of one volume at a time.
+//!
+//! A connection says that a VM uses a volume on a host. These calls keep the VM's attachment in line
+//! with its connections, so that its disks still move as one:
+//!
+//! | Call | Effect |
+//! | --- | --- |
+//! | A volume's first connection | It joins the attachment. |
+//! | The VM's first on another host | A migration begins, of **all** of its disks. |
+//! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
+//! | The last on the source ends | The migration is finished, unless the destination may be stale. |
+//! | A volume's second device on a held destination | It is another attempt, so the migration is aborted and another begins. |
+//! | Any begins or ends after the switch | The migration is finished. |
+//! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
+//!
+//! Once the source has let a disk go, the VM may be on either host: it has moved and the source's other
+//! connections are stale, or it has stayed and unplugged that disk. So it may whenever both hosts have
+//! connections, since any may be stale, unless the source is seen to write. Then only the destination's write, or the end
+//! of one host's last connection, ends the migration. A volume whose connections have all ended waits for that.
+//!
+//! The disks that have yet to arrive are offered with the first. So the destination's first write
+//! takes all of them, whenever it comes. A migration's end leaves the losing host's connections on
+//! record as closed, so that a repeat of one can't call the VM back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::{self as api, MigrationState};
+use baton_proto::admin::Whereabouts;
+use baton_proto::{Generation, State};
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::attachments::disks::{Disks, is_settled, record_unsettled};
+use crate::attachments::exports::{grant, volumes_of};
+use crate::attachments::holds::MigrationHolds;
+use crate::attachments::migrations::{Migrations, Wish};
+use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, Disk, DiskStage, Migration, Volume};
+use crate::catalog::{Catalog, Transaction};
+use crate::copies::Copies;
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::hosts::Hosts;
+use crate::intent::Caller;
+use crate::members::Targets;
+use crate::part::part;
+
+/// A migration needs two. The rest is for those that an orchestrator has yet to clear away.
+const CONNECTIONS_PER_VOLUME_MAX: usize = 8;
+/// How long a source is watched for a write, which shows that the VM is still there.
+const SOURCE_WATCH: Duration = Duration::from_secs(2);
+const SOURCE_WATCH_STEP: Duration = Duration::from_millis(50);
+
+part! {
+    pub struct Connections {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        hosts: Arc<Hosts>,
+        copies: Arc<Copies>,
+        disks: Arc<Disks>,
+        migrations: Arc<Migrations>,
+        migration_holds: Arc<MigrationHolds>,
+    }
+}
+
+impl Connections {
+    pub async fn connect(&self, volume: &str, new: &api::NewConnection) -> Result<api::Connected> {
+        [&new.name, &new.attachment, &new.host].into_iter().try_for_each(|it| check_name(it))?;
+        let wanted = Connection {
+            name: new.name.clone(),
+            volume: volume.to_owned(),
+            host: new.host.clone(),
+            is_closed: false,
+        };
+        let mut transaction = self.catalog.transaction();
+        let attachment = transaction.get::<Attachment>(&new.attachment).await?;
+        let attachment = attachment.unwrap_or_else(|| Attachment::new(&new.attachment, &new.host));
+        if position(&attachment, volume, &new.name).is_none() {
+            self.record_connection(transaction, attachment, wanted.clone(), new).await?;
+        }
+        self.disks.label_connections(volume).await?;
+        let (generation, socket) = self.ready_export(&new.attachment, &wanted).await?;
+        let device = match new.device {
+            true => Some(self.hosts.device(grant(&new.host, generation), volume).await?),
+            false => None,
+        };
+        Ok(api::Connected { export: api::uri(volume, &socket), device })
+    }
+
+    /// A connection from before a salvage is of the old volume, whose new name its caller doesn't know.
+    pub async fn disconnect(&self, volume: &str, name: &str) -> Result<()> {
+        for old in self.copies.attached_before(volume).await? {
+            self.end_connection(&old, name).await?;
+        }
+        self.end_connection(volume, name).await
+    }
+
+    async fn end_connection(&self, volume: &str, name: &str) -> Result<()> {
+        let row = self.catalog.get::<Volume>(volume).await?;
+        let Some(vm) = row.and_then(|row| row.attachment) else { return Ok(()) };
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = transaction.get(&vm).await?.ok_or(CONTENDED)?;
+        let Some(index) = position(&attachment, volume, name) else {
+            // A copy of this call may have stopped half-way.
+            let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
+            return match is_unneeded && attachment.migration.is_none() {
+                true if is_settled(&attachment) => Ok(()),
+                true => self.disks.let_go(transaction, attachment).await.map(drop),
+                false => self.disks.label_connections(volume).await,
+            };
+        };
+        attachment.check_whole()?;
+        let ended = attachment.connections.remove(index);
+        if let Some(id) = &attachment.migration {
+            let mut migration: Migration = transaction.get(id).await?.ok_or(CONTENDED)?;
+            let rest = &attachment.connections;
+            if wish_without(&ended, rest, &migration) == Wish::Abort
+                && migration.state == MigrationState::Open
+                && is_open_on(rest, &migration.to)
+                && !self.is_source_writing(&migration).await?
+            {
+                migration.may_have_moved = true;
+                transaction.put(&migration);
+            }
+            self.stay_open(&migration, wish_without(&ended, rest, &migration)).await?;
+        }
+        let is_needed = attachment.connections.iter().any(|it| it.volume == volume);
+        if is_needed || attachment.migration.is_some() {
+            transaction.put(&attachment);
+            transaction.commit().await?;
+            return self.disks.label_connections(volume).await;
+        }
+        let disk = attachment.disks.iter_mut().find(|disk| disk.name == volume);
+        disk.expect("a connection's volume is one of the disks").stage = DiskStage::Leaving;
+        record_unsettled(&mut transaction, &attachment).await?;
+        self.disks.let_go(transaction, attachment).await.map(drop)
+    }
+
+    async fn is_source_writing(&self, migration: &Migration) -> Result<bool> {
+        let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
+        let look = || try_join_all(volumes.iter().map(|it| self.targets.describe(it)));
+        // A snapshot's marker is numbered like a write, and an agent sends it with no VM.
+        let has_written = |old: &State, new: &State| {
+            old.snapshots == new.snapshots && new.ownership.has_written_since(&old.ownership)
+        };
+        let (end, mut before) = (Instant::now() + SOURCE_WATCH, look().await?);
+        while Instant::now() < end {
+            sleep(SOURCE_WATCH_STEP).await;
+            let after = look().await?;
+            let mut pairs = before.iter().zip(&after);
+            if pairs.any(|(old, new)| has_written(&old.description.state, &new.description.state)) {
+                return Ok(true);
+            }
+            before = after;
+        }
+        Ok(false)
+    }
+
+    /// Records the connection in one commit with the attachment or migration that it calls for.
+    async fn record_connection(
+        &self,
+        mut transaction: Transaction,
+        mut attachment: Attachment,
+        new: Connection,
+        asked: &api::NewConnection,
+    ) -> Result<()> {
+        let row: Volume = known(transaction.get(&new.volume).await?, "volume", &new.volume)?;
+        if let Some(other) = row.attachment.filter(|other| *other != attachment.name) {
+            return Err(Failure::Attached { volume: row.name, attachment: other });
+        }
+        if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
+            return self.disks.settle(transaction, attachment).await.and(Err(CONTENDED));
+        }
+        if attachment.connections.is_empty() && !attachment.disks.is_empty() {
+            return Err(Failure::Exists("attachment", attachment.name));
+        }
+        let siblings = attachment.connections.iter().filter(|it| it.volume == new.volume).count();
+        if siblings == CONNECTIONS_PER_VOLUME_MAX {
+            return Err(Failure::TooManyConnections(new.volume));
+        }
+        let (is_disk, is_in_use) =
+            (siblings > 0, is_open_on(&attachment.connections, &attachment.host));
+        if let Some(id) = attachment.migration.clone() {
+            let migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
+            let open = self
+                .stay_open(&migration, if is_in_use { Wish::Look } else { Wish::Finish })
+                .await?;
+            // The source's exports are about to be fenced, if the VM has moved and is to come back.
+            if !is_disk || open.to != new.host {
+                return Err(Failure::Migrating(id));
+            }
+            // The kernel's client outlives QEMU, and may still have a write of the last attempt's guest.
+            let earlier = attachment.connections.iter().filter(|it| it.volume == new.volume);
+            if asked.device
+                && migration.is_hold_logged.0
+                && open.held
+                && is_open_on(earlier, &new.host)
+                && self.migration_holds.whereabouts(&migration).await != Some(Whereabouts::Left)
+            {
+                return self.stay_open(&migration, Wish::Abort).await.and(Err(CONTENDED));
+            }
+        } else if new.host != attachment.host {
+            if is_in_use && !is_disk {
+                return Err(Failure::Elsewhere(attachment.name, attachment.host));
+            }
+            let (vm, to) = (attachment.name.clone(), new.host.clone());
+            let id = format!("connection-{:016x}", rand::random::<u64>());
+            let migration =
+                api::NewMigration { id, attachment: vm, to, hold_writes: asked.hold_writes };
+            // A volume that is not one of the disks can join only when they have moved.
+            attachment.connections.extend(is_disk.then_some(new));
+            Caller::check_current()?;
+            self.migrations.record(&mut transaction, attachment, &migration).await?;
+            return if is_disk { Ok(()) } else { Err(CONTENDED) };
+        } else if !is_disk {
+            if attachment.disks.len() == DISKS_MAX {
+                return Err(Failure::BadDisks("an attachment"));
+            }
+            attachment.connections.push(new);
+            return self.disks.record_joining(&mut transaction, &mut attachment, &[row.name]).await;
+        }
+        Caller::check_current()?;
+        attachment.connections.push(new);
+        transaction.put(&attachment);
+        Ok(transaction.commit().await?)
+    }
+
+    /// Puts the wish to a migration, and returns it if it is still open. Otherwise it is brought to
+    /// its end, and the call starts again.
+    async fn stay_open(&self, migration: &Migration, wish: Wish) -> Result<api::Migration> {
+        if wish == Wish::Finish && migration.state == MigrationState::Open {
+            self.migration_holds.check_finish(migration).await?;
+        }
+        let id = &migration.id;
+        let migration = self.migrations.wish(id, wish).await?;
+        match migration.state {
+            MigrationState::Open => Ok(migration),
+            MigrationState::Switched => {
+                self.migrations.wish(id, Wish::Finish).await.and(Err(CONTENDED))
+            }
+            _ => Err(CONTENDED),
+        }
+    }
+
+    /// Completes the export that a recorded connection uses, and returns its generation and socket.
+    async fn ready_export(&self, vm: &str, wanted: &Connection) -> Result<(Generation, String)> {
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = transaction.get(vm).await?.ok_or(CONTENDED)?;
+        let index = position(&attachment, &wanted.volume, &wanted.name).ok_or(CONTENDED)?;
+        let closed = || Failure::Closed(wanted.name.clone());
+        match &attachment.connections[index] {
+            found if found.host != wanted.host => {
+                return Err(Failure::Exists("connection", found.name.clone()));
+            }
+            found if found.is_closed => return Err(closed()),
+            _ => {}
+        }
+        if let Some(id) = &attachment.migration {
+            let Migration { to, generation, .. } = self.catalog.known("migration", id).await?;
+            let is_destination = to == wanted.host;
+            let shown = self
+                .migrations
+                .wish(id, if is_destination { Wish::Begin } else { Wish::Look })
+                .await?;
+            match (is_destination, shown.state) {
+                (true, MigrationState::Aborted | MigrationState::Unknown) => return Err(closed()),
+                (true, _) => {
+                    let export = shown.exports.get(&wanted.volume).ok_or(CONTENDED)?;
+                    let socket = api::socket_of(export).expect("an export has a socket");
+                    return Ok((generation, socket.to_owned()));
+                }
+                (false, MigrationState::Open | MigrationState::Aborted) => {}
+                (false, _) => return Err(closed()),
+            }
+        } else if !is_settled(&attachment) {
+            attachment = self.disks.settle(transaction, attachment).await?;
+        }
+        let disk = attachment.disks.into_iter().find(|disk| disk.name == wanted.volume);
+        match disk.map(|disk| (disk.generation, disk.stage)) {
+            // A rebuild could not learn the path.
+            Some((_, DiskStage::Exported { socket })) if socket.is_empty() => {
+                Err(Failure::Silent(format!("host {}", wanted.host)))
+            }
+            Some((generation, DiskStage::Exported { socket })) => Ok((generation, socket)),
+            _ => Err(CONTENDED),
+        }
+    }
+}
+
+/// What the end of a connection asks of the migration that is under way.
+///
+/// While the source has other connections, the VM may still be running there. So only the last
+/// one's end takes its disks away.
+fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) -> Wish {
+    let siblings = || rest.iter().filter(|it| it.volume == ended.volume);
+    let is_at_source = |disk: &Disk| {
+        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), &migration.from)
+    };
+    let may_have_moved = migration.may_have_moved || !migration.disks.iter().all(is_at_source);
+    let is_given_up = match may_have_moved {
+        true => !is_open_on(rest, &migration.to),
+        false => !is_open_on(siblings(), &migration.to),
+    };
+    if is_open_on([ended], &migration.to) && is_given_up {
+        Wish::Abort
+    } else if !is_open_on(rest, &migration.from) {
+        Wish::Finish
+    } else if siblings().next().is_none() && !may_have_moved {
+        Wish::Abort
+    } else {
+        Wish::Look
+    }
+}
+
+fn is_open_on<'a>(connections: impl IntoIterator<Item = &'a Connection>, host: &str) -> bool {
+    connections.into_iter().any(|it| it.host == host && !it.is_closed)
+}
+
+fn position(attachment: &Attachment, volume: &str, name: &str) -> Option<usize> {
+    attachment.connections.iter().position(|it| it.volume == volume && it.name == name)
+}

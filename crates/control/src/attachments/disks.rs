@@ -1,0 +1,322 @@
+//! Disks that join and leave attachments. A call first marks them so in the catalog. Then `settle`
+//! commits an Offer and a Claim on each joining volume, and a Withdraw and a Release on each leaving
+//! one, and tells the host.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_api::{Change, Meant};
+use baton_proto::admin::Export;
+use baton_proto::{ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record};
+use futures_util::future::{join_all, try_join_all};
+
+use crate::attachments::exports::{Exports, generations, grant, volumes_of};
+use crate::catalog::rows::{
+    Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
+};
+use crate::catalog::{Catalog, Transaction};
+use crate::deletions::Deletions;
+use crate::failure::{CONTENDED, Failure, Result, known};
+use crate::hosts::Hosts;
+use crate::intent::{Caller, Intent};
+use crate::members::Targets;
+use crate::numbers::Numbers;
+use crate::part::part;
+
+part! {
+    pub struct Disks {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        numbers: Arc<Numbers>,
+        hosts: Arc<Hosts>,
+        deletions: Arc<Deletions>,
+        exports: Arc<Exports>,
+    }
+}
+
+impl Disks {
+    pub async fn finish(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        match transaction.get::<Attachment>(name).await? {
+            Some(attachment) if !is_settled(&attachment) => {
+                self.settle(transaction, attachment).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Settles it, if need be without the disks that are joining. A host that is down, frozen or cut
+    /// off from the nodes would never take those.
+    pub async fn settle_for_migration(&self, name: &str) -> Result<()> {
+        match self.finish(name).await {
+            Err(Failure::Silent(_) | Failure::Command(..)) => {}
+            settled => return settled,
+        }
+        let mut transaction = self.catalog.transaction();
+        let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
+            return Ok(());
+        };
+        let is_joining = |disk: &Disk| disk.stage == DiskStage::Joining;
+        let Attachment { disks, connections, .. } = &mut attachment;
+        if disks.iter().any(is_joining) && !disks.iter().all(is_joining) {
+            for disk in disks.iter_mut().filter(|disk| is_joining(disk)) {
+                disk.stage = DiskStage::Leaving;
+                connections.retain(|connection| connection.volume != disk.name);
+            }
+            record_unsettled(&mut transaction, &attachment).await?;
+        }
+        self.finish(name).await
+    }
+
+    pub async fn record_joining(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &mut Attachment,
+        names: &[String],
+    ) -> Result<()> {
+        attachment.check_whole()?;
+        let mut volumes = Vec::new();
+        for (volume, name) in transaction.get_each::<Volume>(names).await?.into_iter().zip(names) {
+            let volume = known(volume, "volume", name)?;
+            match volume.attachment {
+                // A copy of this call has got ahead of it.
+                Some(other) if other == attachment.name => return Err(CONTENDED),
+                Some(attachment) => {
+                    return Err(Failure::Attached { volume: volume.name, attachment });
+                }
+                None if volume.founders.is_some() => return Err(volume.unfounded()),
+                None => volumes.push(volume),
+            }
+        }
+        self.hosts.ready(&attachment.host).await?;
+        let floor = volumes.iter().map(|volume| volume.highest).fold(attachment.highest, Ord::max);
+        let generation = self.numbers.generation(floor).await?;
+        attachment.highest = generation;
+        for mut volume in volumes {
+            volume.attachment = Some(attachment.name.clone());
+            volume.revise(None);
+            transaction.put(&volume);
+            let Volume { name, id, owner_changes, .. } = volume;
+            let is_free = |slot: &u8| attachment.disks.iter().all(|disk| disk.slot != *slot);
+            let slot = (0..=u8::MAX).find(is_free).expect("there are more slots than disks");
+            attachment.disks.push(Disk {
+                name,
+                id,
+                slot,
+                generation,
+                stage: DiskStage::Joining,
+                owner_changes,
+            });
+        }
+        let grant = grant(&attachment.host, generation);
+        Caller::check_current()?;
+        transaction.put(&Exported { grant, attachment: attachment.name.clone() });
+        record_unsettled(transaction, attachment).await
+    }
+
+    /// Brings the volumes and the host in line with the attachment, and records that they are.
+    pub async fn settle(
+        &self,
+        transaction: Transaction,
+        attachment: Attachment,
+    ) -> Result<Attachment> {
+        let (attachment, joined) = self.let_go(transaction, attachment).await?;
+        joined.map(|()| attachment)
+    }
+
+    /// The same, but disks leave even if others can't join. The inner result is that of the joining.
+    pub async fn let_go(
+        &self,
+        mut transaction: Transaction,
+        mut attachment: Attachment,
+    ) -> Result<(Attachment, Result<()>)> {
+        let was_settled = is_settled(&attachment);
+        let (leaving, staying): (Vec<_>, _) =
+            attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
+        attachment.disks = staying;
+        self.hosts.finish_writes(&attachment.host, &leaving).await;
+        let joined = match attachment.is_partial {
+            true => Ok(()),
+            false => {
+                self.settle_staying(&mut transaction, &mut attachment, &generations(&leaving)).await
+            }
+        };
+        if leaving.is_empty() || matches!(joined, Err(Failure::Catalog(_))) {
+            joined.clone()?;
+        }
+        if was_settled {
+            return Ok((attachment, joined));
+        }
+        self.settle_leaving(&mut transaction, &attachment, leaving).await?;
+        match attachment.disks.is_empty() {
+            true => transaction.delete(&attachment),
+            false => transaction.put(&attachment),
+        }
+        match joined {
+            Ok(()) => transaction.delete(&Work::Attachment.on(&attachment.name)),
+            // The host may not have been told of the disks that have left.
+            Err(_) => transaction.put(&Work::Update.on(&attachment.name)),
+        }
+        transaction.commit().await?;
+        Ok((attachment, joined))
+    }
+
+    /// `shrinking` has the generations that are losing disks.
+    async fn settle_staying(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &mut Attachment,
+        shrinking: &BTreeSet<Generation>,
+    ) -> Result<()> {
+        let Attachment { name, host, disks, connections, .. } = attachment;
+        let is_connected = !connections.is_empty();
+        let volumes = volumes_of(transaction, disks).await?;
+        let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
+        let claim = |(position, &Disk { generation, slot, .. }): (u8, _)| {
+            let (host, attachment) = (host.clone(), name.clone());
+            let label =
+                GrantLabel { generation, host, attachment, position, slot, migration: None };
+            self.offer_and_claim(&volumes[usize::from(position)], label, is_connected)
+        };
+        let claims: Vec<_> = joining.map(claim).collect();
+        let outcomes = try_join_all(claims).await?;
+        if outcomes.iter().any(|it| matches!(it, Outcome::Fenced | Outcome::Forgotten)) {
+            return Err(Failure::Fenced(name.clone()));
+        }
+        let growing = generations(disks.iter().filter(|disk| disk.stage == DiskStage::Joining));
+        let is_needed = |generation| shrinking.is_empty() || growing.contains(&generation);
+        let mut exports = self.exports.for_owner(transaction, name, host, disks).await?;
+        exports.retain(|it| {
+            is_needed(it.grant.generation) || shrinking.contains(&it.grant.generation)
+        });
+        // All at once, since a call has time to wait for a frozen host only once.
+        let send =
+            async |export: Export| (export.grant.generation, self.hosts.export(export).await);
+        for (generation, socket) in
+            join_all(exports.into_iter().map(send).collect::<Vec<_>>()).await
+        {
+            if !is_needed(generation) {
+                // A disk leaves even a dead host: its Release fences it, and the sweep tells the host.
+                if socket.is_err() {
+                    transaction.put(&Work::Update.on(name));
+                }
+                continue;
+            }
+            let socket = socket?;
+            for disk in disks.iter_mut().filter(|disk| disk.generation == generation) {
+                if disk.stage == DiskStage::Joining {
+                    record_owner(transaction, disk, Some(host), &format!("attached to {name}"));
+                }
+                disk.stage = DiskStage::Exported { socket: socket.clone() };
+            }
+        }
+        Ok(())
+    }
+
+    async fn offer_and_claim(
+        &self,
+        volume: &Volume,
+        label: GrantLabel,
+        is_connected: bool,
+    ) -> Result<Outcome> {
+        let grant = label.grant();
+        match self.targets.commit(volume, Record::LabelledOffer(Box::new(label))).await? {
+            Outcome::Fenced => Ok(Outcome::Fenced),
+            _ => {
+                // A rebuild keeps a disk that is claimed, and it could not leave without this.
+                if is_connected {
+                    self.label_connections(&volume.name).await?;
+                }
+                self.targets.commit(volume, Record::Claim(grant)).await
+            }
+        }
+    }
+
+    async fn settle_leaving(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &Attachment,
+        disks: Vec<Disk>,
+    ) -> Result<()> {
+        let over = &generations(&disks) - &generations(&attachment.disks);
+        let over: Vec<_> =
+            over.into_iter().map(|generation| grant(&attachment.host, generation)).collect();
+        let names: Vec<_> = disks.iter().map(|disk| disk.name.clone()).collect();
+        let volumes = transaction.get_each::<Volume>(&names).await?;
+        let undeleted = |(disk, volume): (Disk, Option<Volume>)| {
+            Some((volume.filter(|v| v.id == disk.id)?, disk))
+        };
+        let leaving: Vec<_> = disks.into_iter().zip(volumes).filter_map(undeleted).collect();
+
+        let deletions = &self.deletions;
+        let releases: Vec<_> = leaving
+            .iter()
+            .map(|(volume, disk)| deletions.end_grant(volume, disk.generation))
+            .collect();
+        let unexports: Vec<_> = over.iter().map(|&grant| self.hosts.unexport(grant)).collect();
+        tokio::join!(try_join_all(releases), join_all(unexports)).0?;
+
+        for (mut volume, mut disk) in leaving {
+            record_owner(
+                transaction,
+                &mut disk,
+                None,
+                &format!("detached from {}", attachment.name),
+            );
+            volume.attachment = None;
+            volume.revise(None);
+            volume.highest = attachment.highest;
+            volume.owner_changes = disk.owner_changes;
+            transaction.put(&volume);
+        }
+        for grant in over {
+            transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
+        }
+        Ok(())
+    }
+
+    /// Copies a volume's connections to its log. They are read after the label that they replace, so
+    /// no later label has an earlier list.
+    pub async fn label_connections(&self, name: &str) -> Result<()> {
+        let volume: Volume = self.catalog.known("volume", name).await?;
+        let last = self.targets.describe(&volume).await?.description.state.labels.connections;
+        let Some(vm) = &volume.attachment else { return Ok(()) };
+        let all = self.catalog.get::<Attachment>(vm).await?.ok_or(CONTENDED)?.connections;
+        let labelled = |Connection { name, host, is_closed, .. }| baton_proto::Connection {
+            name,
+            host,
+            is_closed,
+        };
+        let connections = all.into_iter().filter(|it| it.volume == name).map(labelled).collect();
+        let label = Label::Connections(ConnectionsLabel { version: last.version + 1, connections });
+        self.targets.relabel(&volume, label).await
+    }
+}
+
+pub fn is_settled(attachment: &Attachment) -> bool {
+    attachment.disks.iter().all(|disk| matches!(disk.stage, DiskStage::Exported { .. }))
+}
+
+pub fn record_owner(
+    transaction: &mut Transaction,
+    disk: &mut Disk,
+    owner: Option<&str>,
+    reason: &str,
+) {
+    disk.owner_changes += 1;
+    let event = event(Change::Owner, owner, disk.generation.0, reason);
+    transaction.put(&Happening::new(disk.id, disk.owner_changes, event));
+}
+
+pub fn check_meant(intent: &Intent, attachment: &Attachment) -> Result<()> {
+    intent.check("attachment", &attachment.name, Meant::generation(attachment.generation().0))
+}
+
+pub async fn record_unsettled(
+    transaction: &mut Transaction,
+    attachment: &Attachment,
+) -> Result<()> {
+    transaction.put(attachment);
+    transaction.put(&Work::Attachment.on(&attachment.name));
+    Ok(transaction.commit().await?)
+}

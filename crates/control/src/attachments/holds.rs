@@ -1,0 +1,103 @@
+//! What a controller needs to know of a held migration. The hold itself is in the volumes' logs, and the
+//! two hosts' agents lift it without a controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::Problem;
+use baton_proto::admin::{Command, Done, Whereabouts};
+use baton_proto::{HostId, Party};
+use futures_util::future::{join_all, try_join_all};
+
+use crate::attachments::exports::{generations, volumes_of};
+use crate::attachments::migrations::Migrations;
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Attachment, Exported, Migration};
+use crate::failure::{Failure, Result};
+use crate::members::{Links, Targets};
+use crate::part::part;
+use crate::problems::{NAMED_MAX, warning};
+
+/// It leaves the call time to say what it waited for.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+part! {
+    pub struct MigrationHolds {
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        migrations: Arc<Migrations>,
+    }
+}
+
+impl MigrationHolds {
+    /// What the source's hypervisor says now of the guest, which may have any of the disks. `None` if the
+    /// source does not answer.
+    pub async fn whereabouts(&self, migration: &Migration) -> Option<Whereabouts> {
+        use Whereabouts::{Left, NoHypervisor, Stayed, Unknown};
+        let source = Party::Host(HostId::named(&migration.from));
+        let ask = async |generation| {
+            let answer = self.links.command_if_alive(source, Command::Whereabouts { generation });
+            match tokio::time::timeout(SOURCE_TIMEOUT, answer).await {
+                Ok(Some(Ok(Done::Whereabouts(whereabouts)))) => Ok(whereabouts),
+                _ => Err(()),
+            }
+        };
+        let asked: Vec<_> = generations(&migration.disks).into_iter().map(ask).collect();
+        let answers = try_join_all(asked).await.ok()?;
+        [Stayed, Left, Unknown, NoHypervisor].into_iter().find(|it| answers.contains(it))
+    }
+
+    /// Refuses to infer a finish that could hand the disks to a stale guest. Nova ends the source's
+    /// connections whenever the guest is inactive there, even if it went on there and then powered off.
+    /// Only on a host with no hypervisor to ask is their end taken at its word.
+    pub async fn check_finish(&self, migration: &Migration) -> Result<()> {
+        if !migration.is_hold_logged.0 {
+            return Ok(());
+        }
+        let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
+        let described = try_join_all(volumes.iter().map(|it| self.targets.describe(it))).await?;
+        let holds = described.iter().map(|it| it.description.state.ownership.hold());
+        let holds: Vec<_> =
+            holds.map(|it| it.filter(|it| it.offer == migration.generation)).collect();
+        let is_held = holds[0].is_some_and(|hold| !hold.is_yielded(volumes[0].id));
+        if !is_held || !holds.iter().flatten().any(|hold| hold.is_written) {
+            return Ok(());
+        }
+        let (id, from) = (migration.id.clone(), migration.from.clone());
+        match self.whereabouts(migration).await {
+            Some(Whereabouts::Left | Whereabouts::NoHypervisor) => Ok(()),
+            Some(Whereabouts::Stayed | Whereabouts::Unknown) => Err(Failure::GuestStayed(id, from)),
+            None => Err(Failure::SourceSilent(id, from)),
+        }
+    }
+
+    /// The holds that may be why requests wait on these hosts.
+    pub async fn problems(&self, stalled: &[HostId]) -> Result<Vec<Problem>> {
+        let (catalog, mut arrivals) = (&self.catalog, Vec::new());
+        for host in stalled.iter().take(NAMED_MAX) {
+            let exported = catalog.all::<Exported>(&format!("{host}/")).await?;
+            let mut names: Vec<_> = exported.iter().map(|it| it.attachment.as_str()).collect();
+            names.sort_unstable();
+            names.dedup();
+            let mut transaction = catalog.transaction();
+            let attachments = transaction.get_each::<Attachment>(&names).await?;
+            let ids: Vec<_> = attachments.into_iter().filter_map(|it| it?.migration).collect();
+            let migrations = transaction.get_each::<Migration>(&ids).await?.into_iter().flatten();
+            arrivals.extend(migrations.filter(|it| HostId::named(&it.to) == *host));
+        }
+        let shown = join_all(arrivals.into_iter().map(|it| self.migrations.glance_at(it))).await;
+        let problem = |baton_api::Migration { id, attachment, from, to, .. }| {
+            warning(
+                format!(
+                    "migration {id} holds the writes of {attachment} on {to}, until {from} lets go"
+                ),
+                format!(
+                    "If the guest has left {from} for good: `baton migration switch {id}`. If it has gone \
+                     on there: `baton migration abort {id}`, and destroy its copy on {to}."
+                ),
+            )
+        };
+        Ok(shown.into_iter().filter(|it| it.held).take(NAMED_MAX).map(problem).collect())
+    }
+}

@@ -1,0 +1,680 @@
+//! Migrations.
+//!
+//! ```text
+//!           Claim on the lead            finish
+//!   open ─────────────────────▶ switched ──────▶ finished
+//!     │  Withdraw on the lead
+//!     └───────────────────────▶ aborted
+//! ```
+//!
+//! If a switch races with an abort, the order in the lead volume's log decides which wins. So each
+//! call first gets that verdict from the lead volume, then repeats it on the other volumes, and
+//! only then records it in the catalog. A call that runs late does no harm: its records name
+//! generations that are over, and its commit to the catalog fails because the migration's row has
+//! changed.
+//!
+//! The reconciler gives up a beginning that takes too long. No log knows whether a caller has been told
+//! that the destination is ready, so that one race is decided in the catalog: the row gets either its
+//! socket or the mark that it is given up, and only after the mark is a withdrawal sent.
+//!
+//! By default the offers are [held](baton_proto::Hold). The source's agent may then abort too, by a
+//! withdrawal on the lead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
+use baton_proto::planted::Bug;
+use baton_proto::{
+    Generation, Grant, GrantLabel, HeldOffer, MigrationLabel, Outcome, Ownership, Record, Since,
+    Version,
+};
+use futures_util::future::{join_all, try_join_all};
+
+use crate::attachments::disks::{Disks, check_meant, is_settled, record_owner};
+use crate::attachments::exports::{Exports, generations, grant, uris, volumes_of};
+use crate::catalog::rows::{
+    Attachment, DiskStage, Ended, Exported, Migration, Unfinished, Volume, Work, now_ms,
+};
+use crate::catalog::{Catalog, Transaction};
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::hosts::Hosts;
+use crate::intent::Intent;
+use crate::members::{Registrar, Targets, Versions};
+use crate::numbers::Numbers;
+use crate::part::part;
+use crate::problems::LISTED_MAX;
+use crate::repeat::repeat;
+
+/// The reconciler aborts a migration whose destination is still not ready after this long.
+const BEGINNING_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wish {
+    /// Only to know how things stand.
+    Look,
+    Begin,
+    Switch,
+    Finish,
+    Abort,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Switched,
+    Aborted,
+}
+
+part! {
+    pub struct Migrations {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        registrar: Arc<Registrar>,
+        versions: Arc<Versions>,
+        numbers: Arc<Numbers>,
+        hosts: Arc<Hosts>,
+        exports: Arc<Exports>,
+        disks: Arc<Disks>,
+    }
+}
+
+impl Migrations {
+    pub async fn begin(&self, new: &api::NewMigration, intent: &Intent) -> Result<api::Migration> {
+        [&new.id, &new.attachment, &new.to].into_iter().try_for_each(|name| check_name(name))?;
+        let mut transaction = self.catalog.transaction();
+        let migration = match transaction.get::<Migration>(&new.id).await? {
+            Some(old) if old.attachment == new.attachment && old.to == new.to => {
+                let named = self.catalog.get::<Attachment>(&new.attachment).await?;
+                if named.is_some_and(|named| named.id != old.attachment_id)
+                    || new.hold_writes.is_some_and(|holds| holds != has_hold(&old))
+                {
+                    return Err(Failure::Exists("migration", old.id));
+                }
+                old
+            }
+            Some(old) => return Err(Failure::Exists("migration", old.id)),
+            None => {
+                let name = &new.attachment;
+                let attachment: Attachment =
+                    known(transaction.get(name).await?, "attachment", name)?;
+                // One that is migrating is refused for that.
+                if attachment.migration.is_none() {
+                    check_meant(intent, &attachment)?;
+                }
+                self.record(&mut transaction, attachment, new).await?
+            }
+        };
+        let is_given_up = migration.is_given_up();
+        match self.advance(transaction, migration, Wish::Begin).await? {
+            ended if is_given_up => unless_aborted(ended),
+            // A rebuild could not learn the path.
+            begun if begun.state == State::Open && begun.exports.is_empty() => {
+                Err(Failure::Silent(format!("host {}", begun.to)))
+            }
+            begun => Ok(begun),
+        }
+    }
+
+    pub async fn get(&self, id: &str) -> Result<api::Migration> {
+        self.wish(id, Wish::Look).await
+    }
+
+    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Migration>> {
+        crate::paging::shown(&self.catalog, paging, |migration: Migration| async move {
+            let look = repeat(|| self.get(&migration.id));
+            let (looked, glanced) = tokio::join!(look, self.glance_at(migration.clone()));
+            looked.unwrap_or(glanced)
+        })
+        .await
+    }
+
+    /// By its lead volume alone, so that one which can't be looked into does not hide a whole list.
+    pub async fn glance_at(&self, migration: Migration) -> api::Migration {
+        if migration.state != State::Open {
+            return shown(migration);
+        }
+        let ownership = async {
+            let lead = migration.disks.first()?;
+            let volume = self.catalog.get::<Volume>(&lead.name).await.ok()??;
+            let described = self.targets.describe(&volume).await.ok()?;
+            Some(described.description.state.ownership)
+        };
+        match ownership.await {
+            Some(it) if it.has_owned(migration.generation) => {
+                api::Migration { state: State::Switched, ..shown(migration) }
+            }
+            Some(it) => api::Migration { held: is_held(&migration, &it), ..shown(migration) },
+            None => api::Migration { unconfirmed: true, ..shown(migration) },
+        }
+    }
+
+    pub async fn switch(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
+        self.step(id, Wish::Switch, intent).await.and_then(unless_aborted)
+    }
+
+    pub async fn finish(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
+        self.step(id, Wish::Finish, intent).await.and_then(unless_aborted)
+    }
+
+    pub async fn abort(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
+        match self.step(id, Wish::Abort, intent).await? {
+            migration if migration.state == State::Aborted => Ok(migration),
+            migration if migration.state == State::Unknown => {
+                Err(Failure::Untellable(migration.id))
+            }
+            migration => Err(Failure::AlreadySwitched(migration.id)),
+        }
+    }
+
+    /// Completes a beginning, a switch or an abort that a controller or an agent left half-done.
+    pub async fn tend(&self, id: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let mut migration: Migration = known(transaction.get(id).await?, "migration", id)?;
+        let age = Duration::from_millis(now_ms().saturating_sub(migration.begun_ms));
+        let is_beginning = migration.state == State::Open && migration.socket.is_none();
+        if is_beginning && age > BEGINNING_MAX && !migration.is_given_up() {
+            migration.give_up();
+            transaction.put(&migration);
+            transaction.commit().await?;
+        }
+        self.advance(transaction, migration, Wish::Begin).await.map(drop)
+    }
+
+    pub async fn record(
+        &self,
+        transaction: &mut Transaction,
+        mut attachment: Attachment,
+        new: &api::NewMigration,
+    ) -> Result<Migration> {
+        let name = &new.attachment;
+        self.registrar.known_host(&new.to).await?;
+        if attachment.migration.as_ref() == Some(&new.id) {
+            return Err(CONTENDED);
+        }
+        self.check_not_migrating(&attachment).await?;
+        attachment.check_whole()?;
+        if !is_settled(&attachment) {
+            self.disks.settle_for_migration(name).await?;
+            return Err(CONTENDED);
+        }
+        if attachment.host == new.to {
+            // Unless a copy of this call has moved it there since the migration was looked for.
+            transaction.commit().await?;
+            return Err(Failure::SameHost(attachment.host));
+        }
+        self.hosts.ready(&new.to).await?;
+        let generation = self.numbers.generation(attachment.highest).await?;
+        let can_log_hold = self.versions.in_force() >= Version::LOGGED_HOLDS;
+        let holds = new.hold_writes.unwrap_or(can_log_hold);
+        let migration = Migration {
+            id: new.id.clone(),
+            attachment: name.clone(),
+            attachment_id: attachment.id,
+            from: attachment.host.clone(),
+            to: new.to.clone(),
+            generation,
+            socket: None,
+            disks: attachment.disks.clone(),
+            state: State::Open,
+            begun_ms: now_ms(),
+            may_have_moved: false,
+            holds_writes: holds && !can_log_hold,
+            is_hold_logged: Since(holds && can_log_hold),
+        };
+        (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
+        transaction.put(&attachment);
+        transaction.put(&migration);
+        transaction.put(&Exported { grant: grant(&new.to, generation), attachment: name.clone() });
+        transaction.put(&Work::Migration.on(&new.id));
+        transaction.commit().await?;
+        Ok(migration)
+    }
+
+    pub async fn wish(&self, id: &str, wish: Wish) -> Result<api::Migration> {
+        let mut transaction = self.catalog.transaction();
+        let migration = known(transaction.get(id).await?, "migration", id)?;
+        self.advance(transaction, migration, wish).await
+    }
+
+    async fn step(&self, id: &str, wish: Wish, intent: &Intent) -> Result<api::Migration> {
+        let mut transaction = self.catalog.transaction();
+        let migration: Migration = known(transaction.get(id).await?, "migration", id)?;
+        intent.check("migration", id, Meant::generation(migration.generation.0))?;
+        self.advance(transaction, migration, wish).await
+    }
+
+    async fn advance(
+        &self,
+        mut transaction: Transaction,
+        migration: Migration,
+        wish: Wish,
+    ) -> Result<api::Migration> {
+        match (migration.state, wish) {
+            (State::Open, _) | (State::Switched, Wish::Finish) => {}
+            _ => return Ok(shown(migration)),
+        }
+        let attachment = transaction.get::<Attachment>(&migration.attachment).await?;
+        let attachment = attachment.filter(|a| a.migration.as_ref() == Some(&migration.id));
+        let attachment = attachment.ok_or(CONTENDED)?;
+        if matches!(wish, Wish::Switch | Wish::Finish) {
+            attachment.check_whole()?;
+        }
+        let volumes = volumes_of(&mut transaction, &migration.disks).await?;
+        let is_held = has_hold(&migration);
+        let Self { targets, hosts, exports, .. } = self;
+        let mut handoff = Handoff {
+            targets,
+            hosts,
+            exports,
+            transaction,
+            migration,
+            attachment,
+            volumes,
+            is_held,
+        };
+        handoff.carry_out(wish).await?;
+        let held = handoff.is_held && handoff.migration.state == State::Open;
+        Ok(api::Migration { held, ..shown(handoff.migration) })
+    }
+
+    /// An abort that stopped half-way is completed here, and so holds nothing up.
+    pub async fn check_not_migrating(&self, attachment: &Attachment) -> Result<()> {
+        let Some(id) = &attachment.migration else { return Ok(()) };
+        match self.get(id).await?.state {
+            api::MigrationState::Open | api::MigrationState::Switched => {
+                Err(Failure::Migrating(id.clone()))
+            }
+            _ => Err(CONTENDED),
+        }
+    }
+
+    /// The first few, and how many more there are.
+    pub async fn under_way(&self) -> Result<(Vec<api::Migration>, u64)> {
+        let prefix = crate::catalog::Row::key(&Work::Migration.on(""));
+        let open = self.catalog.all::<Unfinished>(&prefix).await?;
+        let (open, more) = open.split_at(open.len().min(LISTED_MAX));
+        let rows: Vec<_> =
+            open.iter().map(|work| self.catalog.get::<Migration>(&work.name)).collect();
+        let rows = try_join_all(rows).await?.into_iter().flatten();
+        Ok((rows.map(shown).collect(), more.len() as u64))
+    }
+}
+
+/// Takes a volume that is being deleted out of its VM's migration, which can then end without it.
+/// Returns the grants that have no disk left.
+pub async fn drop_disk(
+    transaction: &mut Transaction,
+    mut attachment: Attachment,
+    volume: &Volume,
+) -> Result<Vec<Grant>> {
+    let id = attachment.migration.clone().expect("it is migrating");
+    let mut migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
+    let exported = |grant| Exported { grant, attachment: attachment.name.clone() };
+    let before = generations(&migration.disks);
+    migration.disks.retain(|disk| disk.id != volume.id);
+    let unused = &before - &generations(&migration.disks);
+    let mut ended = Vec::from_iter(unused.into_iter().map(|it| grant(&migration.from, it)));
+    ended.extend(migration.disks.is_empty().then(|| grant(&migration.to, migration.generation)));
+    ended.iter().for_each(|&grant| transaction.delete(&exported(grant)));
+    if migration.disks.is_empty() {
+        transaction.delete(&attachment);
+        // Nobody can say any more how it ended.
+        transaction.delete(&migration);
+        transaction.delete(&Work::Migration.on(&id));
+        return Ok(ended);
+    }
+    attachment.disks.retain(|disk| disk.id != volume.id);
+    attachment.connections.retain(|connection| connection.volume != volume.name);
+    transaction.put(&attachment);
+    transaction.put(&migration);
+    Ok(ended)
+}
+
+/// A migration that is under way, with all that it moves.
+struct Handoff<'a> {
+    targets: &'a Targets,
+    hosts: &'a Hosts,
+    exports: &'a Exports,
+    transaction: Transaction,
+    migration: Migration,
+    attachment: Attachment,
+    /// The first is the lead.
+    volumes: Vec<Volume>,
+    /// It has a hold, which the lead has not been seen to have lifted.
+    is_held: bool,
+}
+
+impl Handoff<'_> {
+    async fn carry_out(&mut self, wish: Wish) -> Result<()> {
+        let before = self.migration.state;
+        if self.migration.state == State::Open {
+            match self.verdict(wish).await? {
+                Some(Verdict::Switched) => self.complete_switch().await?,
+                Some(Verdict::Aborted) => self.complete_abort().await?,
+                None => {}
+            }
+        }
+        if self.migration.state == State::Switched && wish == Wish::Finish {
+            self.detach_source().await?;
+        }
+        if self.migration.state != before {
+            self.transaction.put(&self.migration);
+            self.transaction.commit().await?;
+        }
+        let Migration { state, holds_writes, attachment, .. } = &self.migration;
+        if *holds_writes
+            && before == State::Open
+            && matches!(state, State::Switched | State::Finished)
+        {
+            // A guest waits for this. If it fails, the reconciler repeats it.
+            drop(self.exports.update(attachment).await);
+        }
+        Ok(())
+    }
+
+    /// What the lead volume has decided, once the wish has been put to it.
+    async fn verdict(&mut self, mut wish: Wish) -> Result<Option<Verdict>> {
+        if self.migration.is_given_up() && wish != Wish::Look {
+            wish = Wish::Abort;
+        }
+        if self.migration.socket.is_none() && !matches!(wish, Wish::Look | Wish::Abort) {
+            match self.ready_destination().await {
+                Ok(()) if wish == Wish::Begin => return Ok(None),
+                Ok(()) => {}
+                Err(Failure::Fenced(_)) => return self.withdraw_lead().await.map(Some),
+                Err(failure) => return Err(failure),
+            }
+        }
+        match wish {
+            Wish::Look | Wish::Begin => self.look_at_lead().await,
+            Wish::Switch | Wish::Finish => self.claim_lead().await.map(Some),
+            Wish::Abort => {
+                if self.migration.socket.is_none() {
+                    // The log remembers the migration by its offer, which may not have been made.
+                    self.targets.commit(&self.volumes[0], self.offer(0)).await?;
+                }
+                self.withdraw_lead().await.map(Some)
+            }
+        }
+    }
+
+    /// Its socket is recorded at once: the destination may die after the switch, and the migration
+    /// must still end.
+    async fn ready_destination(&mut self) -> Result<()> {
+        self.attachment.check_whole()?;
+        let name = &self.attachment.name;
+        let offers = self.volumes.iter().enumerate();
+        let offers = offers.map(|(index, it)| self.targets.commit(it, self.offer(index)));
+        if try_join_all(offers.collect::<Vec<_>>()).await?.contains(&Outcome::Fenced) {
+            return Err(Failure::Fenced(name.clone()));
+        }
+        let export = self.exports.for_destination(&self.migration, &self.volumes);
+        self.migration.socket = Some(self.hosts.export(export).await?);
+        self.transaction.put(&self.migration);
+        Ok(self.transaction.commit().await?)
+    }
+
+    async fn look_at_lead(&mut self) -> Result<Option<Verdict>> {
+        let described = self.targets.describe(&self.volumes[0]).await?;
+        let (ownership, generation) =
+            (described.description.state.ownership, self.migration.generation);
+        self.is_held = is_held(&self.migration, &ownership);
+        let is_offered = ownership.offered.as_ref().is_some_and(|h| h.grant == self.destination());
+        Ok(if ownership.has_owned(generation) {
+            Some(Verdict::Switched)
+        } else if is_offered || ownership.highest < generation {
+            None
+        } else {
+            Some(Verdict::Aborted)
+        })
+    }
+
+    async fn claim_lead(&self) -> Result<Verdict> {
+        let claim = if self.migration.is_hold_logged.0 { Record::Switch } else { Record::Claim };
+        match self.targets.commit(&self.volumes[0], claim(self.destination())).await? {
+            Outcome::Held => Err(CONTENDED),
+            // It was withdrawn, or a salvage has lost its offer, a copy of which may yet arrive.
+            Outcome::Fenced | Outcome::Forgotten => self.withdraw_lead().await,
+            _ => Ok(Verdict::Switched),
+        }
+    }
+
+    async fn withdraw_lead(&self) -> Result<Verdict> {
+        let withdraw = Record::Withdraw(self.migration.generation);
+        match self.targets.commit(&self.volumes[0], withdraw).await? {
+            Outcome::TooLate => Ok(Verdict::Switched),
+            _ => Ok(Verdict::Aborted),
+        }
+    }
+
+    async fn complete_switch(&mut self) -> Result<()> {
+        let claim = Record::Claim(self.destination());
+        self.targets.commit_on_each(&self.volumes[1..], claim).await?;
+        if self.migration.socket.is_none() {
+            self.ready_destination().await?;
+        }
+        let Migration { id, to, generation, socket, state, .. } = &mut self.migration;
+        let socket = socket.clone().expect("the destination is ready");
+        *state = State::Switched;
+        self.attachment.host.clone_from(to);
+        for disk in &mut self.attachment.disks {
+            disk.generation = *generation;
+            disk.stage = DiskStage::Exported { socket: socket.clone() };
+            record_owner(&mut self.transaction, disk, Some(to), &format!("migration {id}"));
+        }
+        self.transaction.put(&self.attachment);
+        // An agent whose VM has not written would otherwise claim again, and wait for every disk.
+        self.transaction.put(&Work::Update.on(&self.attachment.name));
+        Ok(())
+    }
+
+    async fn complete_abort(&mut self) -> Result<()> {
+        let (targets, others) = (&self.targets, &self.volumes[1..]);
+        if Bug::AbortSwitchesOneDisk.is_planted()
+            && let Some(last) = others.last()
+        {
+            targets.commit(last, Record::Claim(self.destination())).await?;
+        }
+        let generation = self.migration.generation;
+        // A salvage forgets all owners, so the lead's verdict is then no more than silence.
+        let lead_has_forgotten = self.volumes[0].salvages > 0
+            && !self.has_had(&self.volumes[0], self.migration.disks[0].generation).await?;
+        if lead_has_forgotten {
+            let asked: Vec<_> = others.iter().map(|it| self.has_had(it, generation)).collect();
+            if try_join_all(asked).await?.contains(&true) {
+                return self.complete_switch().await;
+            }
+        }
+        let withdrawals = targets.commit_on_each(others, Record::Withdraw(generation));
+        let unexport = self.hosts.unexport(self.destination());
+        let mut end = State::Aborted;
+        let outcomes = if lead_has_forgotten {
+            let outcomes = withdrawals.await?;
+            if outcomes.contains(&Outcome::TooLate) {
+                return self.complete_switch().await;
+            }
+            let sources = others.iter().zip(&self.migration.disks[1..]);
+            let asked = sources.map(|(volume, disk)| self.has_had(volume, disk.generation));
+            if !try_join_all(asked.collect::<Vec<_>>()).await?.contains(&true) {
+                end = State::Unknown;
+            }
+            unexport.await;
+            outcomes
+        } else {
+            tokio::join!(withdrawals, unexport).0?
+        };
+        // Only a hostile destination claims another disk without the lead. The source has then lost
+        // that disk, and the destination must not keep it.
+        for (volume, _) in others.iter().zip(outcomes).filter(|(_, it)| *it == Outcome::TooLate) {
+            targets.commit(volume, Record::Release(generation)).await?;
+            let Migration { id, to, .. } = &self.migration;
+            let reason = format!("host {to} took it in migration {id}, which was aborted");
+            tracing::error!(
+                volume = volume.name,
+                "{reason}: revoke that host, and attach it again"
+            );
+            for disk in self.attachment.disks.iter_mut().filter(|disk| disk.id == volume.id) {
+                record_owner(&mut self.transaction, disk, None, &reason);
+            }
+        }
+        self.record_end(end, &[self.destination()]);
+        Ok(())
+    }
+
+    async fn has_had(&self, volume: &Volume, owner: Generation) -> Result<bool> {
+        let described = self.targets.describe(volume).await?;
+        Ok(described.description.state.ownership.has_owned(owner))
+    }
+
+    async fn detach_source(&mut self) -> Result<()> {
+        let Migration { from, disks, .. } = &self.migration;
+        let grants: Vec<_> = generations(disks).into_iter().map(|old| grant(from, old)).collect();
+        let releases = disks.iter().map(|disk| Record::Release(disk.generation)).zip(&self.volumes);
+        let releases: Vec<_> =
+            releases.map(|(release, volume)| self.targets.commit(volume, release)).collect();
+        let unexports: Vec<_> = grants.iter().map(|&grant| self.hosts.unexport(grant)).collect();
+        tokio::join!(try_join_all(releases), join_all(unexports)).0?;
+        self.record_end(State::Finished, &grants);
+        Ok(())
+    }
+
+    fn record_end(&mut self, state: State, over: &[Grant]) {
+        self.migration.state = state;
+        self.attachment.migration = None;
+        for connection in &mut self.attachment.connections {
+            connection.is_closed |= connection.host != self.attachment.host;
+        }
+        // A disk whose last connection has ended meanwhile can leave now.
+        let Attachment { name, disks, connections, .. } = &mut self.attachment;
+        for disk in disks.iter_mut().filter(|_| !connections.is_empty()) {
+            if connections.iter().all(|it| it.volume != disk.name) {
+                disk.stage = DiskStage::Leaving;
+                self.transaction.put(&Work::Attachment.on(name));
+            }
+        }
+        self.transaction.put(&self.attachment);
+        for &grant in over {
+            self.transaction.delete(&Exported { grant, attachment: self.attachment.name.clone() });
+        }
+        self.transaction.delete(&Work::Migration.on(&self.migration.id));
+        self.transaction.put(&Ended { at_ms: now_ms(), migration: self.migration.id.clone() });
+    }
+
+    fn offer(&self, index: usize) -> Record {
+        let Migration { id, attachment, from, to, generation, disks, .. } = &self.migration;
+        let (source, is_held) = (disks[index].generation, self.migration.is_hold_logged);
+        let label = GrantLabel {
+            generation: *generation,
+            host: to.clone(),
+            attachment: attachment.clone(),
+            position: index as u8,
+            slot: disks[index].slot,
+            migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source, is_held }),
+        };
+        if !is_held.0 {
+            return Record::LabelledOffer(Box::new(label));
+        }
+        Record::HeldOffer(Box::new(HeldOffer {
+            grant: self.destination(),
+            is_lead: index == 0,
+            disks: disks.iter().map(|disk| (disk.id, disk.generation)).collect(),
+            label: Some(label),
+        }))
+    }
+
+    fn destination(&self) -> Grant {
+        grant(&self.migration.to, self.migration.generation)
+    }
+}
+
+fn unless_aborted(migration: api::Migration) -> Result<api::Migration> {
+    match migration.state {
+        State::Aborted => Err(Failure::Aborted(migration.id)),
+        State::Unknown => Err(Failure::Untellable(migration.id)),
+        _ => Ok(migration),
+    }
+}
+
+fn has_hold(migration: &Migration) -> bool {
+    migration.is_hold_logged.0 || migration.holds_writes
+}
+
+/// Of a migration that has not switched.
+fn is_held(migration: &Migration, lead: &Ownership) -> bool {
+    migration.holds_writes || lead.is_held(grant(&migration.to, migration.generation))
+}
+
+fn shown(migration: Migration) -> api::Migration {
+    let hold_writes = has_hold(&migration);
+    let exports = uris(&migration.disks, |_| migration.socket.as_ref());
+    let Migration { id, attachment, from, to, generation, state, .. } = migration;
+    api::Migration {
+        id,
+        attachment,
+        from,
+        to,
+        generation: generation.0,
+        state,
+        hold_writes,
+        held: false,
+        exports,
+        unconfirmed: false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::HostId;
+
+    use super::*;
+    use crate::intent::Caller;
+    use crate::rig::Rig;
+
+    async fn begin(rig: &Rig) -> Result<api::Migration> {
+        let (id, attachment, to) = ("m".into(), "vm".into(), "h2".into());
+        let new = api::NewMigration { id, attachment, to, hold_writes: None };
+        rig.calls.migrations.begin(&new, &Intent::new(Meant::default(), Caller::new(|| true))).await
+    }
+
+    /// Its destination has failed for too long, and has just recovered.
+    async fn overdue_beginning() -> Rig {
+        let rig = Rig::new().await;
+        rig.add_volume("disk").await;
+        let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
+        rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        rig.members.lock().refusing_hosts.insert(HostId::named("h2"));
+        begin(&rig).await.unwrap_err();
+        rig.members.lock().refusing_hosts.clear();
+        let mut transaction = rig.catalog.transaction();
+        let mut migration: Migration = transaction.get("m").await.unwrap().unwrap();
+        migration.begun_ms -= 2 * BEGINNING_MAX.as_millis() as u64;
+        transaction.put(&migration);
+        transaction.commit().await.unwrap();
+        rig
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn no_repeat_begins_a_migration_that_the_reconciler_is_giving_up() {
+        let rig = overdue_beginning().await;
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Withdraw(_)));
+        tokio::select! {
+            ended = rig.calls.migrations.tend("m") => panic!("{ended:?}"),
+            () = rig.until_a_record_is_delayed() => {}
+        }
+        let repeated = begin(&rig).await;
+        rig.members.lock().deliver_delayed();
+        assert_eq!(rig.calls.migrations.get("m").await.unwrap().state, State::Aborted);
+        for answer in [repeated, begin(&rig).await] {
+            assert!(matches!(answer, Err(Failure::Aborted(_))), "{answer:?}");
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_migration_that_has_begun_is_not_given_up_however_long_that_took() {
+        let rig = overdue_beginning().await;
+        let begun = begin(&rig).await.unwrap();
+        rig.calls.migrations.tend("m").await.unwrap();
+        assert_eq!((begun.state, begun.exports.len()), (State::Open, 1));
+        assert_eq!(rig.calls.migrations.get("m").await.unwrap(), begun);
+    }
+}

@@ -1,0 +1,211 @@
+//! A VM's volumes on a host: attaching, showing and detaching them.
+
+pub mod connections;
+pub mod disks;
+pub mod exports;
+pub mod holds;
+pub mod migrations;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_api::{self as api, Page, Paging};
+use baton_proto::Generation;
+
+use self::disks::{Disks, check_meant, record_unsettled};
+use self::exports::uris;
+use self::migrations::Migrations;
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Attachment, DISKS_MAX, DiskStage};
+use crate::copies::Copies;
+use crate::deletions::Deletions;
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::hosts::Hosts;
+use crate::intent::Intent;
+use crate::part::part;
+use crate::repeat::repeat;
+
+part! {
+    pub struct Attachments {
+        catalog: Catalog,
+        hosts: Arc<Hosts>,
+        deletions: Arc<Deletions>,
+        copies: Arc<Copies>,
+        disks: Arc<Disks>,
+        migrations: Arc<Migrations>,
+    }
+}
+
+impl Attachments {
+    pub async fn attach(&self, new: &api::NewAttachment) -> Result<api::Attachment> {
+        [&new.name, &new.host]
+            .into_iter()
+            .chain(&new.volumes)
+            .try_for_each(|name| check_name(name))?;
+        let distinct: BTreeSet<_> = new.volumes.iter().collect();
+        if distinct.len() != new.volumes.len() || !(1..=DISKS_MAX).contains(&distinct.len()) {
+            return Err(Failure::BadDisks("an attachment"));
+        }
+        let mut transaction = self.catalog.transaction();
+        let attachment = match transaction.get::<Attachment>(&new.name).await? {
+            None => {
+                let mut attachment = Attachment::new(&new.name, &new.host);
+                self.disks.record_joining(&mut transaction, &mut attachment, &new.volumes).await?;
+                attachment
+            }
+            Some(old) if old.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) => {
+                self.disks.settle(transaction, old).await?;
+                return Err(CONTENDED);
+            }
+            Some(old) if old.migration.is_some() => {
+                let shown = self.get(&new.name).await?;
+                let is_same = shown.host == new.host && shown.volumes == new.volumes;
+                return match is_same {
+                    // A rebuild could not learn the path.
+                    true if shown.exports.len() < shown.volumes.len() => {
+                        Err(Failure::Silent(format!("host {}", shown.host)))
+                    }
+                    true => Ok(shown),
+                    false => Err(Failure::Exists("attachment", shown.name)),
+                };
+            }
+            Some(old)
+                if old.host == new.host && old.disks.iter().map(|d| &d.name).eq(&new.volumes) =>
+            {
+                old
+            }
+            Some(old) => return Err(Failure::Exists("attachment", old.name)),
+        };
+        self.disks.settle(transaction, attachment).await.map(shown)
+    }
+
+    pub async fn detach(&self, name: &str, intent: &Intent) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
+            return self.deletions.check_absence_is_sure().await;
+        };
+        self.migrations.check_not_migrating(&attachment).await?;
+        check_meant(intent, &attachment)?;
+        attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
+        attachment.connections.clear();
+        record_unsettled(&mut transaction, &attachment).await?;
+        self.disks.settle(transaction, attachment).await.map(drop)
+    }
+
+    pub async fn add_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        check_not_connected(&attachment)?;
+        self.migrations.check_not_migrating(&attachment).await?;
+        if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
+            self.disks.settle(transaction, attachment).await?;
+            return Err(CONTENDED);
+        }
+        if attachment.disks.iter().all(|disk| disk.name != volume) {
+            if attachment.disks.len() == DISKS_MAX {
+                return Err(Failure::BadDisks("an attachment"));
+            }
+            self.disks
+                .record_joining(&mut transaction, &mut attachment, &[volume.to_owned()])
+                .await?;
+        }
+        self.disks.settle(transaction, attachment).await.map(shown)
+    }
+
+    pub async fn remove_disk(
+        &self,
+        name: &str,
+        volume: &str,
+        intent: &Intent,
+    ) -> Result<api::Attachment> {
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        check_not_connected(&attachment)?;
+        self.migrations.check_not_migrating(&attachment).await?;
+        // A disk from before a salvage has another name than its caller knows.
+        let has = |name: &&str| attachment.disks.iter().any(|disk| disk.name == *name);
+        let earlier = self.copies.attached_before(volume).await?;
+        let names = [volume].into_iter().chain(earlier.iter().map(String::as_str));
+        let volume = Vec::from_iter(names).into_iter().find(has).unwrap_or(volume);
+        if has(&volume) {
+            check_meant(intent, &attachment)?;
+        }
+        // So that this call never leaves an attachment with no disks.
+        if attachment.disks[0].name == volume {
+            return Err(Failure::LeadDisk(volume.to_owned()));
+        }
+        attachment.check_whole()?;
+        if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
+            self.hosts.ready(&attachment.host).await?;
+            disk.stage = DiskStage::Leaving;
+            record_unsettled(&mut transaction, &attachment).await?;
+        }
+        self.disks.let_go(transaction, attachment).await.map(|(attachment, _)| shown(attachment))
+    }
+
+    pub async fn get(&self, name: &str) -> Result<api::Attachment> {
+        let attachment: Attachment = self.catalog.known("attachment", name).await?;
+        let Some(migration) = &attachment.migration else { return Ok(shown(attachment)) };
+        // The destination's first write may have switched it, and told nobody.
+        self.migrations.get(migration).await?;
+        self.catalog.known("attachment", name).await.map(shown)
+    }
+
+    /// One whose migration can't be looked into just now goes by its lead volume, or says that it can't.
+    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Attachment>> {
+        crate::paging::shown(&self.catalog, paging, |attachment: Attachment| async move {
+            let glance = async {
+                let id = attachment.migration.as_ref()?;
+                Some(self.migrations.glance_at(self.catalog.get(id).await.ok()??).await)
+            };
+            let (looked, glanced) = tokio::join!(repeat(|| self.get(&attachment.name)), glance);
+            looked.unwrap_or_else(|_| match (shown(attachment), glanced) {
+                (
+                    shown,
+                    Some(api::Migration {
+                        state: api::MigrationState::Switched,
+                        to,
+                        generation,
+                        exports,
+                        ..
+                    }),
+                ) => api::Attachment { host: to, generation, exports, ..shown },
+                (shown, glanced) => {
+                    let unconfirmed =
+                        glanced.map_or(shown.migration.is_some(), |it| it.unconfirmed);
+                    api::Attachment { unconfirmed, ..shown }
+                }
+            })
+        })
+        .await
+    }
+}
+
+fn check_not_connected(attachment: &Attachment) -> Result<()> {
+    match attachment.connections.is_empty() {
+        true => Ok(()),
+        false => Err(Failure::Connected(attachment.name.clone())),
+    }
+}
+
+fn shown(attachment: Attachment) -> api::Attachment {
+    let exports = uris(&attachment.disks, |disk| match &disk.stage {
+        DiskStage::Exported { socket } => Some(socket),
+        _ => None,
+    });
+    let Generation(generation) = attachment.generation();
+    let Attachment { name, host, disks, migration, connections, .. } = attachment;
+    let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
+    let volumes = disks.into_iter().map(|disk| disk.name).collect();
+    api::Attachment {
+        name,
+        generation,
+        host,
+        volumes,
+        slots,
+        exports,
+        migration,
+        connections,
+        unconfirmed: false,
+    }
+}

@@ -1,0 +1,125 @@
+//! Hosts: showing them, and the commands that they take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::{self as api, Page, Paging};
+use baton_proto::admin::{Command, CommandError, Done, Export};
+use baton_proto::{Grant, HostId, Identity, Party, Role, Version};
+use futures_util::future::join_all;
+
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Disk, Host};
+use crate::failure::{CONTENDED, Failure, Result};
+use crate::members::{Fleet, Links, Registrar, Roster, Versions};
+use crate::part::part;
+
+const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A host answers once its volumes have, which may have to wait for a failover.
+const HOST_TIMEOUT: Duration = Duration::from_secs(3);
+
+part! {
+    pub struct Hosts {
+        catalog: Catalog,
+        links: Arc<Links>,
+        fleet: Arc<Fleet>,
+        registrar: Arc<Registrar>,
+        versions: Arc<Versions>,
+    }
+}
+
+impl Hosts {
+    pub async fn get(&self, name: &str) -> Result<api::Host> {
+        Ok(self.show(self.catalog.known("host", name).await?))
+    }
+
+    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Host>> {
+        crate::paging::shown(&self.catalog, paging, |host| async { self.show(host) }).await
+    }
+
+    fn show(&self, host: Host) -> api::Host {
+        api::Host { up: self.links.is_up(Party::Host(host.id())), name: host.name }
+    }
+
+    /// How many hosts there are, and which of them are not connected. Revoked ones don't count.
+    pub fn count_and_absentees(&self, roster: &Roster) -> (usize, Vec<String>) {
+        let mut hosts = Vec::from_iter(&roster.hosts);
+        hosts.retain(|(_, name)| !roster.revoked.contains(&Identity::new(Role::Host, *name)));
+        let absent = hosts.iter().filter(|(host, _)| !self.links.is_up(Party::Host(**host)));
+        let mut absent: Vec<_> = absent.map(|(_, name)| (*name).clone()).collect();
+        absent.sort();
+        (hosts.len(), absent)
+    }
+
+    /// The id of a host that can be given an export now.
+    pub async fn ready(&self, name: &str) -> Result<HostId> {
+        let host = self.registrar.known_host(name).await?;
+        self.check_up(host).map(|()| host)
+    }
+
+    /// Returns the path of the export's socket.
+    pub async fn export(&self, export: Export) -> Result<String> {
+        let (host, attachment) = (export.grant.host, export.attachment.clone());
+        let name = || self.host_name(host);
+        let answer = self.links.command(Party::Host(host), Command::Export(Box::new(export)));
+        match tokio::time::timeout(HOST_TIMEOUT, answer).await.ok().flatten() {
+            Some(Ok(Done::Exported { socket })) => Ok(socket),
+            Some(Err(CommandError::Fenced)) => Err(Failure::Fenced(attachment)),
+            Some(Err(error)) => Err(Failure::Command(name(), error)),
+            _ => Err(Failure::Silent(name())),
+        }
+    }
+
+    /// Returns the path of an exported volume's block device.
+    pub async fn device(&self, grant: Grant, volume: &str) -> Result<String> {
+        let name = || self.host_name(grant.host);
+        let command = Command::Device { generation: grant.generation, volume: volume.to_owned() };
+        let answer = self.links.command(Party::Host(grant.host), command);
+        match tokio::time::timeout(HOST_TIMEOUT, answer).await.ok().flatten() {
+            Some(Ok(Done::Device { path })) => Ok(path),
+            Some(Err(CommandError::Unsupported)) => Err(Failure::NoDevices(name())),
+            Some(Err(error)) => Err(Failure::Command(name(), error)),
+            _ => Err(Failure::Silent(name())),
+        }
+    }
+
+    /// A client may disconnect without waiting for its writes, and a fence would cut those short. This
+    /// waits only briefly, and for a live host: a detach must work whatever state that is in.
+    pub async fn finish_writes(&self, host: &str, disks: &[Disk]) {
+        if self.versions.in_force() < Version::ORDERLY_DETACH {
+            return;
+        }
+        let ask = |&Disk { id: volume, generation, .. }| {
+            let command = Command::FinishWrites { volume, generation };
+            self.links.command_if_alive(Party::Host(HostId::named(host)), command)
+        };
+        let answers = join_all(disks.iter().map(ask).collect::<Vec<_>>());
+        drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answers).await);
+    }
+
+    /// Waits for a live host only. Any other is reconciled when it is back.
+    pub async fn unexport(&self, grant: Grant) {
+        let command = Command::Unexport { generation: grant.generation };
+        let answer = self.links.command_if_alive(Party::Host(grant.host), command);
+        drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answer).await);
+    }
+
+    pub fn check_up(&self, host: HostId) -> Result<()> {
+        let is_up = self.links.is_up(Party::Host(host));
+        if is_up { Ok(()) } else { Err(Failure::Silent(self.host_name(host))) }
+    }
+
+    pub async fn command(&self, host: HostId, command: Command) -> Result<Done> {
+        let answer = self.links.command(Party::Host(host), command);
+        match tokio::time::timeout(HOST_TIMEOUT, answer).await.ok().flatten() {
+            Some(Ok(done)) => Ok(done),
+            Some(Err(CommandError::Fenced)) => Err(CONTENDED),
+            Some(Err(error)) => Err(Failure::Command(self.host_name(host), error)),
+            None => Err(Failure::Silent(self.host_name(host))),
+        }
+    }
+
+    pub fn host_name(&self, host: HostId) -> String {
+        format!("host {}", self.fleet.roster().host_name(host))
+    }
+}

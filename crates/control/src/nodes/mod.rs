@@ -1,0 +1,8 @@
+//! The calls about nodes.
+
+pub mod catch_up;
+pub mod doubts;
+pub mod drives;
+pub mod modes;
+pub mod stakes;
+pub mod views;

@@ -1,0 +1,173 @@
+//! Draining and removing nodes: what an operator may ask for. The leader does the moving.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_api::{self as api, NodeMode};
+use baton_proto::limits::REPLICAS;
+use baton_proto::peer::Space;
+use baton_proto::{Condition, Member, ShardId, is_quorum};
+use futures_util::future::try_join_all;
+
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Node, RosterVersion, Volume};
+use crate::failure::{Failure, Result, known};
+use crate::keys::enrolments;
+use crate::members::{Fleet, Registrar, Roster, Targets};
+use crate::nodes::drives::Drives;
+use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
+use crate::nodes::views::NodeViews;
+use crate::part::part;
+use crate::problems::STUCK_FLUSH_US;
+
+/// A volume that is just being created, deleted or handed over has no current follower for a
+/// moment, which is no reason to refuse a drain.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+part! {
+    pub struct NodeModes {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        registrar: Arc<Registrar>,
+        stakes: Arc<Stakes>,
+        drives: Arc<Drives>,
+        node_views: Arc<NodeViews>,
+    }
+}
+
+impl NodeModes {
+    /// Changes nothing, and so can't undo an undrain.
+    pub async fn check_drain(&self, name: &str) -> Result<api::Node> {
+        let ended = || Failure::Changed("drain of node", name.to_owned());
+        let node: Node = self.catalog.known("node", name).await?;
+        if node.mode != NodeMode::Draining {
+            return Err(ended());
+        }
+        self.check_spare(&node, &*self.registrar.refresh().await?).await?;
+        self.fleet.await_reports().await;
+        Some(self.node_views.get(name).await?)
+            .filter(|it| it.mode == api::NodeMode::Draining)
+            .ok_or_else(ended)
+    }
+
+    pub async fn set(&self, name: &str, mode: NodeMode) -> Result<api::Node> {
+        let mut transaction = self.catalog.transaction();
+        // Two nodes that may each go, but not both, must not be let go at once.
+        transaction.get::<RosterVersion>("").await?;
+        let mut node: Node = known(transaction.get(name).await?, "node", name)?;
+        let roster = self.registrar.refresh().await?;
+        match (node.mode, mode) {
+            // It still votes, and one mode can't say both that it is leaving and that it may be down.
+            (NodeMode::Removing, NodeMode::Draining) => {
+                return Err(Failure::BeingRemoved(node.name));
+            }
+            (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
+                return Ok(self.node_views.show(node).await);
+            }
+            (NodeMode::Removed, _) if enrolments::has_roster(&mut transaction).await? => {
+                return Err(Failure::Expelled(node.name));
+            }
+            // It only looks again. A commit that met an undrain would be repeated, and undo that.
+            (NodeMode::Draining, NodeMode::Draining) => {
+                self.check_spare(&node, &roster).await?;
+                self.fleet.await_reports().await;
+                return self.node_views.get(name).await;
+            }
+            (_, NodeMode::Draining) => self.check_spare(&node, &roster).await?,
+            (_, NodeMode::Removing) => self.check_replaceable(&node, &roster).await?,
+            _ => {}
+        }
+        node.was_drained = (node.mode, mode) == (NodeMode::Draining, NodeMode::Removing);
+        node.mode = mode;
+        node.needed_by.clear();
+        transaction.put(&node);
+        self.registrar.commit(transaction).await?;
+        if mode != NodeMode::Removing {
+            self.fleet.await_reports().await;
+        }
+        Ok(self.node_views.show(node).await)
+    }
+
+    /// Every volume on the node must have a majority elsewhere that is current, and here to stay.
+    async fn check_spare(&self, node: &Node, roster: &Roster) -> Result<()> {
+        let stays = |shard: ShardId| {
+            let may_stop = |it: &Node| it.mode == NodeMode::Draining || it.was_drained;
+            shard.node != node.id() && !roster.nodes.get(&shard.node).is_some_and(may_stop)
+        };
+        // An idle volume's replica is current though its node could commit nothing.
+        let report = |shard| self.fleet.sighting(shard).map(|it| it.report);
+        let commits = |shard: ShardId| {
+            let is_failing = |node| {
+                self.drives.reported(node).iter().any(|it| it.state == api::DriveState::Failing)
+            };
+            !roster.nodes.get(&shard.node).is_some_and(is_failing)
+                && report(shard).is_none_or(|it| u64::from(it.health.flush_us) <= STUCK_FLUSH_US)
+        };
+        let has_room = |shard| report(shard).is_none_or(|it| it.health.space == Space::Ample);
+        let check = async |stake: &Stake| {
+            let deadline = Instant::now() + SETTLING_TIME;
+            while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
+                && volume.id == stake.id
+            {
+                let is_last_look = Instant::now() >= deadline;
+                let described = self.targets.describe(&volume).await;
+                let replicas = described.map(|it| it.description.replicas).unwrap_or_default();
+                let members: Vec<_> = replicas.iter().map(|(member, _)| *member).collect();
+                let is_current =
+                    |member: &Member| replicas.contains(&(*member, Condition::Current));
+                let placed = volume.placement.shards;
+                let mut homes = members.iter().map(|it| it.shard).chain(placed);
+                // With no target to name the members, any shard that it is leaving may have one.
+                let is_here = |shard: ShardId| shard.node == node.id();
+                let is_leaving = members.is_empty() && volume.leaving.iter().copied().any(is_here);
+                let is_spared = !is_leaving && !homes.any(is_here);
+                // A volume that takes no writes as it is loses none, and its nodes may need restarts for room.
+                let is_full = !is_quorum(&members, |it| has_room(it.shard));
+                let has_majority = is_quorum(&members, |it| {
+                    stays(it.shard)
+                        && is_current(it)
+                        && commits(it.shard)
+                        && (is_full || has_room(it.shard))
+                });
+                // A move may end while the node is away.
+                let will_have = !placed.into_iter().any(is_here)
+                    || placed.into_iter().filter(|&shard| stays(shard)).count() > REPLICAS / 2;
+                if is_spared || (has_majority && will_have) {
+                    break;
+                }
+                if is_last_look {
+                    let (node, volume) = (node.name.clone(), volume.name);
+                    tracing::info!(node, volume, ?replicas, "refused a drain");
+                    return Err(Failure::WouldLoseMajority { node, volume });
+                }
+                tokio::time::sleep(SETTLING_TIME / 4).await;
+            }
+            Ok(())
+        };
+        for some in self.stakes.of(node).await?.chunks(ASKED_AT_ONCE) {
+            let checks: Vec<_> = some.iter().map(check).collect();
+            try_join_all(checks).await?;
+        }
+        Ok(())
+    }
+
+    /// Three nodes must be left, and as many racks, up to three, unless the node is dead anyway.
+    async fn check_replaceable(&self, node: &Node, roster: &Roster) -> Result<()> {
+        let stays = |other: &&Node| other.name != node.name && other.mode != NodeMode::Removing;
+        let others: Vec<_> = roster.nodes_in_use().filter(stays).collect();
+        let racks: BTreeSet<_> = others.iter().map(|other| &other.rack).collect();
+        let loses_rack = racks.len() < REPLICAS && !racks.contains(&node.rack);
+        let is_needed =
+            others.len() < REPLICAS || (loses_rack && self.node_views.as_reported(node).up);
+        // An empty node may be where another's replicas are to go.
+        let is_leaving = |it: &&Node| it.name == node.name || it.mode == NodeMode::Removing;
+        for leaving in roster.nodes.values().filter(is_leaving).filter(|_| is_needed) {
+            if !self.stakes.placed_on(leaving).await?.is_empty() {
+                return Err(Failure::Irreplaceable(node.name.clone()));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Nodes, as the API shows them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_api::{self as api, NodeMode, Page, Paging, Problem};
+use baton_proto::Party;
+use baton_proto::health::Verdict;
+use baton_proto::limits::REPLICAS;
+use futures_util::future::join_all;
+
+use crate::Upkeep;
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Node, Placed, Volume};
+use crate::failure::Result;
+use crate::members::{Fleet, Links, Targets, WriteOffs};
+use crate::nodes::drives::Drives;
+use crate::nodes::stakes::Stakes;
+use crate::part::part;
+use crate::problems::{NAMED_MAX, list, or_else, warning};
+use crate::room::Room;
+
+part! {
+    pub struct NodeViews {
+        upkeep: Upkeep,
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+        write_offs: Arc<WriteOffs>,
+        room: Arc<Room>,
+        stakes: Arc<Stakes>,
+        drives: Arc<Drives>,
+    }
+}
+
+impl NodeViews {
+    pub async fn get(&self, name: &str) -> Result<api::Node> {
+        self.await_admissions().await;
+        Ok(self.show(self.catalog.known("node", name).await?).await)
+    }
+
+    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Node>> {
+        self.await_admissions().await;
+        crate::paging::shown(&self.catalog, paging, |node| self.show(node)).await
+    }
+
+    pub async fn await_admissions(&self) {
+        if self.catalog.is_open() {
+            self.fleet.await_admissions(|it| self.links.is_responsive(Party::Shard(it))).await;
+        }
+    }
+
+    pub async fn show(&self, node: Node) -> api::Node {
+        let mut shown = self.as_reported(&node);
+        // A removal's progress must show even if the node is dead.
+        if node.mode == NodeMode::Removed {
+            shown.replicas = 0;
+        } else if node.mode == NodeMode::Removing
+            && let Ok(placed) = self.stakes.placed_on(&node).await
+        {
+            shown.replicas = placed.len() as u64;
+            shown.problems.extend(self.lack_of_places(&node).await);
+        }
+        shown
+    }
+
+    /// Only its first few volumes are asked. The others leave, and then those that can't come first.
+    async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
+        let prefix = format!("{}/", node.id());
+        let placed = self.catalog.page::<Placed>(&prefix, None, NAMED_MAX).await.ok()?;
+        let ask = async |placed: &Placed| {
+            let volume = self.catalog.get::<Volume>(&placed.name).await.ok()??;
+            let description = self.targets.describe(&volume).await.ok()?.description;
+            let cluster = self.fleet.recent_cluster(self.upkeep.policy());
+            (!cluster.can_leave(node.id(), &description)).then_some(volume.name)
+        };
+        let asked: Vec<_> = placed.iter().map(|it| or_else(ask(it), || None)).collect();
+        let stuck: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
+        let (Node { name, rack, .. }, volumes) = (node, list(&stuck));
+        (!stuck.is_empty()).then(|| {
+            warning(
+                format!("node {name} can't be removed yet: no other node can take its replicas of {volumes}"),
+                format!("Add a node or free space, in rack {rack} or in one that those volumes don't use. Or end the removal: `baton node undrain {name}`."),
+            )
+        })
+    }
+
+    pub fn as_reported(&self, node: &Node) -> api::Node {
+        let sightings: Vec<_> =
+            node.running_shards().filter_map(|shard| self.fleet.sighting(shard)).collect();
+        let last = || sightings.iter().map(|sighting| &sighting.report);
+        let live =
+            || sightings.iter().filter(|sighting| sighting.up).map(|sighting| &sighting.report);
+        let account = self.room.account(node.id()).unwrap_or_default();
+        api::Node {
+            name: node.name.clone(),
+            rack: node.rack.clone(),
+            address: node.address.to_string(),
+            shards: node.shard_count,
+            retiring_shards: node.retiring,
+            up: live().count() >= node.shard_count.into(),
+            mode: match node.mode {
+                NodeMode::Removed if !self.fleet.roster().is_expelled(node.id()) => {
+                    NodeMode::Removing
+                }
+                mode => mode,
+            },
+            used_bytes: last().map(|report| report.used_bytes).fold(0, u64::saturating_add),
+            capacity_bytes: last().map(|report| report.capacity_bytes).fold(0, u64::saturating_add),
+            reserved_bytes: account.reserved_bytes,
+            free_for_copies_bytes: account.free_bytes(),
+            replicas: last().map(|report| u64::from(report.replicas)).sum(),
+            targets: live().map(|report| u64::from(report.targets)).sum(),
+            requests_per_s: live()
+                .map(|report| report.activity.requests)
+                .fold(0, u64::saturating_add),
+            replica_writes_per_s: live()
+                .map(|report| report.activity.writes)
+                .fold(0, u64::saturating_add),
+            flush_us: live().map(|report| report.health.flush_us).max().unwrap_or(0).into(),
+            sickness: sickness(live().map(|report| report.verdict)),
+            degraded: live().map(|report| u64::from(report.degraded.count)).sum(),
+            rebuilding_extents: live()
+                .map(|report| report.flawed_extents)
+                .fold(0, u64::saturating_add),
+            drives: self.drives.reported(node),
+            problems: self.removal_problems(node),
+            write_off: (self.write_offs.of(node.id()).map(|it| it.write_off))
+                .map(|it| api::WriteOff { id: it.id, what: it.what }),
+        }
+    }
+
+    fn removal_problems(&self, node: &Node) -> Vec<Problem> {
+        let (Node { name, rack, .. }, mut problems) = (node, Vec::new());
+        if node.is_staying() {
+            return problems;
+        }
+        if !node.needed_by.is_empty() {
+            let volumes = list(&Vec::from_iter(node.needed_by.iter().cloned()));
+            problems.push(warning(
+                format!(
+                    "node {name} can't be removed yet: it may have the last copy of writes to \
+                     {volumes}"
+                ),
+                format!(
+                    "If `baton volume copies` shows that copy as a remnant, salvage from it or \
+                     `baton volume discard` it. Any other goes once its volume is healthy. \
+                     To give them up: `baton cert revoke node {name}`."
+                ),
+            ));
+        }
+        let roster = self.fleet.roster();
+        let is_down = |it: &Node| !it.running_shards().any(|shard| self.fleet.is_up(shard));
+        if node.mode == NodeMode::Removed
+            && !roster.is_expelled(node.id())
+            && roster.nodes_in_use().any(is_down)
+        {
+            problems.push(warning(
+                format!(
+                    "the removal of node {name} ends once a majority of the nodes has saved it"
+                ),
+                "Start those that are down, or `baton cert revoke` those that are lost.",
+            ));
+        }
+        let staying = roster.nodes.values().filter(|other| other.is_staying());
+        let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
+        let former: BTreeSet<_> = roster.nodes.values().map(|other| &other.rack).collect();
+        if racks.len() < REPLICAS && former.len() >= REPLICAS && !racks.contains(rack) {
+            let left = racks.len();
+            problems.push(warning(
+                format!(
+                    "without node {name} there are only {left} racks, so the loss of one can stop \
+                     volumes and lose acknowledged writes"
+                ),
+                "Add a node in a third rack. The volumes then spread out by themselves.",
+            ));
+        }
+        problems
+    }
+}
+
+/// That of the worst of a node's shards.
+fn sickness(verdicts: impl Iterator<Item = Verdict>) -> Option<api::Sickness> {
+    let diagnosed = verdicts.filter_map(|verdict| Some((verdict.is_sick(), verdict.diagnosis()?)));
+    let (is_sick, diagnosis) = diagnosed.max_by_key(|(is_sick, it)| (*is_sick, it.latency_us))?;
+    Some(api::Sickness {
+        diagnosis: diagnosis.to_string(),
+        latency_us: diagnosis.latency_us.into(),
+        peers_latency_us: diagnosis.peers_latency_us.into(),
+        recovering: !is_sick,
+    })
+}

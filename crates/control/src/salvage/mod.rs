@@ -1,0 +1,212 @@
+//! A salvage makes a new volume. `baton_plan::salvage` makes the decisions.
+//!
+//! ```text
+//!  freeze the best copy ──▶ one commit: rename the old volume, ──▶ pin the remnant ──▶ place and found
+//!                           and give its name to a clone                               the clone, once
+//!                                                                                      two nodes are up
+//! ```
+//!
+//! A call that stops before the commit leaves only a remnant, which a repeat finds. From the commit on,
+//! the reconciler does the rest. Nothing is erased, and nothing is asked of the old volume's other
+//! replicas or of its host. If they live, it goes on under its new name: see [`replaced`].
+
+pub mod exports;
+pub mod replaced;
+pub mod succession;
+pub mod v18;
+
+use std::sync::Arc;
+
+use baton_api as api;
+use baton_plan::salvage;
+use baton_plan::salvage::{Plan, Refusal};
+
+use self::replaced::Replaced;
+use self::succession::Successions;
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Deed, Volume, is_nameless};
+use crate::copies::{Copies, Survey};
+use crate::failure::{Failure, Result, known};
+use crate::intent::Intent;
+use crate::members::Targets;
+use crate::part::part;
+use crate::remnants::Remnants;
+use crate::volumes::creation::Creations;
+use crate::volumes::views::VolumeViews;
+
+/// A salvage that has yet to be carried out, and what it would lose.
+struct Outlook {
+    plan: Plan,
+    from: api::VolumeCopy,
+    losses: Vec<String>,
+}
+
+part! {
+    pub struct Salvages {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+        remnants: Arc<Remnants>,
+        copies: Arc<Copies>,
+        volume_views: Arc<VolumeViews>,
+        creations: Arc<Creations>,
+        successions: Arc<Successions>,
+        replaced: Arc<Replaced>,
+    }
+}
+
+impl Salvages {
+    pub async fn plan(&self, name: &str, of: &api::CopyFilter) -> Result<api::SalvagePlan> {
+        let volume = self.last_named(name).await?;
+        let (from, losses) =
+            self.outlook(name, &volume, of).await?.map(|it| (it.from, it.losses)).unzip();
+        let (losses, revision) = (losses.unwrap_or_default(), volume.revision);
+        Ok(api::SalvagePlan { from, losses, may_run_on: Vec::new(), revision })
+    }
+
+    pub async fn salvage(
+        &self,
+        name: &str,
+        call: &api::Salvage,
+        intent: &Intent,
+    ) -> Result<api::Volume> {
+        let mut volume = self.last_named(name).await?;
+        intent.begin_on(&volume);
+        let outlook = self.outlook(name, &volume, &call.filter()).await;
+        if !call.accept_data_loss {
+            let losses = outlook.ok().flatten().map(|it| it.losses.join(". "));
+            return Err(Failure::LossNotAccepted(
+                losses.unwrap_or("It takes one copy alone".into()),
+            ));
+        }
+        if let Some(Outlook { plan, from, .. }) = outlook? {
+            intent.check_volume(&volume, None).map_err(|failure| {
+                match (failure, volume.last_deed) {
+                    // A repeat would take the name from the volume that the other has just made.
+                    (Failure::Overtaken(_, name), Some(Deed::Salvage(..))) => {
+                        Failure::OtherSalvage(name)
+                    }
+                    (failure, _) => failure,
+                }
+            })?;
+            let part_built = |_| Failure::PartBuilt(from.node.clone(), from.unbuilt_bytes() >> 20);
+            let copy = plan.accept(call.accept_part_built).map_err(part_built)?;
+            volume = self
+                .successions
+                .record(name, &volume, &self.remnants.freeze(copy).await?, None)
+                .await?;
+        }
+        for &old in volume.lineage.0.replaces.first().into_iter().chain([&volume.id]) {
+            self.replaced.tend_remnants(old).await?;
+            self.replaced.note_missed_deletions(old).await?;
+        }
+        if volume.founders.is_some() {
+            match self.creations.finish(name).await {
+                // The answer says what it waits for.
+                Ok(()) | Err(Failure::NoSecondNode(_) | Failure::NoTarget(_)) => {}
+                Err(failure) => return Err(failure),
+            }
+        }
+        self.volume_views.get(name).await
+    }
+
+    /// The volume that has this name, or else the last to have given it up.
+    async fn last_named(&self, name: &str) -> Result<Volume> {
+        if let Some(volume) = self.catalog.get(name).await? {
+            return Ok(volume);
+        }
+        let mut former = self.catalog.all::<Volume>(&format!("{name}.v")).await?;
+        former.retain(|it| it.lineage.0.former_name.as_deref() == Some(name));
+        known(former.into_iter().max_by_key(|it| it.id), "volume", name)
+    }
+
+    /// `None` if this very salvage has been carried out already.
+    async fn outlook(
+        &self,
+        name: &str,
+        volume: &Volume,
+        of: &api::CopyFilter,
+    ) -> Result<Option<Outlook>> {
+        self.remnants.check_version()?;
+        let lineage = self.copies.lineage(volume).await?;
+        let filter = self.copies.filter(&lineage, of)?;
+        let is_served = !volume.is_unplaced() && self.targets.describe(volume).await.is_ok();
+        let is_new = volume.source.is_some() || matches!(volume.last_deed, Some(Deed::Salvage(..)));
+        if volume.lineage.0.source.is_some_and(|source| filter.admits(source))
+            && !volume.is_replaced()
+            && (is_served || volume.founders.is_some())
+            && (is_new || !filter.is_open())
+        {
+            return Ok(None);
+        }
+        let surveys = self.copies.surveys(&lineage).await?;
+        let copies: Vec<_> = surveys.iter().map(|it| (it.volume.id, it.copies.clone())).collect();
+        // Nothing has the name, so any copy of the last volume that had it may be named.
+        let is_needless = is_served && (volume.name == name || filter.is_open());
+        let plan =
+            salvage::choose(&copies, filter, is_needless).map_err(|refusal| match refusal {
+                Refusal::HasMajority => Failure::HasMajority(volume.name.clone()),
+                _ => Failure::NoCopy(volume.name.clone()),
+            })?;
+        if is_nameless(&volume.name) && volume.is_replaced() && plan.from.1.is_remnant {
+            return Ok(None);
+        }
+        let survey = surveys.iter().find(|it| it.volume.id == plan.volume);
+        let survey = survey.expect("the plan is of one of them");
+        let from = self.copies.show_copy(survey.volume, &plan.from);
+        let mut losses = self.losses(&plan, &from, survey);
+        if volume.has_had_snapshots {
+            losses.push(
+                "Snapshots stay with the old volume, and the new one begins with none".into(),
+            );
+        }
+        if !is_nameless(&volume.name) {
+            losses.push(format!(
+                "The old volume is kept as {}. Wherever it has a majority, its VM goes on writing to it",
+                volume.name_once_replaced()
+            ));
+        }
+        Ok(Some(Outlook { plan, from, losses }))
+    }
+
+    fn losses(&self, plan: &Plan, from: &api::VolumeCopy, survey: &Survey) -> Vec<String> {
+        let mut losses = vec![format!(
+            "A new volume is made from copy {} of {} on {}, and lacks every write after its entry {}",
+            from.id, from.volume, from.node, from.last_entry
+        )];
+        if from.unreadable_bytes > 0 {
+            let state = if from.part_built { "part-built" } else { "damaged" };
+            let mib = from.unreadable_bytes >> 20;
+            losses.push(format!("That copy is {state}: up to {mib} MiB can't be read"));
+        }
+        if from.unfilled_bytes > 0 {
+            losses.push(format!(
+                "That copy has yet to fill {} MiB from its snapshot, which are lost if that is gone",
+                from.unfilled_bytes >> 20
+            ));
+        }
+        if from.ahead_bytes > 0 {
+            losses.push(format!(
+                "In {} MiB that copy has some later trims or writes and lacks others, so it is not \
+                 the disk as it ever was",
+                from.ahead_bytes >> 20
+            ));
+        }
+        if from.verifying {
+            losses.push("That copy is still being verified, and may prove to be damaged".into());
+        }
+        let show = |found| self.copies.show_copy(survey.volume, found);
+        if let Some(api::VolumeCopy { id, node, last_entry, .. }) = plan.ahead.first().map(show) {
+            let count = last_entry.saturating_sub(from.last_entry);
+            losses.push(format!("Copy {id} on {node} has {count} later entries"));
+        }
+        if let Some(api::VolumeCopy { id, node, .. }) = plan.better.as_ref().map(show) {
+            losses.push(format!("Copy {id} on {node} is a better one"));
+        }
+        if !survey.silent.is_empty() {
+            let nodes = Vec::from_iter(survey.silent.iter().map(String::as_str)).join(", ");
+            losses
+                .push(format!("No answer from {nodes}, which may have later acknowledged writes"));
+        }
+        losses
+    }
+}

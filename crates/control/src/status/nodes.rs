@@ -1,0 +1,182 @@
+//! What is wrong with nodes and their drives.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_api::{self as api, DriveState, NodeMode, Problem};
+use baton_proto::limits::REPLICAS;
+use baton_proto::peer::Space;
+use baton_proto::{Identity, Party, Role};
+
+use crate::Upkeep;
+use crate::catalog::rows::Node;
+use crate::members::{Fleet, Links, Versions, WriteOffs};
+use crate::part::part;
+use crate::problems::{STUCK_FLUSH_US, critical, warning};
+
+const SLOW_FLUSH_US: u64 = 40_000;
+/// A node that has been away for less may have died since a peer last listed it as connected.
+const START_S: u64 = 5;
+const NEARLY_FULL_PERCENT: u64 = 85;
+
+part! {
+    pub struct NodeProblems {
+        upkeep: Upkeep,
+        links: Arc<Links>,
+        fleet: Arc<Fleet>,
+        versions: Arc<Versions>,
+        write_offs: Arc<WriteOffs>,
+    }
+}
+
+impl NodeProblems {
+    pub fn list(&self, nodes: &[api::Node]) -> Vec<Problem> {
+        let roster = self.fleet.roster();
+        let mut problems: Vec<_> = nodes.iter().flat_map(|node| node.problems.clone()).collect();
+        let in_use: Vec<_> = nodes.iter().filter(|node| node.mode != NodeMode::Removed).collect();
+        if in_use.len() < REPLICAS {
+            let message =
+                format!("only {} nodes have joined, and a volume needs three", in_use.len());
+            problems.push(critical(message, "Start more nodes."));
+        }
+        let cramped: BTreeSet<_> = (self.fleet.sightings().into_iter())
+            .filter(|(_, sighting)| sighting.report.health.space != Space::Ample)
+            .map(|(shard, _)| roster.node_name(shard))
+            .collect();
+        for api::Node { name, up, mode, .. } in &in_use {
+            if !up && let Some(node) = roster.nodes.get(&baton_proto::NodeId::named(name)) {
+                // One that waits for a write-off is running, and is listed below.
+                let is_absent = self.write_offs.of(node.id()).is_none();
+                problems.extend(is_absent.then(|| self.absence(node)));
+            } else if *mode == NodeMode::Draining {
+                let advice = format!("After its maintenance: `baton node undrain {name}`.");
+                problems.push(warning(format!("node {name} is drained"), advice));
+            }
+        }
+        for wanted in self.write_offs.all() {
+            let (name, what) = (roster.node_name(wanted.from), wanted.write_off.what);
+            problems.push(warning(
+                format!("node {name} waits to write off {what}, which may hold the last copy of something"),
+                format!(
+                    "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
+                     If it has a copy from before a salvage, it needs its drives or your word. \
+                     To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
+                ),
+            ));
+        }
+        for node in in_use.iter().filter(|node| node.up) {
+            let (name, more_room) = (&node.name, "Add drives or nodes, or delete or trim volumes.");
+            if cramped.contains(name) {
+                problems
+                    .push(critical(format!("node {name} is full, and refuses writes"), more_room));
+            } else if node.used_bytes / NEARLY_FULL_PERCENT > node.capacity_bytes / 100 {
+                problems.push(warning(format!("node {name} is nearly full"), more_room));
+            }
+            problems.extend(node.drives.iter().filter_map(|drive| drive_problem(name, drive)));
+            if node.flush_us > STUCK_FLUSH_US {
+                let is_failing = node.drives.iter().any(|it| it.state == DriveState::Failing);
+                let is_late = self.fleet.sightings().into_iter().any(|(shard, sighting)| {
+                    sighting.report.waits_for_drive && roster.node_name(shard) == *name
+                });
+                let (reason, advice) = match cramped.contains(name) && !is_failing && !is_late {
+                    true => ("it is out of space", more_room),
+                    false => {
+                        ("a drive fails its writes, or does not finish them", "Check its drives.")
+                    }
+                };
+                let waited_s = node.flush_us / 1_000_000;
+                let message =
+                    format!("node {name} can't commit, for {waited_s} s so far: {reason}");
+                problems.push(critical(message, advice));
+            } else if let Some(api::Sickness { diagnosis, recovering, .. }) = &node.sickness {
+                let tense = if *recovering { "was lately" } else { "is" };
+                problems.push(warning(
+                    format!("node {name} {tense} sick, with {diagnosis}"),
+                    "Check its network, CPU or drives. Its targets leave by themselves, wherever \
+                     both other replicas are well.",
+                ));
+            } else if node.flush_us > SLOW_FLUSH_US {
+                let message = format!("node {name} takes {} ms to flush", node.flush_us / 1000);
+                problems
+                    .push(warning(message, "Check its disk. Its peers cover for it meanwhile."));
+            }
+        }
+        problems
+    }
+
+    fn absence(&self, node: &Node) -> Problem {
+        let name = &node.name;
+        if self.fleet.roster().is_revoked(node) {
+            return warning(
+                format!("node {name} in rack {} is revoked, and can't return", node.rack),
+                format!(
+                    "Its replicas are rebuilt at once, as far as other nodes can take them. \
+                     `baton node remove {name}` waits for that, and ends this warning."
+                ),
+            );
+        }
+        let away_s = node
+            .running_shards()
+            .filter_map(|s| self.fleet.away_for(s))
+            .max()
+            .unwrap_or_default()
+            .as_secs();
+        // A shard says nothing until it has made a commit. One that has frozen or lost power since
+        // it spoke is still linked, for as long as its connection seems open.
+        let is_starting = away_s >= START_S
+            && self.versions.is_connected(&Identity::new(Role::Node, name))
+            && node.running_shards().any(|shard| !self.links.is_up(Party::Shard(shard)));
+        let (state, remedy) = match is_starting {
+            true => (
+                "has connected, but has not reported",
+                "It has yet to read its logs and make a first commit: check its drives, and their \
+                 free space.",
+            ),
+            false => ("has been down", "Start it."),
+        };
+        let advice = match self.upkeep.grace_s.checked_sub(away_s) {
+            Some(left_s) if node.mode != NodeMode::Removing => format!(
+                "{remedy} Otherwise its replicas are rebuilt elsewhere in {left_s} s, \
+                 or at once after `baton node remove {name}`."
+            ),
+            _ => format!(
+                "Its replicas are rebuilt as far as other nodes can take them: with only three racks, \
+                 that needs one in rack {}. If it is gone for good: `baton node remove {name}`.",
+                node.rack
+            ),
+        };
+        let is_due = away_s > self.upkeep.grace_s || node.mode == NodeMode::Removing;
+        let advice = if is_starting && is_due { format!("{remedy} {advice}") } else { advice };
+        warning(format!("node {name} in rack {} {state} for {away_s} s", node.rack), advice)
+    }
+}
+
+fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {
+    let api::Drive { path, state, problem, .. } = drive;
+    let (what, advice) = match state {
+        DriveState::Failed => (
+            format!(
+                "has failed{}",
+                problem.as_ref().map(|it| format!(": {it}")).unwrap_or_default()
+            ),
+            format!(
+                "What it held is rebuilt from other nodes. Replace it, and then \
+                 `baton node drive add {node} {path}`; or `baton node drive remove {node} {path}`."
+            ),
+        ),
+        DriveState::Failing => (
+            "is failing every operation".into(),
+            "Check it. If this lasts it is written off, once its volumes are whole elsewhere."
+                .into(),
+        ),
+        DriveState::Drained => (
+            "is drained".into(),
+            format!("`baton node drive remove {node} {path}`, or `undrain` it."),
+        ),
+        DriveState::Active | DriveState::Draining => (
+            format!("can't grow: {}", problem.as_ref()?),
+            "Free some room there, or add drives.".into(),
+        ),
+    };
+    Some(warning(format!("drive {path} of node {node} {what}"), advice))
+}

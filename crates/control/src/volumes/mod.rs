@@ -1,0 +1,8 @@
+//! The calls about volumes.
+
+pub mod changes;
+pub mod creation;
+pub mod deletion;
+pub mod last_copies;
+pub mod v18;
+pub mod views;
