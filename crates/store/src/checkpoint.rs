@@ -1,7 +1,8 @@
 //! Checkpoints, which bound replay and let old segments go.
 //!
 //! A checkpoint is a frozen copy of the index, written into the log a piece at a time among the
-//! changes that follow it. Once its end is flushed, the root points to its start.
+//! changes that follow it. The pieces are as small as the log's room allows, and ride on commits that
+//! happen anyway. Once its end is flushed, the root points to its start.
 //!
 //! That takes slabs, and so do the changes that come meanwhile, which nothing bounds. So a log that
 //! can get no slab for them *leaps*. It drops the frames that wait, none of which has data, and
@@ -9,18 +10,24 @@
 //! points there, all of those changes are flushed, and every segment without data is free. Until
 //! then nothing leads to it, so a crash costs no space.
 
-use baton_proto::Position;
+use std::time::Duration;
+
+use baton_proto::{Position, Time};
 
 use crate::drive::Queue;
-use crate::engine::{CHECKPOINT_SPACING, Engine, ImageSize};
+use crate::engine::{CHECKPOINT_SPACING, Engine, ImageSize, METADATA_COST};
 use crate::index::Image;
 use crate::layout::{Address, blocks};
 use crate::log::Checkpoint;
 use crate::space::{ADMISSION_SLABS, LEAP_SLABS_MIN};
 
-/// How much of the image goes into each commit: this, and as much again as the commit before had
-/// of other changes, up to eight times this.
+/// A checkpoint that is in a hurry adds this much to each commit, and as much again as the commit before
+/// had of other changes, up to eight times this.
 const PIECE_BLOCKS: u64 = 8;
+/// Any other ends before the log has used one part in this many of its room.
+const ROOM_PARTS: u64 = 16;
+/// A piece waits this long for a commit, before one is made for the purpose.
+const PIECE_PATIENCE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Checkpointer {
@@ -35,15 +42,7 @@ pub struct Checkpointer {
 enum Stage {
     #[default]
     Resting,
-    Imaging {
-        start: Address,
-        image: Box<dyn Iterator<Item = Image> + Send>,
-        has_lost_writes: bool,
-        /// Its estimated size in blocks, and its bytes so far.
-        size: (u64, u64),
-        /// Where the last piece ended. The next waits until that is on its way to the drive.
-        paused_at: Address,
-    },
+    Imaging(Imaging),
     Flushing {
         start: Address,
         last: Position,
@@ -55,13 +54,32 @@ enum Stage {
     },
 }
 
+struct Imaging {
+    start: Address,
+    image: Box<dyn Iterator<Item = Image> + Send>,
+    has_lost_writes: bool,
+    /// Its estimated size in blocks, and its bytes so far.
+    estimate: u64,
+    bytes: u64,
+    /// Where the last piece ended. The next waits until that has been written.
+    paused_at: Address,
+    /// When that piece gets a commit of its own, unless it has been given one.
+    commit_at: Option<Time>,
+}
+
 impl Checkpointer {
     pub fn new(start: Address) -> Self {
         Self { stage: Stage::Resting, start, refused: None }
     }
 
-    /// `has_lost_writes` is whether the shard has yet to act on a loss.
-    pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>, has_lost_writes: bool) {
+    /// `has_lost_writes` is whether the shard has yet to act on a loss. Returns when it wants another
+    /// turn, other than for an operation's end.
+    pub fn step<Q: Queue>(
+        &mut self,
+        now: Time,
+        engine: &mut Engine<Q>,
+        has_lost_writes: bool,
+    ) -> Option<Time> {
         let geometry = engine.lease().geometry();
         if engine.log().is_starved() && !matches!(self.stage, Stage::Rooting { .. }) {
             self.leap(engine, has_lost_writes);
@@ -69,15 +87,20 @@ impl Checkpointer {
         leave_inactive_drives(engine);
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Resting if self.is_due(engine) => {
-                let (start, image) =
-                    (engine.log_mut().close_frame(), Box::new(engine.index().clone().into_image()));
-                let size = (engine.index().image_blocks(), 0);
-                write_piece(engine, start, image, has_lost_writes, size, start)
+                let start = engine.log_mut().close_frame();
+                let imaging = Imaging {
+                    start,
+                    image: Box::new(engine.index().clone().into_image()),
+                    has_lost_writes,
+                    estimate: engine.index().image_blocks(),
+                    bytes: 0,
+                    paused_at: start,
+                    commit_at: None,
+                };
+                imaging.write_piece(now, engine)
             }
-            Stage::Imaging { start, image, has_lost_writes, size, paused_at }
-                if engine.log().written_end() >= paused_at =>
-            {
-                write_piece(engine, start, image, has_lost_writes, size, paused_at)
+            Stage::Imaging(imaging) if engine.log().written_end() >= imaging.paused_at => {
+                imaging.write_piece(now, engine)
             }
             Stage::Flushing { start, last, has_lost_writes } if engine.log().is_in_place(last) => {
                 let checkpoint =
@@ -98,6 +121,11 @@ impl Checkpointer {
             unchanged => unchanged,
         };
         engine.release_segments(geometry.segment(self.start));
+        let Stage::Imaging(Imaging { commit_at, .. }) = &mut self.stage else { return None };
+        if commit_at.take_if(|at| *at <= now || engine.log().is_awaited()).is_some() {
+            engine.log_mut().sync();
+        }
+        *commit_at
     }
 
     /// It takes the place of any checkpoint that is under way.
@@ -137,37 +165,42 @@ impl Checkpointer {
     }
 }
 
-fn write_piece<Q: Queue>(
-    engine: &mut Engine<Q>,
-    start: Address,
-    mut image: Box<dyn Iterator<Item = Image> + Send>,
-    has_lost_writes: bool,
-    (estimate, mut bytes): (u64, u64),
-    paused_at: Address,
-) -> Stage {
-    let end = engine.log().end();
-    let until = end + PIECE_BLOCKS + (end - paused_at).min(8 * PIECE_BLOCKS);
-    let mut is_finished = false;
-    while !is_finished && engine.log().end() < until {
-        is_finished = image.next().map(|piece| bytes += engine.record_image(piece)).is_none();
+impl Imaging {
+    fn write_piece<Q: Queue>(mut self, now: Time, engine: &mut Engine<Q>) -> Stage {
+        let (start, has_lost_writes, end) = (self.start, self.has_lost_writes, engine.log().end());
+        let (others, paced) = (end - self.paused_at, blocks_per_image_block(engine));
+        let piece_blocks = match paced {
+            Some(ratio) => 1 + others / ratio,
+            None => PIECE_BLOCKS + others.min(8 * PIECE_BLOCKS),
+        };
+        let mut is_finished = false;
+        while !is_finished && engine.log().end() < end + piece_blocks + u64::from(others == 0) {
+            let piece = self.image.next();
+            is_finished = piece.map(|it| self.bytes += engine.record_image(it)).is_none();
+        }
+        engine.spend(METADATA_COST * (engine.log().end() - end));
+        // The segments before its start are all known only once that has been written.
+        if is_finished && engine.log().written_end() > start {
+            let earlier =
+                engine.log().segments().iter().take_while(|(range, _)| range.start <= start);
+            let slabs = earlier.chain(engine.cold_segments().iter());
+            let slabs = slabs.map(|(range, slab)| (range.start, slab)).collect();
+            self.bytes += engine.record_image(Image::End(slabs));
+            engine.set_image_size(ImageSize::new(self.estimate, self.bytes));
+            return Stage::Flushing { start, last: engine.log_mut().sync(), has_lost_writes };
+        }
+        let may_wait = paced.is_some() && !is_finished;
+        self.commit_at = Some(if may_wait { now + PIECE_PATIENCE } else { now });
+        Stage::Imaging(Self { paused_at: engine.log().end(), ..self })
     }
-    // The segments before its start are all known only once that has been written.
-    if is_finished && engine.log().written_end() > start {
-        let earlier = engine.log().segments().iter().take_while(|(range, _)| range.start <= start);
-        let slabs = earlier.chain(engine.cold_segments().iter());
-        let slabs = slabs.map(|(range, slab)| (range.start, slab)).collect();
-        bytes += engine.record_image(Image::End(slabs));
-        engine.set_image_size(ImageSize::new(estimate, bytes));
-        return Stage::Flushing { start, last: engine.log_mut().sync(), has_lost_writes };
-    }
-    engine.log_mut().sync();
-    Stage::Imaging {
-        start,
-        image,
-        has_lost_writes,
-        size: (estimate, bytes),
-        paused_at: engine.log().end(),
-    }
+}
+
+/// How much of other changes may come for each block of the image. `None` if it is in a hurry.
+fn blocks_per_image_block<Q: Queue>(engine: &Engine<Q>) -> Option<u64> {
+    let room = engine.log_limits().slabs_max.saturating_sub(engine.log().segments().count());
+    let room = room.min(engine.lease().spare_slabs()?) * engine.lease().geometry().slab_blocks;
+    let is_calm = !engine.is_short_of_slabs() && engine.log().root().detours.is_empty();
+    Some(room / ROOM_PARTS / (engine.image_blocks() + 1)).filter(|ratio| *ratio > 1 && is_calm)
 }
 
 /// Skips the rest of a segment that is on a drive which is being drained, or has failed. The next

@@ -4,13 +4,14 @@
 //! new page for those that have at least their share, so each page that is written takes in many.
 //! A page goes to a fresh place, and is recorded once it is durable.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_proto::{Index, Time, VolumeId};
 
 use crate::bits::Bits;
 use crate::drive::{Buffer, Queue};
-use crate::engine::Engine;
+use crate::engine::{EXTENT_COST, Engine, METADATA_COST};
 use crate::index::{Change, ExtentRef, Page, PagePointer, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
@@ -19,7 +20,8 @@ use crate::layout::ExtentKey;
 /// A large store holds this many deltas for each extent, apart from those of blocks in the log.
 const DELTAS_PER_ROW: u64 = 2;
 const BATCH_PAGES: usize = 32;
-const EXTENTS_PER_TURN: usize = 256;
+/// A batch is begun with fewer once this many extents have been looked at.
+const BATCH_EXTENTS: usize = 8 * BATCH_PAGES;
 /// The pause after a whole round that folded nothing, or a batch that failed.
 const REST: Duration = Duration::from_millis(500);
 
@@ -31,15 +33,20 @@ pub struct Fold {
     rest_until: Time,
     /// Extents whose pages must move, however few their deltas.
     requested: Vec<ExtentKey>,
+    /// The extents chosen so far, and how many were looked at. They pass through the rest in order.
+    chosen: (Vec<ExtentKey>, usize),
     loading: Permit,
+    loaded: Vec<(ExtentKey, Option<PagePointer>, Option<Page>)>,
+    drafts: Vec<Draft>,
     batch: Option<Batch>,
 }
 
+/// The writes of the drafts.
 struct Batch {
-    drafts: Vec<Draft>,
-    /// How many drafts each write has, in order, and whether it has succeeded.
-    operations: Vec<(usize, bool)>,
+    /// Which drafts each is for.
+    operations: Vec<Range<usize>>,
     writes: WriteBatch,
+    is_any_durable: bool,
 }
 
 struct Draft {
@@ -52,6 +59,7 @@ struct Draft {
     /// Its place is lost; or its volume is gone, and another may have that id by now.
     is_lost: bool,
     is_orphan: bool,
+    is_written: bool,
 }
 
 impl Fold {
@@ -65,13 +73,14 @@ impl Fold {
 
     /// Some of the space that the batch is being written to may be lost, and its numbers reused.
     pub fn abandon(&mut self, is_lost: impl Fn(PagePointer) -> bool) {
-        for draft in self.batch.iter_mut().flat_map(|batch| &mut batch.drafts) {
+        for draft in &mut self.drafts {
             draft.is_lost |= is_lost(draft.pointer);
         }
     }
 
     pub fn abandon_volume(&mut self, volume: VolumeId) {
-        for draft in self.batch.iter_mut().flat_map(|batch| &mut batch.drafts) {
+        self.loaded.retain(|(key, ..)| key.0 != volume);
+        for draft in &mut self.drafts {
             draft.is_orphan |= draft.key.0 == volume;
         }
     }
@@ -83,21 +92,34 @@ impl Fold {
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) -> Option<Time> {
-        let is_over =
-            |batch: &mut Batch| batch.writes.flush(engine.io_mut(), Purpose::Fold(usize::MAX));
-        if let Some(batch) = self.batch.take_if(is_over) {
-            match batch.conclude(engine, jobs) {
+        if let Some(batch) = &mut self.batch {
+            if !batch.writes.flush(engine.io_mut(), Purpose::Fold(usize::MAX)) {
+                return None;
+            }
+            while let Some(draft) = self.drafts.pop() {
+                batch.is_any_durable |= draft.conclude(&batch.writes, engine, jobs);
+                if !engine.spend(METADATA_COST / 2) {
+                    return Some(now);
+                }
+            }
+            match batch.is_any_durable {
                 true => self.has_written = true,
                 false => self.rest_until = now + REST,
             }
+            self.batch = None;
         }
-        if self.batch.is_some() || self.loading.lent() > 0 {
+        if self.loading.lent() > 0 {
             return None;
         }
-        let loaded = jobs.take_loaded();
-        if !loaded.is_empty() {
-            self.batch = Some(Batch::begin(loaded, engine));
-            return Some(now);
+        self.loaded.extend(jobs.take_loaded().into_iter().rev());
+        while let Some((key, old, page)) = self.loaded.pop() {
+            self.drafts.extend(Draft::new(key, old, page, engine));
+            if self.loaded.is_empty() {
+                self.batch = Some(Batch::begin(&mut self.drafts, engine));
+            }
+            if !engine.spend(METADATA_COST / 2) || self.loaded.is_empty() {
+                return Some(now);
+            }
         }
         let tally = engine.index().tally();
         let foldable = tally.deltas - tally.logged;
@@ -108,10 +130,11 @@ impl Fold {
         if now < self.rest_until {
             return Some(self.rest_until);
         }
-        let mut chosen = std::mem::take(&mut self.requested);
-        if is_due {
-            self.choose(now, engine, foldable / tally.rows, &mut chosen);
+        if is_due && !self.choose(now, engine, foldable / tally.rows) {
+            return Some(now);
         }
+        let (mut chosen, _) = std::mem::take(&mut self.chosen);
+        chosen.append(&mut self.requested);
         chosen.sort_unstable();
         chosen.dedup();
         chosen
@@ -123,106 +146,50 @@ impl Fold {
     pub fn finish(&mut self, number: usize, done: &Finished) {
         let batch = self.batch.as_mut().expect("an operation belongs to a batch");
         batch.writes.finish(done);
-        batch
-            .operations
-            .get_mut(number)
-            .into_iter()
-            .for_each(|(_, is_done)| *is_done = done.result.is_ok());
+        let drafts = &mut self.drafts[batch.operations.get(number).cloned().unwrap_or_default()];
+        drafts.iter_mut().for_each(|draft| draft.is_written = done.result.is_ok());
     }
 
-    fn choose<Q: Queue>(
-        &mut self,
-        now: Time,
-        engine: &Engine<Q>,
-        share: u64,
-        chosen: &mut Vec<ExtentKey>,
-    ) {
-        let mut extents = engine.index().extents(self.cursor);
-        for _ in 0..EXTENTS_PER_TURN {
-            let Some((key, extent)) = extents.next() else {
+    /// Looks at some more extents, and returns whether that is enough for a batch.
+    fn choose<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, share: u64) -> bool {
+        let (chosen, seen) = &mut self.chosen;
+        while chosen.len() < BATCH_PAGES && *seen < BATCH_EXTENTS {
+            let Some((key, extent)) = engine.index().extents(self.cursor).next() else {
                 if !std::mem::take(&mut self.has_written) {
                     self.rest_until = now + REST;
                 }
-                return self.cursor = ExtentKey::default();
+                self.cursor = ExtentKey::default();
+                break;
             };
-            self.cursor = (key.0, key.1.next());
-            if foldable(engine, key, extent).count() as u64 >= share.max(1) {
+            (self.cursor, *seen) = ((key.0, key.1.next()), *seen + 1);
+            if foldable(engine, key, extent).nth(share.saturating_sub(1) as usize).is_some() {
                 chosen.push(key);
             }
-            if chosen.len() >= BATCH_PAGES {
-                return;
+            if !engine.spend(EXTENT_COST) {
+                return false;
             }
         }
+        true
     }
 }
 
 impl Batch {
-    fn begin<Q: Queue>(
-        loaded: Vec<(ExtentKey, Option<PagePointer>, Option<Page>)>,
-        engine: &mut Engine<Q>,
-    ) -> Self {
-        let mut drafts: Vec<_> = loaded
-            .into_iter()
-            .filter_map(|(key, old, page)| Draft::new(key, old, page, engine))
-            .collect();
+    fn begin<Q: Queue>(drafts: &mut Vec<Draft>, engine: &mut Engine<Q>) -> Self {
+        drafts.retain(|draft| !draft.is_lost);
         drafts.sort_unstable_by_key(|draft| draft.pointer.location());
-        let (mut operations, mut writes, mut rest) =
-            (Vec::new(), WriteBatch::new(engine.io(), drafts.len(), BATCH_PAGES), &drafts[..]);
-        while let Some(first) = rest.first() {
-            let count = run_length(
-                rest.iter().map(|it| it.pointer.location()),
-                0,
-                engine.lease().geometry().slab_blocks,
-            );
+        let mut writes = WriteBatch::new(engine.io(), drafts.len(), BATCH_PAGES);
+        let (mut operations, mut next) = (Vec::new(), 0);
+        while let rest @ [first, ..] = &drafts[next..] {
+            let locations = rest.iter().map(|it| it.pointer.location());
+            let count = run_length(locations, 0, engine.lease().geometry().slab_blocks);
             let mut buffer = Buffer::with_capacity(count * first.page.bytes().len());
-            rest.split_off(..count)
-                .into_iter()
-                .flatten()
-                .for_each(|draft| buffer.extend(draft.page.bytes()));
-            writes.write(
-                engine.io_mut(),
-                Purpose::Fold(operations.len()),
-                first.pointer.location(),
-                buffer,
-            );
-            operations.push((count, false));
+            rest[..count].iter().for_each(|draft| buffer.extend(draft.page.bytes()));
+            let purpose = Purpose::Fold(operations.len());
+            writes.write(engine.io_mut(), purpose, first.pointer.location(), buffer);
+            operations.push(next..next + count);
+            next += count;
         }
-        Self { drafts, operations, writes }
-    }
-
-    /// Returns whether any page was written.
-    fn conclude<Q: Queue>(self, engine: &mut Engine<Q>, jobs: &mut Jobs) -> bool {
-        let results = self
-            .operations
-            .into_iter()
-            .flat_map(|(count, is_done)| std::iter::repeat_n(is_done, count));
-        let mut is_any_written = false;
-        for (draft, is_written) in
-            self.drafts.into_iter().zip(results).filter(|(draft, _)| !draft.is_lost)
-        {
-            let is_durable =
-                is_written && self.writes.is_durable(engine.io(), draft.pointer.unit.drive);
-            is_any_written |= is_durable;
-            match draft.folded(engine).filter(|_| is_durable && !draft.is_orphan) {
-                Some(folded) => {
-                    let version = draft
-                        .deltas
-                        .iter()
-                        .map(|(_, slot)| slot.version)
-                        .fold(draft.base.1, Index::max);
-                    engine.stats_mut().pages_written += 1;
-                    engine.record(Change::Page {
-                        key: draft.key,
-                        page: draft.pointer,
-                        version,
-                        folded,
-                    });
-                    jobs.cache(engine, draft.pointer, draft.page);
-                }
-                None => engine.free_page(draft.pointer),
-            }
-        }
-        is_any_written
+        Self { operations, writes, is_any_durable: false }
     }
 }
 
@@ -247,7 +214,40 @@ impl Draft {
             .for_each(|(block, slot)| slots[usize::from(*block)] = (slot.version, slot.sum));
         let page = Page::new(slots.into_iter());
         let pointer = engine.take_page(key, engine.sum_key().sum(page.bytes()))?;
-        Some(Self { key, base, deltas, page, pointer, is_lost: false, is_orphan: false })
+        Some(Self {
+            key,
+            base,
+            deltas,
+            page,
+            pointer,
+            is_lost: false,
+            is_orphan: false,
+            is_written: false,
+        })
+    }
+
+    /// Returns whether its page is durable.
+    fn conclude<Q: Queue>(
+        self,
+        writes: &WriteBatch,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+    ) -> bool {
+        if self.is_lost {
+            return false;
+        }
+        let is_durable = self.is_written && writes.is_durable(engine.io(), self.pointer.unit.drive);
+        match self.folded(engine).filter(|_| is_durable && !self.is_orphan) {
+            Some(folded) => {
+                let versions = self.deltas.iter().map(|(_, slot)| slot.version);
+                let version = versions.fold(self.base.1, Index::max);
+                engine.stats_mut().pages_written += 1;
+                engine.record(Change::Page { key: self.key, page: self.pointer, version, folded });
+                jobs.cache(engine, self.pointer, self.page);
+            }
+            None => engine.free_page(self.pointer),
+        }
+        is_durable
     }
 
     /// The blocks whose deltas it can replace. `None` if it no longer fits the extent, which is so

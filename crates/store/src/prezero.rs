@@ -3,7 +3,11 @@
 //! A commit to space that a thin device has never written waits for the device to map it. Later laps
 //! reuse the same slabs. Large writes pay for the zeros, since their writers wait longest anyway.
 
-use crate::drive::{Buffer, Queue};
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+
+use crate::drive::{Aligned, Buffer, Queue};
 use crate::engine::Engine;
 use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose};
 use crate::layout::{Slab, bytes};
@@ -12,10 +16,15 @@ use crate::space::ADMISSION_SLABS;
 /// One block of zeros is written for this many that go straight home.
 const DIRECT_PER_ZERO: u64 = 8;
 
+static ZEROS: LazyLock<Bytes> =
+    LazyLock::new(|| Buffer::zeroed(bytes(OPERATION_BLOCKS_MAX) as usize).into());
+
 #[derive(Default)]
 pub struct Prezero {
     /// The store's count of direct blocks, as far as it has been spent.
     spent: u64,
+    /// The most slabs that the log has had, spares included, since it last held no data.
+    written_slabs: u64,
     slab: Option<Slab>,
     /// How many of its blocks have been started on.
     started: u64,
@@ -30,7 +39,9 @@ impl Prezero {
         let wanted = if engine.has_spare_slabs(ADMISSION_SLABS) { wanted } else { 0 };
         let spares = engine.lease_mut().trim_spares(wanted);
         let price = DIRECT_PER_ZERO * geometry.slab_blocks;
-        if spares == wanted {
+        let earlier = if engine.has_debt() { self.written_slabs } else { 0 };
+        self.written_slabs = earlier.max(engine.log().segments().count() + spares);
+        if spares == wanted || self.written_slabs >= engine.log_limits().lap {
             self.spent = earned;
         } else if self.slab.is_none() && earned - self.spent >= price {
             let Some(slab) = engine.lease_mut().take_thin_slab() else { return };
@@ -42,9 +53,9 @@ impl Prezero {
         while let Some(slab) = self.slab.filter(|_| self.started < geometry.slab_blocks)
             && (self.in_flight == 0 || DIRECT_PER_ZERO * self.started < earned - self.spent)
         {
-            let zeros = Buffer::zeroed(bytes(OPERATION_BLOCKS_MAX) as usize);
+            let zeros = Aligned::new(ZEROS.clone()).expect("a buffer is aligned");
             let at = geometry.start(slab).plus(self.started);
-            engine.io_mut().write(Purpose::Prezero, at, zeros.into(), false);
+            engine.io_mut().write(Purpose::Prezero, at, zeros, false);
             (self.started, self.in_flight) =
                 (self.started + OPERATION_BLOCKS_MAX, self.in_flight + 1);
         }

@@ -495,15 +495,19 @@ impl<Q: Queue> Turns for ShardStore<Q> {
         }
         let Self { engine, jobs, write_back, fold, checkpointer, scrub, sinker, probes, .. } = self;
         jobs.step(engine, (now - std::mem::replace(&mut self.turned_at, now)).min(REST));
+        engine.begin_background();
         let tasks = [
-            write_back.step(now, engine, jobs),
+            engine.collect_garbage(now),
             scrub.step(now, engine, jobs, fold),
             sinker.step(now, engine, jobs),
             fold.step(now, engine, jobs),
+            write_back.step(now, engine, jobs),
             probes.step(now, engine),
+            checkpointer.step(now, engine, self.is_loss_unheeded),
+            // For what the others have just let go.
+            engine.collect_garbage(now).or_else(|| engine.await_garbage(now)),
         ];
         self.prezero.step(engine);
-        checkpointer.step(engine, self.is_loss_unheeded);
         let engine_at = engine.submit(now);
         self.blocked_since = (!self.takes_writes()).then(|| self.blocked_since.unwrap_or(now));
         let poll_at = self.blocked_since.map(|_| now + ROOM_POLL);

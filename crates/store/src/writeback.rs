@@ -21,20 +21,20 @@ use baton_proto::planted::Bug;
 use baton_proto::{Position, Time};
 use bytes::Bytes;
 
-use crate::drive::{Buffer, Queue};
-use crate::engine::{Engine, LogLimits};
-use crate::index::{Change, Place, Slot, unit_of};
-use crate::io::{Finished, Purpose, WriteBatch, run_length};
+use crate::drive::{Buffer, DEVICE_BYTES_MAX, Queue};
+use crate::engine::{BLOCK_COST, EXTENT_COST, Engine};
+use crate::index::{Change, Logged, Place, Slot, unit_of};
+use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
-use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
+use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, blocks, bytes};
 use crate::space::ADMISSION_SLABS;
 use crate::sums::SumKey;
 
-/// Operations in flight while the log is at its target length, and when it is at its limit.
-const DEPTH: Range<u64> = 2..64;
-/// Requests wait while a turn works on a batch, so each stage is spread over many. A turn takes this
-/// many blocks for each operation that may be in flight.
-const TURN_BLOCKS: usize = 16;
+/// Operations in flight on each drive while the log is at its target length, and when it is at its limit.
+const DEPTH: Range<f64> = 2.0..64.0;
+/// While commits are awaited, a batch writes at this pace, likewise. At 1 it empties segments as fast
+/// as the log fills them. What a burst leaves undone is made up for in the lulls.
+const PACE: Range<f64> = 0.5..8.0;
 /// A batch waits for two commits and a flush however small it is, and one commit can fill half a
 /// segment. So to catch up with long commits, it takes up to this many segments.
 const BATCH_SEGMENTS_MAX: u64 = 4;
@@ -73,7 +73,12 @@ struct Batch {
     /// The extents that it has yet to look for survivors in.
     keys: std::vec::IntoIter<ExtentKey>,
     may_go_cold: bool,
+    /// By their extents and blocks.
     survivors: Vec<Survivor>,
+    /// Their numbers in the order that this stage takes them, each after the place that decides that.
+    order: Vec<(u64, usize)>,
+    /// The log's end when it began.
+    began_at: Address,
     /// Those of unapplied entries, which it has logged again, and then the survivors that did not move.
     left_blocks: u64,
     /// How many of the survivors have no home.
@@ -83,11 +88,12 @@ struct Batch {
     stage: Stage,
     /// The next survivor to start on in this stage.
     next: usize,
-    /// Which survivors each operation is for.
+    /// Which part of the order each operation is for.
     operations: Vec<Range<usize>>,
     reads: usize,
     rereads: Vec<usize>,
     writes: WriteBatch,
+    writing_blocks: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,6 +102,8 @@ enum Stage {
     Reading,
     Writing,
     Recording,
+    /// That this segment is empty.
+    Checking(u64),
 }
 
 struct Survivor {
@@ -125,13 +133,17 @@ impl WriteBack {
             (self.activity, self.active_end) = ((written, now), engine.log().end());
         }
         if let Some(mut batch) = self.batch.take() {
-            let depth = depth(engine);
-            let has_more = batch.advance(engine, depth);
-            if batch.stage == Stage::Recording && self.record(&mut batch, depth, engine, jobs) {
-                self.conclude(now, batch, engine);
-            } else {
+            let has_more = batch.advance(engine);
+            if batch.stage == Stage::Recording && self.record(&mut batch, engine, jobs) {
+                (batch.stage, batch.next) = (Stage::Checking(batch.segments.start), 0);
+            }
+            if !self.check(now, &mut batch, engine) {
                 self.batch = Some(batch);
                 return has_more.then_some(now);
+            }
+            // Logging the same blocks again frees nothing, so it must not go on at full speed.
+            if 2 * batch.left_blocks > batch.addresses(engine).count() as u64 {
+                self.rest_until = now + RETRY_PAUSE;
             }
         }
         if now >= self.rest_until
@@ -140,7 +152,7 @@ impl WriteBack {
             self.was_cold = engine.lease().geometry().is_cold(segments.start);
             let may_go_cold = self.may_go_cold(now, engine);
             let batch = self.batch.insert(Batch::new(segments, may_go_cold, engine));
-            return batch.advance(engine, depth(engine)).then_some(now);
+            return batch.advance(engine).then_some(now);
         }
         self.stuck.values().copied().chain([self.rest_until]).filter(|at| *at > now).min()
     }
@@ -228,16 +240,11 @@ impl WriteBack {
     fn record<Q: Queue>(
         &mut self,
         batch: &mut Batch,
-        depth: usize,
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) -> bool {
         let Batch { survivors, left_blocks, next, writes, .. } = batch;
-        let until = *next + TURN_BLOCKS * depth;
         for unit in survivors[*next..].chunk_by_mut(Survivor::shares_unit) {
-            if *next >= until {
-                return false;
-            }
             *next += unit.len();
             let key = unit[0].key;
             let has_moved = |it: &&Survivor| {
@@ -259,27 +266,40 @@ impl WriteBack {
             *left_blocks += rest.len() as u64;
             self.deal_with(key, &rest, engine, jobs);
             unit.iter_mut().for_each(|survivor| survivor.data = None);
+            if !engine.spend(EXTENT_COST) {
+                return false;
+            }
         }
         true
     }
 
-    fn conclude<Q: Queue>(&mut self, now: Time, batch: Batch, engine: &mut Engine<Q>) {
-        let Batch { segments, left_blocks, .. } = batch;
-        for segment in segments.clone() {
-            if engine.conclude_segment(segment) {
-                engine.stats_mut().written_back_segments += 1;
-                self.stuck.remove(&segment);
-            } else {
-                self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
+    /// Looks for what is left in the batch's segments, and returns whether it has seen to them all.
+    fn check<Q: Queue>(&mut self, now: Time, batch: &mut Batch, engine: &mut Engine<Q>) -> bool {
+        while let Stage::Checking(segment) = batch.stage {
+            if segment == batch.segments.end {
+                return true;
             }
+            match engine.referrer(segment, batch.next) {
+                Some(key) if has_block_in(segment, key, engine) => {
+                    engine.note_segment_stuck(segment);
+                    self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
+                }
+                // An extent is not noted again while it is the last, so no turn may end after that one.
+                Some(_) if engine.referrer(segment, batch.next + 1).is_some() => {
+                    batch.next += 1;
+                    if engine.spend(EXTENT_COST) { continue } else { break }
+                }
+                _ => {
+                    engine.stats_mut().written_back_segments += 1;
+                    engine.note_segment_empty(segment);
+                    self.stuck.remove(&segment);
+                }
+            }
+            let stuck = self.stuck.range(..engine.lease().geometry().segment(COLD_START));
+            engine.set_stuck_segments(stuck.count() as u64);
+            (batch.stage, batch.next) = (Stage::Checking(segment + 1), 0);
         }
-        let stuck = self.stuck.range(..engine.lease().geometry().segment(COLD_START));
-        engine.set_stuck_segments(stuck.count() as u64);
-        // Logging the same blocks again frees nothing, so it must not go on at full speed.
-        if 2 * left_blocks > (segments.end - segments.start) * engine.lease().geometry().slab_blocks
-        {
-            self.rest_until = now + RETRY_PAUSE;
-        }
+        false
     }
 
     /// Sees to those of a unit's survivors that did not get home.
@@ -329,6 +349,7 @@ impl Batch {
         engine.close_cold_segment(segments.end - 1);
         let start_of = |segment| engine.lease().geometry().addresses(segment).start;
         let addresses = start_of(segments.start)..start_of(segments.end);
+        engine.tidy_referrers(segments.clone());
         let keys = engine.referrers(segments.clone());
         let relogged = engine.stats_mut().relogged_blocks;
         for volume in keys.chunk_by(|a, b| a.0 == b.0).map(|keys| keys[0].0) {
@@ -343,12 +364,14 @@ impl Batch {
                 }
             }
         }
-        let (survivors, position, next, operations, reads, rereads, writes) = Default::default();
+        let (order, position, next, operations, reads, rereads, writes) = Default::default();
         Self {
             segments,
+            survivors: Vec::with_capacity(2 * keys.len()),
             keys: keys.into_iter(),
             may_go_cold,
-            survivors,
+            order,
+            began_at: engine.log().end(),
             left_blocks: engine.stats_mut().relogged_blocks - relogged,
             homeless: 0,
             position,
@@ -358,41 +381,50 @@ impl Batch {
             reads,
             rereads,
             writes,
+            writing_blocks: 0,
         }
     }
 
-    /// Looks through some more of its extents, and returns whether that was all.
-    fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>, extents: usize) -> bool {
+    fn addresses<Q: Queue>(&self, engine: &Engine<Q>) -> Range<Address> {
         let start_of = |segment| engine.lease().geometry().addresses(segment).start;
-        let addresses = start_of(self.segments.start)..start_of(self.segments.end);
-        for _ in 0..extents {
-            let next = (!self.awaits_homes(engine)).then(|| self.keys.next());
-            let Some(key) = next.flatten() else { break };
+        start_of(self.segments.start)..start_of(self.segments.end)
+    }
+
+    /// Looks through some more of its extents, and returns whether that was all.
+    fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>) -> bool {
+        let addresses = self.addresses(engine);
+        while !self.awaits_homes(engine)
+            && let Some(key) = self.keys.next()
+        {
             let first = self.survivors.len();
             find_survivors(key, &addresses, engine, &mut self.survivors);
-            self.homeless +=
-                self.survivors[first..].iter().filter(|it| it.home.is_none()).count() as u64;
-            if self.may_go_cold && first < self.survivors.len() {
-                send_cold(&mut self.survivors[first..], engine);
+            let found = &mut self.survivors[first..];
+            self.homeless += found.iter().filter(|it| it.home.is_none()).count() as u64;
+            self.order.extend(found.iter().map(|it| it.address).zip(first..));
+            if self.may_go_cold && !found.is_empty() {
+                send_cold(found, engine);
+            }
+            if !engine.spend(EXTENT_COST) {
+                break;
             }
         }
         self.keys.len() == 0
     }
 
     fn awaits_homes<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
-        let blocks =
-            (self.segments.end - self.segments.start) * engine.lease().geometry().slab_blocks;
-        (BLOCKS_PER_HOMELESS * self.homeless >= blocks || !engine.may_log_again())
-            && engine.lease().awaits_stock()
+        let is_at_limit =
+            BLOCKS_PER_HOMELESS * self.homeless >= self.addresses(engine).count() as u64;
+        engine.lease().awaits_stock() && (is_at_limit || !engine.may_log_again())
     }
 
     /// Does a turn's work. Returns whether it could do more at once, without waiting for a drive.
-    fn advance<Q: Queue>(&mut self, engine: &mut Engine<Q>, depth: usize) -> bool {
+    fn advance<Q: Queue>(&mut self, engine: &mut Engine<Q>) -> bool {
+        let depth = by_pressure(DEPTH, engine) as usize * engine.lease().drives().len();
         if self.stage == Stage::Choosing {
-            if !self.choose(engine, TURN_BLOCKS * depth) {
+            if !self.choose(engine) {
                 return !(engine.lease().is_provisioning() && self.awaits_homes(engine));
             }
-            self.survivors.sort_unstable_by_key(|survivor| survivor.address);
+            self.order.sort_unstable_by_key(|(address, _)| *address);
             if !self.survivors.is_empty() && !Bug::HomeBeforeSettled.is_planted() {
                 self.position = engine.log().last();
                 engine.log_mut().settle(self.position);
@@ -400,12 +432,12 @@ impl Batch {
             self.stage = Stage::Reading;
         }
         if self.stage == Stage::Reading {
-            let until = self.next + TURN_BLOCKS * depth;
-            while self.reads < depth && self.next < self.survivors.len() {
-                if self.next >= until {
+            while self.reads < depth && self.next < self.order.len() {
+                let count = self.start_read(engine, self.next..self.order.len());
+                self.next += count;
+                if !engine.spend(BLOCK_COST * count as u64) {
                     return true;
                 }
-                self.next += self.start_read(engine, self.next..self.survivors.len());
             }
             while self.reads < depth
                 && let Some(at) = self.rereads.pop()
@@ -415,37 +447,61 @@ impl Batch {
             if self.reads > 0 || engine.log().settled() < self.position {
                 return false;
             }
-            self.survivors.sort_unstable_by_key(|it| (it.cold, it.home, it.block));
+            self.order.clear();
+            self.order.extend(self.survivors.iter().map(Survivor::rank).zip(0..));
+            self.order.sort_by_key(|(rank, _)| *rank);
             let units = self.survivors.chunk_by(Survivor::shares_unit).count();
             self.writes = WriteBatch::new(engine.io(), units, depth);
             (self.stage, self.next) = (Stage::Writing, 0);
         }
         if self.stage == Stage::Writing {
-            while self.writes.in_flight() < depth && self.next < self.survivors.len() {
-                self.start_write(engine);
+            while self.next < self.order.len() && self.may_write(engine, depth) {
+                let count = self.start_write(engine);
+                self.next += count;
+                if !engine.spend(BLOCK_COST * count as u64) {
+                    return true;
+                }
             }
-            if self.next < self.survivors.len()
+            if self.next < self.order.len()
                 || !self.writes.flush(engine.io_mut(), Purpose::WriteBack(usize::MAX))
             {
                 return false;
             }
-            self.survivors.sort_unstable_by_key(|survivor| (survivor.key, survivor.block));
             (self.stage, self.next) = (Stage::Recording, 0);
         }
         true
     }
 
+    /// If not, the end of one of its writes or of a commit brings another turn.
+    fn may_write<Q: Queue>(&self, engine: &Engine<Q>, depth: usize) -> bool {
+        let filled =
+            (engine.log().end() - self.began_at) as f64 / self.addresses(engine).count() as f64;
+        let is_due =
+            self.next as f64 <= self.order.len() as f64 * filled * by_pressure(PACE, engine);
+        self.writes.in_flight() < depth
+            && 2 * self.writing_blocks < depth * OPERATION_BLOCKS_MAX as usize
+            && (is_due
+                || !engine.log().is_awaited()
+                || engine.is_short_of_slabs()
+                || is_draining(engine))
+    }
+
+    fn in_order(&self, part: Range<usize>) -> impl Iterator<Item = &Survivor> + Clone {
+        self.order[part].iter().map(|(_, number)| &self.survivors[*number])
+    }
+
     /// Reads as many of these as lie together, and returns how many that is.
     fn start_read<Q: Queue>(&mut self, engine: &mut Engine<Q>, which: Range<usize>) -> usize {
-        let rest = &self.survivors[which.clone()];
-        if let Some(data) = engine.log().cache().block(rest[0].address) {
-            self.survivors[which.start].take(engine.sum_key(), data);
+        let rest = &self.order[which.clone()];
+        let (address, number) = rest[0];
+        if let Some(data) = engine.log().cache().block(address) {
+            self.survivors[number].take(engine.sum_key(), data);
             return 1;
         }
-        let locations = rest.iter().map_while(|survivor| engine.locate(survivor.address));
+        let locations = rest.iter().map_while(|(address, _)| engine.locate(*address));
         let count = run_length(locations, READ_HOLES, engine.lease().geometry().slab_blocks);
-        if let Some(start) = engine.locate(rest[0].address) {
-            let blocks = rest[count - 1].address + 1 - rest[0].address;
+        if let Some(start) = engine.locate(address) {
+            let blocks = rest[count - 1].0 + 1 - address;
             engine.io_mut().read(Purpose::WriteBack(self.operations.len()), start, blocks);
             self.operations.push(which.start..which.start + count);
             self.reads += 1;
@@ -453,44 +509,45 @@ impl Batch {
         count.max(1)
     }
 
-    fn start_write<Q: Queue>(&mut self, engine: &mut Engine<Q>) {
-        let rest = &self.survivors[self.next..];
+    /// The same for writes, from the next on.
+    fn start_write<Q: Queue>(&mut self, engine: &mut Engine<Q>) -> usize {
         // To skip one that has been overwritten would split a write to the cold log.
         let may_go =
             |it: &&Survivor| it.data.is_some() && (it.cold.is_some() || it.is_current(engine));
-        let locations = rest.iter().take_while(may_go).map_while(|it| it.destination(engine));
+        let rest = self.in_order(self.next..self.order.len());
+        let locations = rest.take_while(may_go).map_while(|it| it.destination(engine));
+        let Some(start) = locations.clone().next() else { return 1 };
         let count = run_length(locations, 0, engine.lease().geometry().slab_blocks);
-        if let Some(start) = rest[0].destination(engine).filter(|_| count > 0) {
-            let mut buffer = Buffer::with_capacity(count * BLOCK_BYTES);
-            rest[..count].iter().flat_map(|it| &it.data).for_each(|data| buffer.extend(data));
-            self.writes.write(
-                engine.io_mut(),
-                Purpose::WriteBack(self.operations.len()),
-                start,
-                buffer,
-            );
-            self.operations.push(self.next..self.next + count);
-        }
-        self.next += count.max(1);
+        let (which, mut buffer) =
+            (self.next..self.next + count, Buffer::with_capacity(count * BLOCK_BYTES));
+        self.in_order(which.clone()).flat_map(|it| &it.data).for_each(|data| buffer.extend(data));
+        self.writes.write(
+            engine.io_mut(),
+            Purpose::WriteBack(self.operations.len()),
+            start,
+            buffer,
+        );
+        self.operations.push(which);
+        self.writing_blocks += count;
+        count
     }
 
     fn finish(&mut self, key: SumKey, number: usize, done: Finished) {
-        let survivors =
-            &mut self.survivors[self.operations.get(number).cloned().unwrap_or_default()];
+        let which = self.operations.get(number).cloned().unwrap_or_default();
+        let part = &self.order[which.clone()];
         if self.stage == Stage::Writing {
-            survivors.iter_mut().for_each(|survivor| survivor.is_written = done.result.is_ok());
+            part.iter().for_each(|(_, it)| self.survivors[*it].is_written = done.result.is_ok());
+            self.writing_blocks -= part.len();
             return self.writes.finish(&done);
         }
         self.reads -= 1;
         let Some(data) = done.into_data() else {
             // One bad sector fails a whole read, so each is tried alone.
-            let which = self.operations[number].clone();
-            return self.rereads.extend(which.clone().filter(|_| which.len() > 1));
+            return self.rereads.extend(which.filter(|_| part.len() > 1));
         };
-        let first = survivors[0].address;
-        for survivor in survivors {
-            let start = bytes(survivor.address - first) as usize;
-            survivor.take(key, data.slice(start..start + BLOCK_BYTES));
+        for &(address, number) in part {
+            let start = bytes(address - part[0].0) as usize;
+            self.survivors[number].take(key, data.slice(start..start + BLOCK_BYTES));
         }
     }
 }
@@ -498,6 +555,13 @@ impl Batch {
 impl Survivor {
     fn take(&mut self, key: SumKey, data: Bytes) {
         self.data = Some(data).filter(|data| key.verify(data, self.slot.sum).is_some());
+    }
+
+    /// Rises with where it goes: homes by their drives and blocks, and after those the cold log.
+    fn rank(&self) -> u64 {
+        let home = self.home.map(|it| it.start().plus(u64::from(self.block) % UNIT_BLOCKS));
+        let home = home.map(|it| u64::from(it.drive.get()) * blocks(DEVICE_BYTES_MAX) + it.block);
+        self.cold.or(home).unwrap_or(0)
     }
 
     fn shares_unit(&self, other: &Self) -> bool {
@@ -570,6 +634,16 @@ fn urgent_segments<Q: Queue>(engine: &Engine<Q>) -> u64 {
     URGENT_BATCH_BYTES / engine.lease().geometry().slab_bytes()
 }
 
+fn has_block_in<Q: Queue>(segment: u64, (id, row): ExtentKey, engine: &Engine<Q>) -> bool {
+    let addresses = engine.lease().geometry().addresses(segment);
+    engine.index().get(id).is_some_and(|volume| {
+        let is_here = |it: &&Logged| it.blocks().is_some_and(|it| it.extent() == row.extent());
+        let entries = volume.replica().unapplied.iter().filter(is_here).flat_map(Logged::places);
+        let deltas = volume.map().extent(row).deltas().map(|(block, slot)| (block, slot.place));
+        deltas.chain(entries).any(|(_, place)| lies_in(place, &addresses).is_some())
+    })
+}
+
 /// All goes home meanwhile, which is the simplest way to get the cold log off that drive.
 fn is_draining<Q: Queue>(engine: &Engine<Q>) -> bool {
     engine.lease().is_drain_unfinished()
@@ -583,14 +657,7 @@ fn lies_in(place: Place, addresses: &Range<Address>) -> Option<Address> {
     }
 }
 
-/// It rises with the debt, so that write-back keeps up, and fills the drive's queue no more than that takes.
-fn depth<Q: Queue>(engine: &Engine<Q>) -> usize {
-    let LogLimits { target, slabs_max, .. } = engine.log_limits();
-    let span = slabs_max.saturating_sub(target).max(1);
-    let debt = if engine.has_log_room() {
-        engine.live_segments().saturating_sub(target + 1)
-    } else {
-        span
-    };
-    (DEPTH.start + (DEPTH.end - DEPTH.start) * debt.min(span) / span) as usize
+/// It rises with the debt, so that write-back keeps up, and takes no more of the drives than it must.
+fn by_pressure<Q: Queue>(range: Range<f64>, engine: &Engine<Q>) -> f64 {
+    range.start + (range.end - range.start) * engine.pressure()
 }

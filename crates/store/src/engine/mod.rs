@@ -1,6 +1,7 @@
 //! The index, the log and the pool, joined. Every change goes through [`Engine::record`], and the
 //! space that it leaves behind goes back to the pool from here.
 
+mod budget;
 mod limits;
 mod page_space;
 mod pinned;
@@ -16,6 +17,8 @@ use baton_proto::planted::Bug;
 use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, Version, VolumeId};
 use bytes::Bytes;
 
+use self::budget::Budget;
+pub use self::budget::{BLOCK_COST, EXTENT_COST, METADATA_COST, Pressure};
 use self::limits::leap_slabs;
 pub use self::limits::{ImageSize, LogLimits};
 use self::page_space::PageSpace;
@@ -40,7 +43,8 @@ use crate::{Config, Stats};
 pub const CHECKPOINT_SPACING: u64 = 4;
 /// Garbage waits this long for a commit to settle it, before one is made for the purpose.
 const GARBAGE_PATIENCE: Duration = Duration::from_secs(1);
-const GARBAGE_PER_TURN: usize = 64;
+/// How many units are freed for what it costs to look through an extent.
+const UNITS_PER_COST: usize = 8;
 
 pub struct Engine<Q: Queue> {
     config: Config,
@@ -49,6 +53,7 @@ pub struct Engine<Q: Queue> {
     cold: ColdLog,
     /// As of the end of the last turn.
     limits: LogLimits,
+    budget: Budget,
     image_size: ImageSize,
     /// What the pool was last told: the slabs promised to the log, and the homes owed.
     told: (u64, u64),
@@ -126,6 +131,7 @@ impl<Q: Queue> Engine<Q> {
             log,
             cold,
             limits: LogLimits::default(),
+            budget: Budget::default(),
             image_size,
             told: (0, 0),
             io,
@@ -453,7 +459,17 @@ impl<Q: Queue> Engine<Q> {
 
     /// Whether the log should free slabs for its own use, whatever its length.
     pub fn is_short_of_slabs(&self) -> bool {
-        !self.has_log_room() || self.lease.outlook().is_stock_low
+        !self.has_log_room() || !self.has_stock(1, 2) || self.lease.outlook().is_stock_low
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        let LogLimits { target, slabs_max, .. } = self.limits;
+        let debt = self.live_segments().saturating_sub(target + 1);
+        match self.is_short_of_slabs() {
+            true if self.takes_data() => 0.5,
+            true => 1.0,
+            false => (debt as f64 / slabs_max.saturating_sub(target).max(1) as f64).min(1.0),
+        }
     }
 
     fn is_log_short(&self) -> bool {
@@ -593,6 +609,18 @@ impl<Q: Queue> Engine<Q> {
         keys
     }
 
+    /// The same for one segment, but in the order noted. Unless they are tidied, more only come at the end.
+    pub fn referrer(&self, segment: u64, at: usize) -> Option<ExtentKey> {
+        self.referrers.get(&segment)?.get(at).copied()
+    }
+
+    pub fn tidy_referrers(&mut self, segments: Range<u64>) {
+        for (_, keys) in self.referrers.range_mut(segments) {
+            keys.sort_unstable();
+            keys.dedup();
+        }
+    }
+
     /// Whether any part of it is on a drive that is being drained, or has failed.
     pub fn is_leaving(&self, segment: u64) -> bool {
         let segments = self.segments_of(self.lease.geometry().addresses(segment).start);
@@ -611,7 +639,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// The addresses in a segment that the index points to, and whether each is marked as damaged.
-    pub fn blocks_in(&self, segment: u64) -> Vec<(Address, bool)> {
+    fn blocks_in(&self, segment: u64) -> Vec<(Address, bool)> {
         let (addresses, mut found) = (self.lease.geometry().addresses(segment), Vec::new());
         let here = |place| match place {
             Place::Log(address) if addresses.contains(&address) => Some(address),
@@ -630,20 +658,21 @@ impl<Q: Queue> Engine<Q> {
         found
     }
 
-    /// Write-back has done all that it can for a segment. Returns whether that is empty. Replay needs
-    /// no cold segment, so one of those is then let go at once.
-    pub fn conclude_segment(&mut self, segment: u64) -> bool {
-        let (left, position) = (self.blocks_in(segment), self.log.last());
-        if left.is_empty() {
-            let slabs = self.cold.remove(segment);
-            self.let_go(slabs);
-            self.referrers.remove(&segment);
-            self.pinned.remove(segment);
-            self.released_before = None;
-        } else if left.iter().all(|(_, is_damaged)| *is_damaged) {
-            self.pinned.insert(segment, left.iter().map(|it| it.0).collect(), position);
+    /// Replay needs no cold segment, so one of those is let go at once.
+    pub fn note_segment_empty(&mut self, segment: u64) {
+        let slabs = self.cold.remove(segment);
+        self.let_go(slabs);
+        self.referrers.remove(&segment);
+        self.pinned.remove(segment);
+        self.released_before = None;
+    }
+
+    /// Write-back has had to leave some blocks there.
+    pub fn note_segment_stuck(&mut self, segment: u64) {
+        let left = self.blocks_in(segment);
+        if left.iter().all(|(_, is_damaged)| *is_damaged) {
+            self.pinned.insert(segment, left.iter().map(|it| it.0).collect(), self.log.last());
         }
-        left.is_empty()
     }
 
     pub fn set_stuck_segments(&mut self, count: u64) {
@@ -778,9 +807,19 @@ impl<Q: Queue> Engine<Q> {
         }
     }
 
+    /// Gives the background its budget for this turn.
+    pub fn begin_background(&mut self) {
+        let Stats { appended_blocks, repaired_blocks, .. } = self.stats;
+        self.budget.begin_turn(appended_blocks + repaired_blocks, self.pressure());
+    }
+
+    /// See [`Budget::spend`].
+    pub fn spend(&mut self, cost: u64) -> bool {
+        self.budget.spend(cost)
+    }
+
     /// Ends a turn. Returns when it wants another.
     pub fn submit(&mut self, now: Time) -> Option<Time> {
-        let collect_at = self.collect_garbage(now);
         self.trim_cache();
         for (volume, bytes) in self.reservations.take_begun(now, &self.index) {
             self.expect_size(volume, bytes);
@@ -794,7 +833,7 @@ impl<Q: Queue> Engine<Q> {
         self.io.submit();
         let watch_at = self.io.watch(self.config.operation_patience);
         let at_once = (self.io.has_refusals() || self.lease.have_drives_changed()).then_some(now);
-        [collect_at, watch_at, at_once, self.log.timeout()].into_iter().flatten().min()
+        [watch_at, at_once, self.log.timeout()].into_iter().flatten().min()
     }
 
     fn record_with(
@@ -937,10 +976,12 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// Space is reused only once no restart could point to it, and nothing is reading or writing it.
-    fn collect_garbage(&mut self, now: Time) -> Option<Time> {
+    /// Returns when it wants another turn.
+    pub fn collect_garbage(&mut self, now: Time) -> Option<Time> {
         let (mut units, slab_blocks) = (Vec::new(), self.lease.geometry().slab_blocks);
         let mut wake_at = Some(now);
-        for _ in 0..GARBAGE_PER_TURN.min(self.garbage.len()) {
+        for _ in 0..self.garbage.len() {
+            let paid = units.len() / UNITS_PER_COST;
             let Some((position, freed)) = self.garbage.pop_front_if(|(at, _)| {
                 *at <= self.log.settled() || Bug::FreedBeforeSettled.is_planted()
             }) else {
@@ -973,13 +1014,21 @@ impl<Q: Queue> Engine<Q> {
                     }
                 }
             }
+            if !self.budget.spend((units.len() / UNITS_PER_COST - paid) as u64 * EXTENT_COST) {
+                break;
+            }
         }
         if !units.is_empty() {
             self.lease.free_units(units);
         }
+        wake_at.filter(|_| self.garbage.front().is_some_and(|it| it.0 <= self.log.settled()))
+    }
+
+    /// Sees that the garbage is settled in time. Returns when it wants another turn.
+    pub fn await_garbage(&mut self, now: Time) -> Option<Time> {
         let &(position, _) = self.garbage.front()?;
         if position <= self.log.settled() {
-            return wake_at;
+            return None;
         }
         let overdue_at = *self.garbage_since.get_or_insert(now) + GARBAGE_PATIENCE;
         if now >= overdue_at || self.space() != Space::Ample || self.is_short_of_slabs() {

@@ -361,6 +361,11 @@ impl Log {
         self.settled
     }
 
+    /// Whether someone waits for a commit.
+    pub fn is_awaited(&self) -> bool {
+        self.awaited > self.flushed
+    }
+
     pub fn is_rescuing(&self) -> bool {
         self.settled < self.rescued
     }
@@ -576,7 +581,7 @@ impl Log {
             self.begin_frame(true);
         }
         let until = *self.lingering.get_or_insert(now) + LINGER;
-        let is_awaited = must_attest || self.awaited > self.flushed;
+        let is_awaited = must_attest || self.is_awaited();
         let is_due = is_awaited || self.backlog_blocks >= LINGER_BLOCKS_MAX || now >= until;
         if !is_due {
             self.wake_by(until);

@@ -874,7 +874,9 @@ impl<D: Device> Ledger<D> {
         let slabs = self.allocators(without).map(|it| it.unclaimed_slabs() + it.log_slabs());
         let owed = self.owed_slabs(without);
         let lacks_homes = self.unclaimed_slabs() < owed + 2 * self.leap_slabs();
-        let stuck = if lacks_homes { self.sum(|it| it.demand.stuck_slabs) } else { 0 };
+        // Segments whose homes a failing drive refuses are emptied as those homes move.
+        let may_pass = owed == 0 && self.active().any(|drive| drive.is_suspect);
+        let stuck = if lacks_homes && !may_pass { self.sum(|it| it.demand.stuck_slabs) } else { 0 };
         slabs.sum::<u64>().saturating_sub(owed + stuck)
     }
 
