@@ -1,6 +1,6 @@
 # A clone is born with a gap
 
-**Status:** current. It builds on [layers](layers.md).
+**Status:** current. It builds on [layers](layers.md). Its borrowing and lending are now [one kind of fetch](one-way-to-fetch.md).
 
 ## Problem
 

@@ -9,15 +9,14 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage, Space};
-use baton_proto::{
-    Blocks, BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply,
-};
-use baton_proto::{Extent, Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
+use baton_proto::{Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler};
 use crate::identity::{Bookmark, Identity, Witness};
+use crate::need::Need;
 use crate::peers::Peers;
 use crate::store::{Store, Ticket};
 use crate::tuning::{HISTORY_MAX, LIST_MAX};
@@ -91,8 +90,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     farewells: VecDeque<(ShardId, Envelope)>,
     alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     dirty: Vec<VolumeId>,
-    wanted_fills: Vec<(VolumeId, Option<Extent>)>,
-    wanted_peeks: VecDeque<(VolumeId, Blocks)>,
+    needs: VecDeque<(VolumeId, Need)>,
     awaiting_steady_peers: BTreeSet<VolumeId>,
     takeovers: VecDeque<Takeover>,
     last_generation: Generation,
@@ -129,8 +127,7 @@ impl<S: Store> Context<S> {
             farewells: VecDeque::new(),
             alarms: BinaryHeap::new(),
             dirty: Vec::new(),
-            wanted_fills: Vec::new(),
-            wanted_peeks: VecDeque::new(),
+            needs: VecDeque::new(),
             awaiting_steady_peers: BTreeSet::new(),
             takeovers: VecDeque::new(),
             last_generation: Generation::default(),
@@ -246,14 +243,10 @@ impl<S: Store + ?Sized> Context<S> {
         self.outputs.pop_front()
     }
 
-    /// When the first alarm or wanted fill is due.
+    /// When the first alarm or need is due.
     pub fn poll_timeout(&self) -> Option<Time> {
         let alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
-        if self.wanted_fills.is_empty() && self.wanted_peeks.is_empty() {
-            alarm
-        } else {
-            Some(self.now)
-        }
+        if self.needs.is_empty() { alarm } else { Some(self.now) }
     }
 
     pub fn set_alarm(&mut self, at: Time, volume: VolumeId) {
@@ -275,22 +268,13 @@ impl<S: Store + ?Sized> Context<S> {
         self.dirty.pop()
     }
 
-    /// The volume has an origin to fill itself from. A read may be waiting for one extent.
-    pub fn want_fill(&mut self, volume: VolumeId, awaited: Option<Extent>) {
-        self.wanted_fills.push((volume, awaited));
+    /// The shard begins the fetch before this turn ends.
+    pub fn need(&mut self, volume: VolumeId, need: Need) {
+        self.needs.push_back((volume, need));
     }
 
-    /// A read waits for these blocks of an unfilled extent.
-    pub fn want_peek(&mut self, volume: VolumeId, blocks: Blocks) {
-        self.wanted_peeks.push_back((volume, blocks));
-    }
-
-    pub fn pop_wanted_peek(&mut self) -> Option<(VolumeId, Blocks)> {
-        self.wanted_peeks.pop_front()
-    }
-
-    pub fn pop_wanted_fill(&mut self) -> Option<(VolumeId, Option<Extent>)> {
-        self.wanted_fills.pop()
+    pub fn pop_need(&mut self) -> Option<(VolumeId, Need)> {
+        self.needs.pop_front()
     }
 
     /// The volume has no target, and can't elect one until a majority is steadily in touch.

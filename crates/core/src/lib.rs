@@ -7,17 +7,20 @@
 //! ```text
 //!  shard   agent       one core of a node; a host's agent
 //!  replication         one volume's Raft group
+//!  blocks              fetching what a copy lacks
 //!  context             what a shard's replicas share
 //!  peers   identity    who is in touch; whether the disk is old
 //!  health  flow        a verdict from measurements; credit and the fair queue
-//!  store   tuning      what a shard needs of its drives; budgets and timers
+//!  store  need  tuning what a shard needs of its drives, and a replica of others; budgets and timers
 //! ```
 
 pub mod agent;
+mod blocks;
 mod context;
 mod flow;
 mod health;
 mod identity;
+mod need;
 mod peers;
 mod replication;
 pub mod shard;

@@ -311,11 +311,17 @@ impl Peers {
     }
 
     pub fn hear_replica(&mut self, now: Time, shard: ShardId, body: &Body) {
-        let Some(peer) = self.peers.get_mut(&shard) else { return };
-        (peer.spoke_at, peer.is_gone) = (now, false);
+        let Some(peer) = self.note_spoken(now, shard) else { return };
         if matches!(body, Body::Append { entries, .. } if !entries.is_empty()) {
             peer.link.handle_data();
         }
+    }
+
+    /// One of its replicas has spoken.
+    pub fn note_spoken(&mut self, now: Time, shard: ShardId) -> Option<&mut Peer> {
+        let peer = self.peers.get_mut(&shard)?;
+        (peer.spoke_at, peer.is_gone) = (now, false);
+        Some(peer)
     }
 
     pub fn handle_tcp_sample(&mut self, shard: ShardId, sample: TcpSample) {

@@ -5,6 +5,7 @@ pub mod admin;
 mod blocks;
 mod buffer;
 mod copy;
+pub mod fetch;
 pub mod gateway;
 pub mod health;
 mod hold;

@@ -5,9 +5,11 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::fetch::Fetch;
 use crate::health::{Segments, Verdict};
+use crate::v18::{Glean, Gleaned, Loan};
 use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Member, Party, Payload};
-use crate::{ReplicaId, Reply, Request, Salvaged, SnapshotId, Stamp, State, Time, VolumeId};
+use crate::{ReplicaId, Reply, Request, Salvaged, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -52,19 +54,8 @@ pub enum PeerMessage {
         /// All of them, or none.
         data: Option<Payload>,
     },
-}
-
-/// One extent of a snapshot, for a volume whose origin that is.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Loan {
-    pub borrower: VolumeId,
-    /// The version that the blocks get there.
-    pub version: Index,
-    pub source: VolumeId,
-    pub snapshot: SnapshotId,
-    /// The entry that took the snapshot.
-    pub index: Index,
-    pub extent: Extent,
+    /// Since version 19, in place of `Borrow`, `Peek`, [`Body::Fetch`], [`Body::Glean`] and their answers.
+    Fetch(Box<Fetch>),
 }
 
 /// Liveness for all the volumes that two shards share, and each one's testimony on the other's
@@ -213,24 +204,6 @@ pub enum Body {
     /// From the target, for a read that its own copy has failed to answer.
     Glean(Glean),
     Gleaned(Gleaned),
-}
-
-/// A request for blocks of the volume, or of a snapshot, that are not to be stored.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Glean {
-    /// No other read has had it in this epoch.
-    pub tag: u64,
-    /// Only a copy that has applied this entry will do.
-    pub applied: Index,
-    pub snapshot: Option<SnapshotId>,
-    pub blocks: Vec<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Gleaned {
-    pub tag: u64,
-    /// Those that the sender could read; or `None` if it can't try now.
-    pub blocks: Option<Vec<(u32, Payload)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! What is left of salvages under version 18, whose volumes must still open.
+//! What only version 18 needs: its forms of a [fetch](crate::fetch), and what is left of its salvages.
 //!
 //! Those kept the volume's id, and began a new *history* of it. Histories are numbered from 0, and a
 //! member's id holds that number. A replica of an earlier history may return at any time, and must
@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Generation, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, State, VolumeId,
+    Epoch, Extent, Generation, Index, Payload, Pin, Placement, ReplicaId, ShardId, SnapshotId,
+    Stamp, State, VolumeId,
 };
 
 impl ReplicaId {
@@ -56,4 +57,35 @@ pub struct Ancestor {
     shard: ShardId,
     copy: ReplicaId,
     epoch_ends: Vec<Stamp>,
+}
+
+/// One extent of a snapshot, for a volume whose origin that is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loan {
+    pub borrower: VolumeId,
+    /// The version that the blocks get there.
+    pub version: Index,
+    pub source: VolumeId,
+    pub snapshot: SnapshotId,
+    /// The entry that took the snapshot.
+    pub index: Index,
+    pub extent: Extent,
+}
+
+/// A request for blocks of the volume, or of a snapshot, that are not to be stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Glean {
+    /// No other read has had it in this epoch.
+    pub tag: u64,
+    /// Only a copy that has applied this entry will do.
+    pub applied: Index,
+    pub snapshot: Option<SnapshotId>,
+    pub blocks: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gleaned {
+    pub tag: u64,
+    /// Those that the sender could read; or `None` if it can't try now.
+    pub blocks: Option<Vec<(u32, Payload)>>,
 }

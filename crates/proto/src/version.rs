@@ -24,6 +24,8 @@ impl Version {
     pub const LOGGED_HOLDS: Self = Self(19);
     /// A salvage makes a new volume from a remnant of the old one.
     pub const REMNANTS: Self = Self(19);
+    /// One kind of message fetches blocks for repairs, fills and reads.
+    pub const ONE_FETCH: Self = Self(19);
     /// Membership is one signed roster, and a catalog is rebuilt from all of its nodes.
     pub const ROSTER: Self = Self(19);
     /// Nodes report the room that is promised to copies under way.

@@ -1,5 +1,6 @@
 //! Messages by kind: to count them, and to time a fault to one.
 
+use baton_proto::fetch::{Step, View};
 use baton_proto::peer::{Body, Content, PeerMessage};
 use baton_proto::{Answer, Message, Op, ROUND_BITS, Record};
 
@@ -46,6 +47,10 @@ impl Kind {
             Message::Peer(PeerMessage::Heartbeat(_)) => Self::Heartbeat,
             Message::Peer(PeerMessage::Relay { .. }) => Self::Relay,
             Message::Peer(PeerMessage::Replica(envelope)) => Self::of_body(&envelope.body),
+            Message::Peer(PeerMessage::Fetch(fetch)) => match (fetch.view, &fetch.step) {
+                (View::Versions(_), Step::Got(_)) => Self::Patch,
+                _ => Self::Other,
+            },
             _ => Self::Other,
         }
     }
@@ -64,7 +69,6 @@ impl Kind {
             Body::VoteReply { .. } => Self::VoteReply,
             Body::TakeOver => Self::TakeOver,
             Body::Confirm { .. } => Self::Confirm,
-            Body::Patch(_) => Self::Patch,
             _ => Self::Other,
         }
     }
@@ -93,10 +97,12 @@ pub fn data_bytes(message: &Message) -> usize {
         }
         Message::Peer(PeerMessage::Replica(envelope)) => match &envelope.body {
             Body::Append { entries, .. } => entries.iter().map(|e| of_record(&e.record)).sum(),
-            Body::Patch(patch) => (patch.blocks.iter())
+            _ => 0,
+        },
+        Message::Peer(PeerMessage::Fetch(fetch)) => match (fetch.view, &fetch.step) {
+            (View::Versions(_) | View::Current(..), Step::Got(patch)) => (patch.blocks.iter())
                 .map(|block| if let Content::Data(p) = &block.content { p.data.len() } else { 0 })
                 .sum(),
-            Body::Gleaned(it) => it.blocks.iter().flatten().map(|(_, it)| it.data.len()).sum(),
             _ => 0,
         },
         _ => 0,

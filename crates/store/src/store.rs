@@ -390,8 +390,10 @@ impl<Q: Queue> Fills for ShardStore<Q> {
         volume: VolumeId,
         id: Option<SnapshotId>,
         extent: Extent,
+        blocks: &[u8],
     ) {
-        self.jobs.start(&mut self.engine, key(volume, extent), Task::GatherSnapshot(ticket, id));
+        let task = Task::GatherSnapshot(ticket, id, blocks.iter().copied().collect());
+        self.jobs.start(&mut self.engine, key(volume, extent), task);
     }
 
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {

@@ -2,6 +2,7 @@
 
 mod deletions;
 mod estate;
+mod fetches;
 mod histories;
 mod holds;
 mod members;

@@ -1,12 +1,11 @@
 //! Hands each message from another replica to the part that deals with it: the Raft group, the
-//! election, repair, catch-up or the target.
+//! election, catch-up or the target.
 
-use baton_proto::peer::{Body, Envelope, Gleaned, Recalled, Round, VoteRequest};
-use baton_proto::{Blocks, Index, Member, MemberRole, ReplicaId, ShardId, Stamp};
+use baton_proto::peer::{Body, Envelope, Recalled, Round, VoteRequest};
+use baton_proto::{Index, Member, MemberRole, ReplicaId, ShardId, Stamp};
 
 use super::doubt::{self, Doubt};
 use super::group::Group;
-use super::source::Source;
 use super::{Fate, Replica, catch_up};
 use crate::context::Context;
 
@@ -92,30 +91,6 @@ impl Replica {
         let Self { group, election, target, .. } = self;
         let (from, epoch) = (envelope.from, envelope.epoch);
         match (envelope.body, target) {
-            (Body::Fetch { want, is_awaited }, _) => {
-                self.source.handle_fetch(cx, group, (from, sender), want, is_awaited);
-            }
-            (Body::Glean(glean), _) => {
-                // The target may be the only member that can't reach the origin.
-                let first = glean.blocks.first().map(|&first| Blocks { first, count: 1 });
-                if let Some(block) =
-                    first.filter(|it| cx.store.is_unfilled(group.volume, it.extent()))
-                {
-                    cx.want_peek(group.volume, block);
-                }
-                if !self.gleaner.begin(cx, group, (from, epoch), &glean) {
-                    let declined = Body::Gleaned(Gleaned { tag: glean.tag, blocks: None });
-                    group.send(cx, Envelope { epoch, ..group.envelope(from, declined) });
-                }
-            }
-            (Body::Gleaned(answer), Some(target)) if epoch == group.epoch() => {
-                target.handle_gleaned(cx, group, from, answer);
-            }
-            (Body::Gleaned(_), _) => {}
-            (Body::Patched(extent), _) => Source::handle_patched(cx, group, sender, extent),
-            (Body::Patch(patch), _) => self.repairing(cx, |repair, cx, group| {
-                repair.handle_patch(cx, group, from, patch);
-            }),
             (Body::Trimmed { snapshots_changed_at, .. }, _)
                 if snapshots_changed_at > group.applied => {}
             (Body::Trimmed { blocks, version, .. }, _) => {

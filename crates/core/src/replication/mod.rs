@@ -12,35 +12,30 @@
 mod catch_up;
 mod doubt;
 mod election;
-mod gleaning;
 mod group;
 mod inbox;
 mod intake;
 mod reconfiguration;
 mod repair;
-mod source;
 mod target;
 
 use baton_proto::admin::{Busy, Report, Served, Takeover};
-use baton_proto::peer::{Appended, Body, Envelope, PeerMessage, Remembered};
-use baton_proto::{
-    Blocks, DiskId, Extent, Index, Payload, ReplicaId, Request, ShardId, Stamp, Time, VolumeId,
-};
+use baton_proto::peer::{Appended, Body, PeerMessage, Remembered};
+use baton_proto::{DiskId, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
 use self::doubt::Doubt;
 pub use self::doubt::answer_without_replica;
 use self::election::Election;
-use self::gleaning::Gleaner;
 use self::group::Group;
 use self::intake::Intake;
 use self::repair::Repair;
-pub use self::repair::Verdict;
-use self::source::Source;
 use self::target::Target;
 pub use self::target::check;
+use crate::blocks::{Outcome, Role};
 use crate::context::{Caller, Context};
 use crate::flow::Call;
+use crate::need::{Cause, Need};
 use crate::store::StoreEvent;
 
 /// What the shard must do with a replica after an event.
@@ -60,8 +55,6 @@ pub struct Replica {
     election: Election,
     intake: Intake,
     repair: Repair,
-    source: Source,
-    gleaner: Gleaner,
     target: Option<Box<Target>>,
     /// It has heard enough of the others since the start. Until then it neither votes nor answers.
     vouched_for: bool,
@@ -103,8 +96,6 @@ impl Replica {
             group,
             intake: Intake::default(),
             repair: Repair::default(),
-            source: Source::default(),
-            gleaner: Gleaner::default(),
             target: None,
             vouched_for: false,
             doubt,
@@ -182,30 +173,16 @@ impl Replica {
 
     pub fn handle_store_event(&mut self, cx: &mut Context, event: StoreEvent) {
         let is_active = self.is_active();
-        let Self { group, repair, target, .. } = self;
+        let Self { group, target, .. } = self;
         match event {
-            StoreEvent::Read { ticket, result, .. } if self.gleaner.awaits(ticket) => {
-                if let Some(((asker, epoch), it)) = self.gleaner.handle_read(ticket, result.ok()) {
-                    group.send(cx, Envelope { epoch, ..group.envelope(asker, Body::Gleaned(it)) });
-                }
-            }
             StoreEvent::Read { ticket, result, .. } => {
-                let flawed = target.as_mut().and_then(|t| t.handle_read(cx, group, ticket, result));
-                match flawed {
-                    // What the origin has comes first, since the other replicas may lack it too.
-                    Some(extent) if cx.store.is_unfilled(group.volume, extent) => {
-                        cx.want_fill(group.volume, Some(extent));
-                    }
-                    Some(extent) => repair.fetch_now(cx, group, extent),
-                    None => {}
+                if let Some(target) = target {
+                    target.handle_read(cx, group, ticket, result);
                 }
             }
-            StoreEvent::Gathered { ticket, patch, .. } => {
-                self.source.handle_gathered(cx, group, ticket, patch);
+            StoreEvent::Gathered { .. } | StoreEvent::Merged { .. } => {
+                unreachable!("those are the fetcher's")
             }
-            StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
-                repair.handle_merged(cx, group, ticket);
-            }),
             StoreEvent::Damaged { .. } if is_active => self.repairing(cx, Repair::handle_damage),
             // Repair begins once the disk is vouched for.
             StoreEvent::Damaged { .. } => (group.repaired, group.is_whole) = (false, false),
@@ -287,55 +264,41 @@ impl Replica {
         self.review_doubt(cx, Doubt::waive);
     }
 
-    /// A fill waits for what this extent held before the entry at `index`. Returns what repair has
-    /// found of that so far.
-    pub fn mend(&mut self, cx: &mut Context, extent: Extent, index: Index) -> Verdict {
-        let volume = self.group.volume;
-        let is_inherited = self.group.origin_version(cx).is_some_and(|version| version < index);
-        if is_inherited && cx.store.is_unfilled(volume, extent) {
-            cx.want_fill(volume, Some(extent));
-            return Verdict::Postponed;
-        }
-        let verdict = self.repair.finding(cx, &self.group, extent, is_inherited);
-        if self.is_active() {
-            self.repairing(cx, |repair, cx, group| match is_inherited {
-                true => repair.fetch_now(cx, group, extent),
-                false => repair.fetch_from_members(cx, group, extent),
-            });
-            self.settle(cx);
-        }
-        verdict
-    }
-
-    /// An attempt to get this extent from the origin has ended. `verdict` is on what it still lacks.
-    pub fn handle_borrowed(
-        &mut self,
-        cx: &mut Context,
-        extent: Extent,
-        verdict: Verdict,
-        is_awaited: bool,
-    ) {
-        if self.is_active() {
-            self.repairing(cx, |repair, cx, group| {
-                repair.handle_borrowed(cx, group, extent, verdict, is_awaited);
-            });
-            self.settle(cx);
-        } else if cx.store.flaw(self.group.volume, extent).is_some() {
-            // The fill has brought damage, which a pass must see once this replica takes part.
-            self.group.repaired = false;
+    pub fn role(&self) -> Role {
+        let group = &self.group;
+        Role {
+            id: group.me,
+            is_active: self.is_active(),
+            target: group.members.iter().map(|it| it.id).find(|&id| group.is_led_by(id)),
+            holds_up_volume: group.leads() && !group.repaired,
         }
     }
 
-    /// The origin is a remnant, and lacks some blocks of this extent.
-    pub fn note_torn(&mut self, cx: &Context, extent: Extent) {
-        self.repair.note_torn(cx, &self.group, extent);
-    }
-
-    pub fn handle_peeked(&mut self, cx: &mut Context, blocks: Blocks, data: &Payload) {
-        if let Some(target) = &mut self.target {
-            target.handle_peeked(cx, &self.group, blocks, data);
-            self.settle(cx);
+    pub fn handle_fetched(&mut self, cx: &mut Context, outcome: Outcome) {
+        if let Outcome::Extent(fetched) = outcome {
+            if !self.is_active() {
+                // A fill may bring damage, which a pass must see once this replica takes part.
+                self.group.repaired &= cx.store.flaw(self.group.volume, fetched.extent).is_none();
+                return;
+            }
+            self.repairing(cx, |repair, cx, group| repair.handle_fetched(cx, group, fetched));
         }
+        if let Self { group, target: Some(target), .. } = self {
+            match outcome {
+                Outcome::Extent(it) => target.handle_repaired(cx, group, it.extent, it.verdict),
+                Outcome::Origin(blocks, Some(data)) => {
+                    target.handle_origin(cx, group, blocks, &data)
+                }
+                // A fill has the other members to turn to.
+                Outcome::Origin(blocks, None) => {
+                    cx.need(group.volume, Need::Extent(blocks.extent(), Cause::Read))
+                }
+                Outcome::Current { reading, blocks, have_all_tried } => {
+                    target.handle_current(cx, group, reading, blocks, have_all_tried)
+                }
+            }
+        }
+        self.settle(cx);
     }
 
     pub fn is_fill_stalled(&self, cx: &Context) -> bool {
@@ -346,12 +309,9 @@ impl Replica {
         self.group.note_fill_in_vain(cx);
     }
 
-    /// Tells the target, if the origin has nothing more that this copy could use.
+    /// Tells the target that the origin has nothing more that this copy could use.
     pub fn report_filled(&mut self, cx: &mut Context, version: Index) {
         let is_active = self.is_active();
-        if !self.repair.is_done_with_origin(cx, &self.group) {
-            return;
-        }
         let Self { group, election, target, .. } = self;
         if let Some(target) = target {
             target.handle_filled(cx, group, group.me, version);
@@ -370,10 +330,6 @@ impl Replica {
         }
     }
 
-    pub fn is_target(&self) -> bool {
-        self.target.is_some()
-    }
-
     pub fn is_transferring(&self) -> bool {
         self.target.as_ref().is_some_and(|target| target.is_transferring())
     }
@@ -385,7 +341,6 @@ impl Replica {
 
     /// It is this volume's turn on one of the shard's paths.
     pub fn handle_call(&mut self, cx: &mut Context, call: Call) {
-        self.source.handle_call(cx, &self.group, call);
         if let Some(target) = &mut self.target {
             target.handle_call(cx, &mut self.group, call);
             self.settle(cx);
@@ -538,14 +493,10 @@ impl Replica {
         if self.target.is_none() && self.group.leads() {
             self.step_up(cx);
         }
-        let Self { group, election, repair, target, .. } = self;
+        let Self { group, election, target, .. } = self;
         if let Some(target) = target {
-            for (extent, verdict) in repair.verdicts.drain(..) {
-                target.handle_repaired(cx, group, extent, verdict);
-            }
             target.settle(cx, group);
         } else {
-            repair.verdicts.clear();
             group.apply_up_to(cx, Index::MAX);
             group.send_messages(cx);
             group.trim_log();

@@ -57,6 +57,7 @@ impl<S: Store + 'static> Shard<S> {
         let changed = self.cx.peers.take_changed();
         if !changed.is_empty() {
             self.with_each(|replica, cx| replica.handle_peers_changed(cx, &changed));
+            self.pass_over_lost_sources();
         }
     }
 

@@ -7,12 +7,11 @@
 mod admin;
 mod census;
 mod departure;
+mod fetch;
 mod fill;
 mod guard;
 mod heartbeat;
 mod inventory;
-mod lend;
-mod peek;
 mod remnant_reads;
 mod remnants;
 mod v18;
@@ -32,11 +31,10 @@ use self::census::Census;
 pub use self::departure::Departure;
 use self::fill::Fills;
 use self::guard::Restarts;
-use self::lend::Loans;
-use self::peek::Peeks;
 use self::remnant_reads::RemnantReads;
 use self::remnants::Remnants;
 use self::v18::Histories;
+use crate::blocks::{self, Fetcher};
 pub use crate::context::Stats;
 use crate::context::{Caller, Context, Held};
 pub use crate::flow::Memory;
@@ -55,8 +53,7 @@ pub struct Shard<S> {
     remnants: Remnants,
     remnant_reads: RemnantReads,
     fills: Fills,
-    loans: Loans,
-    peeks: Peeks,
+    fetcher: Fetcher,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -92,8 +89,7 @@ impl<S: Store + 'static> Shard<S> {
             remnants: Remnants::found_in(&mut cx.store),
             remnant_reads: RemnantReads::default(),
             fills: Fills::default(),
-            loans: Loans::default(),
-            peeks: Peeks::default(),
+            fetcher: Fetcher::default(),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -162,8 +158,7 @@ impl<S: Store + 'static> Shard<S> {
         self.ring_alarms();
         self.call_queues();
         self.start_repairs();
-        self.fill();
-        self.tend_remnant_reads();
+        self.fetch();
         self.take_census();
         while let Some(volume) = self.cx.pop_dirty() {
             self.with(volume, Replica::end_turn);
@@ -199,8 +194,7 @@ impl<S: Store + 'static> Shard<S> {
             call,
             census,
             self.fills.next_at(),
-            self.peeks.next_at(),
-            self.remnant_reads.next_at(),
+            self.fetcher.poll_timeout(),
             peers,
             store,
         ];
@@ -283,8 +277,7 @@ impl<S: Store + 'static> Shard<S> {
     fn unload(&mut self, volume: VolumeId) {
         self.quarantined.remove(&volume);
         self.fills.forget(volume);
-        self.loans.forget(volume);
-        self.peeks.forget(volume);
+        self.fetcher.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
             self.guard(volume, |shard| replica.retire(&mut shard.cx));
         }
@@ -314,30 +307,23 @@ impl<S: Store + 'static> Shard<S> {
     fn handle_peer(&mut self, sender: ShardId, message: PeerMessage) {
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, &heartbeat),
-            PeerMessage::Replica(envelope) => self.handle_envelope(sender, envelope),
+            PeerMessage::Replica(envelope) if !blocks::v18::is_fetch(&envelope.body) => {
+                self.handle_envelope(sender, envelope)
+            }
             // A peer's socket can't be left unread, so the only way to push back is to drop it.
             PeerMessage::Relay { .. } if !self.accepts_host_input() => {}
             PeerMessage::Relay { origin: party, request } => {
                 self.handle_request(Caller::of(&request, party, Some(sender)), request);
             }
             PeerMessage::Salvaged(news) => news.into_iter().for_each(|it| self.hear_of_salvage(it)),
-            PeerMessage::Borrow { loan, is_awaited } => {
-                self.handle_borrow(sender, loan, is_awaited)
-            }
             PeerMessage::Marks(marks) => {
                 let cx = self.cx();
                 marks.into_iter().for_each(|(disk, mark)| cx.identity.witness(disk, mark));
                 cx.identity.save_witnessed_runs(&mut cx.store);
             }
-            PeerMessage::Peek { loan, blocks } => self.handle_peek(sender, loan, blocks),
-            PeerMessage::Shown { loan, blocks, data } => {
-                self.handle_shown(sender, loan, blocks, data)
-            }
-            PeerMessage::Repaid(loan) => self.handle_repaid(sender, loan),
-            PeerMessage::Lent { loan, blocks, is_final } => {
-                self.handle_lent(sender, loan, blocks, is_final)
-            }
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
+            PeerMessage::Fetch(fetch) => self.handle_fetch(sender, *fetch),
+            old => blocks::v18::fetch(old).into_iter().for_each(|it| self.handle_fetch(sender, it)),
         }
     }
 
@@ -374,25 +360,21 @@ impl<S: Store + 'static> Shard<S> {
     fn take_store_events(&mut self) {
         while let Some(event) = self.cx.store.poll_event(self.cx.now) {
             match event {
-                StoreEvent::Gathered { ticket, patch, .. } if self.loans.is_gathering(ticket) => {
-                    self.handle_loan_gathered(ticket, patch);
+                StoreEvent::Gathered { ticket, volume, patch } => {
+                    self.fetching(volume, |fetcher, env| {
+                        fetcher.handle_gathered(env, ticket, patch)
+                    });
                 }
-                StoreEvent::Merged { ticket, .. } if self.fills.is_merging(ticket) => {
-                    self.handle_loan_merged(ticket)
+                StoreEvent::Merged { ticket, volume } => {
+                    self.fetching(volume, |fetcher, env| fetcher.handle_merged(env, ticket));
                 }
-                StoreEvent::Read { ticket, result, .. } if self.peeks.is_showing(ticket) => {
-                    self.handle_peek_read(ticket, result.ok())
-                }
-                StoreEvent::Gathered { ticket, patch, .. } if self.remnant_reads.awaits(ticket) => {
-                    self.handle_remnant_gathered(ticket, patch);
-                }
-                StoreEvent::Read { ticket, result, .. } if self.remnant_reads.awaits(ticket) => {
+                StoreEvent::Read { ticket, volume, result } if volume.is_remnant() => {
                     self.handle_remnant_read(ticket, result);
                 }
-                StoreEvent::Read { volume, .. }
-                | StoreEvent::Gathered { volume, .. }
-                | StoreEvent::Merged { volume, .. }
-                | StoreEvent::Damaged { volume } => {
+                StoreEvent::Read { volume, .. } | StoreEvent::Damaged { volume } => {
+                    if let StoreEvent::Damaged { .. } = event {
+                        self.fetcher.handle_damage(volume);
+                    }
                     self.with(volume, |replica, cx| replica.handle_store_event(cx, event))
                 }
             }
@@ -444,7 +426,7 @@ impl<S: Store + 'static> Shard<S> {
         for _ in 0..REPLICAS_PER_TURN {
             let is_drive_open = self.cx.may_admit_writes();
             let Some(call) = self.cx.scheduler_mut().call(is_drive_open) else { break };
-            if !self.take_loan_call(call) {
+            if self.fetching(call.volume, |it, env| it.handle_call(env, call)) == Some(false) {
                 self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
             }
         }

@@ -213,7 +213,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn erase_remnant(&mut self, slot: VolumeId) {
         self.remnant_reads.forget(slot);
-        self.peeks.forget(slot);
+        self.fetcher.forget(slot);
         self.cx.store.remove(slot, ReplicaId::default());
         self.remnants.free_slot(slot);
         if self.remnants.of(slot.volume()).next().is_none() {

@@ -10,7 +10,7 @@ use super::Ticket;
 /// An extent is unfilled while it has a gap of the origin's version. That alone is no flaw, but a
 /// read that needs those blocks is `Flawed` all the same.
 pub trait Fills {
-    /// Gathers a whole extent of a snapshot, or with `None` of the volume itself. Each block that it
+    /// Gathers these blocks of an extent of a snapshot, or with `None` of the volume itself. Each that it
     /// can't give is damaged or left out. Ends in `StoreEvent::Gathered`.
     fn gather_snapshot(
         &mut self,
@@ -18,6 +18,7 @@ pub trait Fills {
         volume: VolumeId,
         id: Option<SnapshotId>,
         extent: Extent,
+        blocks: &[u8],
     );
     /// The first at or after `from`.
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;

@@ -115,7 +115,7 @@ impl<S: Store> Reads for Poisonable<S> {
 
 impl<S: Store> Fills for Poisonable<S> {
     forward! {
-        fn gather_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: Option<SnapshotId>, extent: Extent);
+        fn gather_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: Option<SnapshotId>, extent: Extent, blocks: &[u8]);
         fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
         fn unfilled_extents(&self, volume: VolumeId) -> u64;
         fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>);

@@ -1,6 +1,7 @@
 //! Snapshots, clones and reverts: what an operator can do, and what is demanded of them in the end.
 
 use baton_core::store::prelude::*;
+use baton_proto::fetch::{Fetch, Step, View};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::PeerMessage;
 use baton_proto::{Blocks, Message, Snapshot, SnapshotId, VolumeId};
@@ -99,14 +100,13 @@ impl World {
     }
 
     pub(super) fn is_withheld(&self, from: Pid, message: &Message) -> bool {
-        let Message::Peer(PeerMessage::Borrow { loan, .. } | PeerMessage::Peek { loan, .. }) =
-            message
-        else {
+        let Message::Peer(PeerMessage::Fetch(fetch)) = message else { return false };
+        let Fetch { volume, view: View::Origin(..), step: Step::Get { .. } } = **fetch else {
             return false;
         };
         self.faults.iter().any(|(_, it)| match *it {
-            Fault::Withhold(of) => of == loan.borrower,
-            Fault::WithholdFrom(of, shard) => (of, shard) == (loan.borrower, from),
+            Fault::Withhold(of) => of == volume,
+            Fault::WithholdFrom(of, shard) => (of, shard) == (volume, from),
             _ => false,
         })
     }

@@ -54,7 +54,7 @@ static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 pub enum Task {
     Read(Ticket, Option<SnapshotId>, Blocks),
     Gather(Ticket, Want),
-    GatherSnapshot(Ticket, Option<SnapshotId>),
+    GatherSnapshot(Ticket, Option<SnapshotId>, Bits),
     Merge(Ticket, Patch),
     /// Reads these blocks for the sake of finding damage. All of them verify the extent.
     Check(Permit, Bits),
@@ -451,7 +451,7 @@ impl Jobs {
             Task::Gather(ticket, want) => {
                 StoreEvent::Gathered { ticket, volume, patch: nothing(want) }
             }
-            Task::GatherSnapshot(ticket, _) => StoreEvent::Gathered {
+            Task::GatherSnapshot(ticket, ..) => StoreEvent::Gathered {
                 ticket,
                 volume,
                 patch: nothing(Want { extent, ..Want::default() }),
@@ -567,7 +567,7 @@ impl Jobs {
             ..Patch::default()
         };
         let versions = match job.task {
-            Task::Read(_, snapshot, _) | Task::GatherSnapshot(_, snapshot) => {
+            Task::Read(_, snapshot, _) | Task::GatherSnapshot(_, snapshot, _) => {
                 volume.versions_of(snapshot)
             }
             _ => Some(ALL_VERSIONS),
@@ -585,8 +585,8 @@ impl Jobs {
         };
         let chosen: Vec<_> = match &job.task {
             Task::Read(.., blocks) => read_through(within(*blocks, extent).collect()),
-            Task::GatherSnapshot(..) => {
-                let mut chosen: Vec<(RowId, Bits)> = read_through(Bits::ALL);
+            Task::GatherSnapshot(.., blocks) => {
+                let mut chosen: Vec<(RowId, Bits)> = read_through(*blocks);
                 let mut patch = outline(Want { extent, ..Want::default() }, None);
                 // Without a page, it can give only what is zeros or has a delta.
                 for (row, blocks) in chosen.iter_mut().filter(|it| job.pages.lack(volume, it.0)) {
@@ -594,7 +594,7 @@ impl Jobs {
                     let known = extent.deltas().map(|(block, _)| block).collect::<Bits>();
                     (*blocks, patch.has_unread) = (*blocks & (known | !extent.row.data), true);
                 }
-                // A borrower that took such a block for lost would let go of the snapshot.
+                // A clone that took such a block for lost would let go of the snapshot.
                 patch.has_unread |= chosen.iter().any(|(row, blocks)| {
                     let view = job.pages.view(volume, *row);
                     blocks.iter().any(|block| view.may_read_right(block))
@@ -761,7 +761,7 @@ impl Jobs {
                 volume,
                 is_all_read.then(|| join(job.blocks)).ok_or(Flawed),
             ),
-            Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, _) => {
+            Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, ..) => {
                 let (mut patch, mut blocks) =
                     (job.outline.expect("its blocks were chosen"), job.blocks);
                 patch.has_unread |= !is_all_read;
@@ -831,7 +831,9 @@ impl Job {
                     .map(|(row, _)| row)
                     .collect()
             }
-            Task::GatherSnapshot(_, id) => holders(*id, Bits::ALL).map(|(row, _)| row).collect(),
+            Task::GatherSnapshot(_, id, blocks) => {
+                holders(*id, *blocks).map(|(row, _)| row).collect()
+            }
             Task::Gather(_, want) => {
                 let first = volume.spans_from(want.from).next().map_or(0, |span| span.start);
                 volume.rows(extent, first..Index::MAX).map(|(row, _)| row).collect()

@@ -24,6 +24,7 @@ use self::log::{Log, outline};
 pub use self::progress::{Mode, Progress};
 use super::Fate;
 use crate::context::{Context, Held};
+use crate::need::Need;
 use crate::peers::Peer;
 use crate::store::Vote;
 use crate::tuning::{RECENT, on_the_heartbeat};
@@ -72,7 +73,7 @@ impl Group {
         let (placed, applied_in) = (state.placement.shards, state.applied.epoch);
         let highest = state.ownership.highest.max(Generation(state.snapshots.highest_number()));
         if state.snapshots.origin().is_some() {
-            cx.want_fill(volume, None);
+            cx.need(volume, Need::Fill);
         }
         cx.note_generation(highest);
         let flushed_at = cx.store.sync();
@@ -323,7 +324,7 @@ impl Group {
             }
             Some(&Record::Revert { generation, .. }) => {
                 cx.note_generation(generation);
-                cx.want_fill(self.volume, None);
+                cx.need(self.volume, Need::Fill);
                 self.review_copy(cx);
             }
             // What was unfilled is now a gap like any other.

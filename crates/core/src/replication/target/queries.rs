@@ -6,19 +6,20 @@
 
 use std::cmp::Reverse;
 
-use baton_proto::peer::{Body, Gleaned, Space};
+use baton_proto::fetch::Reading;
+use baton_proto::peer::{Body, PatchBlock, Space};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Access, Answer, Blocks, Description, Extent, Extents, Grant, Payload, Refusal, ReplicaId,
-    Snapshot, SnapshotId, State, Time,
+    Access, Answer, Blocks, Description, Extent, Extents, Grant, Payload, Refusal, Snapshot,
+    SnapshotId, State, Time,
 };
 
 use super::Target;
 use super::followers::Follower;
+use crate::blocks::{ReadFetch, Verdict, is_far_quicker};
 use crate::context::{Caller, Context};
-use crate::replication::gleaning::{Gleaner, Gleaning, quicker};
+use crate::need::{Cause, Need};
 use crate::replication::group::Group;
-use crate::replication::repair::Verdict;
 use crate::store::{Flawed, Ticket};
 use crate::tuning::{JITTER, LASTING, SMALL_REQUESTS_MAX, STUCK_AFTER, on_the_heartbeat};
 
@@ -79,11 +80,11 @@ struct Query {
     round: u64,
     asked_at: Time,
     /// Since it first met a flaw, or a drive that holds it up.
-    gleaning: Option<Box<Gleaning>>,
+    fetch: Option<Box<ReadFetch>>,
     /// Unless so, a repair has just failed, and the next waits for the alarm.
     has_paused: bool,
     /// It has been tried with the origin's blocks, so only a fill can help.
-    has_peeked: bool,
+    has_tried_origin: bool,
     /// What it holds of the shard's budget.
     weight: usize,
     work: Work,
@@ -99,8 +100,6 @@ pub struct Queries {
     unanswered_since: Option<Time>,
     /// Some have been dropped for waiting too long, and none has been answered since.
     are_stuck: bool,
-    /// Reads the target's own copy for them.
-    gleaner: Gleaner,
     /// The latest read that others have answered, while the drive still has it.
     overtaken: Option<Ticket>,
 }
@@ -125,7 +124,7 @@ impl Question {
 impl Query {
     /// Turns to quicker members too, if the drive holds up this read or an earlier one.
     fn hedge(&mut self, cx: &mut Context, group: &mut Group) {
-        let (None, Question::Read { grant, blocks }) = (&self.gleaning, self.question) else {
+        let (None, Question::Read { grant, blocks }) = (&self.fetch, self.question) else {
             return;
         };
         let due = match self.work {
@@ -138,28 +137,22 @@ impl Query {
             return;
         }
         match access(group.state(cx), grant, blocks).map(snapshot_of) {
-            Ok(snapshot) => {
-                let gleaning = Gleaning::new(cx, group, snapshot, blocks);
-                self.gleaning = Some(Box::new(gleaning.into_hedge(cx.now)));
-            }
+            Ok(snapshot) => self.fetch = Some(fetch_of(cx, group, snapshot, blocks, true)),
             Err(refusal) => self.work = Work::Done(Answer::Refused(refusal)),
         }
     }
 
-    /// Asks the members that are due for the blocks of a read that has met a flaw, or gives it up.
-    fn glean(&mut self, cx: &mut Context, group: &mut Group, own: &mut Gleaner) {
-        self.gleaning.take_if(|_| matches!(self.work, Work::Done(_)));
-        let Some(gleaning) = &mut self.gleaning else { return };
-        if matches!(self.work, Work::Hopeless) && gleaning.is_in_vain(cx, group) {
+    /// Asks the members for the blocks of a read that has met a flaw, if that is due, or gives it up.
+    fn ask_members(&mut self, cx: &mut Context, group: &mut Group) {
+        self.fetch.take_if(|_| matches!(self.work, Work::Done(_)));
+        let Some(fetch) = &mut self.fetch else { return };
+        if matches!(self.work, Work::Hopeless) && fetch.is_in_vain(cx.now) {
             cx.stats.damaged_reads += 1;
-            (self.work, self.gleaning) = (Work::Done(Answer::Refused(Refusal::Damaged)), None);
-            return;
-        }
-        for (member, glean) in gleaning.poll(cx, group) {
-            match member == group.me {
-                true => _ = own.begin(cx, group, (member, group.epoch()), &glean),
-                false => group.tell(cx, member, Body::Glean(glean)),
-            }
+            (self.work, self.fetch) = (Work::Done(Answer::Refused(Refusal::Damaged)), None);
+        } else if let Some(need) = fetch.poll(cx.now, has_quicker(cx, group)) {
+            cx.need(group.volume, need);
+        } else if let Some(at) = fetch.poll_timeout() {
+            group.wake_by(cx, at);
         }
     }
 }
@@ -219,9 +212,9 @@ impl Target {
             question,
             round,
             asked_at: cx.now,
-            gleaning: None,
+            fetch: None,
             has_paused: true,
-            has_peeked: false,
+            has_tried_origin: false,
             weight,
             work: Work::NotBegun,
         };
@@ -229,25 +222,19 @@ impl Target {
         self.mark_dirty(cx, group);
     }
 
-    /// Returns the extent, if it must be repaired first.
     pub fn handle_read(
         &mut self,
         cx: &mut Context,
         group: &mut Group,
         ticket: Ticket,
         result: Result<Payload, Flawed>,
-    ) -> Option<Extent> {
+    ) {
         self.queries.overtaken.take_if(|it| *it == ticket);
-        if self.queries.gleaner.awaits(ticket) {
-            let ((me, _), answer) = self.queries.gleaner.handle_read(ticket, result.ok())?;
-            self.handle_gleaned(cx, group, me, answer);
-            return None;
-        }
-        let (query, last_try) =
-            self.queries.pending.iter_mut().find_map(|query| match query.work {
-                Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
-                _ => None,
-            })?;
+        let found = self.queries.pending.iter_mut().find_map(|query| match query.work {
+            Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
+            _ => None,
+        });
+        let Some((query, last_try)) = found else { return };
         let is_unfilled = |extent| cx.store.is_unfilled(group.volume, extent);
         query.work = match result {
             Ok(payload) => Work::Done(Answer::Data(payload)),
@@ -260,40 +247,38 @@ impl Target {
         if let (Work::Repairing | Work::Hopeless, Question::Read { grant, blocks }) =
             (&query.work, query.question)
         {
-            match (&mut query.gleaning, access(group.state(cx), grant, blocks).map(snapshot_of)) {
+            match (&mut query.fetch, access(group.state(cx), grant, blocks).map(snapshot_of)) {
                 (_, Err(refusal)) => query.work = Work::Done(Answer::Refused(refusal)),
-                (Some(gleaning), _) => gleaning.hurry(cx.now),
-                (none, Ok(snapshot)) => {
-                    *none = Some(Box::new(Gleaning::new(cx, group, snapshot, blocks)));
-                }
+                (Some(fetch), _) => fetch.hurry(cx.now),
+                (none, Ok(snapshot)) => *none = Some(fetch_of(cx, group, snapshot, blocks, false)),
             }
         }
-        query.glean(cx, group, &mut self.queries.gleaner);
-        let (Work::Repairing, Question::Read { blocks, .. }) = (&query.work, query.question) else {
-            return None;
-        };
-        if !query.has_peeked && cx.store.is_unfilled(group.volume, blocks.extent()) {
-            cx.want_peek(group.volume, blocks);
-            return None;
+        query.ask_members(cx, group);
+        if let (Work::Repairing, Question::Read { blocks, .. }) = (&query.work, query.question) {
+            let extent = blocks.extent();
+            let need = match !query.has_tried_origin && cx.store.is_unfilled(group.volume, extent) {
+                true => Need::Origin(blocks),
+                false => Need::Extent(extent, Cause::Read),
+            };
+            cx.need(group.volume, need);
         }
-        Some(blocks.extent())
     }
 
     /// This is what the volume's present origin has in those blocks.
-    pub fn handle_peeked(
+    pub fn handle_origin(
         &mut self,
         cx: &mut Context,
         group: &Group,
-        peeked: Blocks,
+        fetched: Blocks,
         data: &Payload,
     ) {
-        let is_unfilled = cx.store.is_unfilled(group.volume, peeked.extent());
+        let is_unfilled = cx.store.is_unfilled(group.volume, fetched.extent());
         for query in &mut self.queries.pending {
             if let (Work::Repairing | Work::Postponed, Question::Read { grant, blocks }) =
                 (&query.work, query.question)
-                && blocks == peeked
+                && blocks == fetched
             {
-                query.has_peeked = true;
+                query.has_tried_origin = true;
                 query.work = match access(group.state(cx), grant, blocks).map(snapshot_of) {
                     Ok(snapshot) if is_unfilled => {
                         let ticket = cx.ticket();
@@ -306,21 +291,23 @@ impl Target {
         }
     }
 
-    pub fn handle_gleaned(
+    /// This is what the members have read for one of our reads.
+    pub fn handle_current(
         &mut self,
         cx: &mut Context,
         group: &mut Group,
-        from: ReplicaId,
-        answer: Gleaned,
+        reading: Reading,
+        found: Vec<PatchBlock>,
+        have_all_tried: bool,
     ) {
-        let is_its =
-            |it: &&mut Query| it.gleaning.as_ref().is_some_and(|it| it.tag() == answer.tag);
+        let is_its = |it: &&mut Query| it.fetch.as_ref().is_some_and(|it| it.is_for(reading));
         let Some(query) = self.queries.pending.iter_mut().find(is_its) else { return };
-        if answer.blocks.is_none() {
-            // It may not know yet what is committed.
-            self.followers.remind(cx, group, Some(from));
+        let data = query.fetch.as_mut().and_then(|it| it.add(cx.now, found, have_all_tried));
+        if data.is_none() && !have_all_tried {
+            // One may not know yet what is committed.
+            self.followers.remind(cx, group, None);
         }
-        if let Some(data) = query.gleaning.as_mut().and_then(|it| it.take(cx.now, from, answer))
+        if let Some(data) = data
             && let Question::Read { grant, blocks } = query.question
         {
             if let Work::Reading { ticket, .. } = query.work
@@ -332,7 +319,7 @@ impl Target {
             let refusal = access(group.state(cx), grant, blocks).err();
             query.work = Work::Done(refusal.map_or(Answer::Data(data), Answer::Refused));
         }
-        query.glean(cx, group, &mut self.queries.gleaner);
+        query.ask_members(cx, group);
     }
 
     pub fn handle_repaired(
@@ -379,12 +366,12 @@ impl Target {
             let question = self.queries.pending[begun].question;
             if self.queries.overtaken.is_some()
                 && question.extent().is_some()
-                && quicker(cx, group).next().is_some()
+                && has_quicker(cx, group)
             {
                 let query = &mut self.queries.pending[begun];
                 query.work = Work::Diverted { until: cx.now + LASTING };
                 query.hedge(cx, group);
-                query.glean(cx, group, &mut self.queries.gleaner);
+                query.ask_members(cx, group);
             } else {
                 self.queries.pending[begun].work = self.begin(cx, group, question);
             }
@@ -431,7 +418,7 @@ impl Target {
                 self.queries.pending[at].work = self.begin(cx, group, question);
             }
             self.queries.pending[at].hedge(cx, group);
-            self.queries.pending[at].glean(cx, group, &mut self.queries.gleaner);
+            self.queries.pending[at].ask_members(cx, group);
         }
         if self.confirmed_round(group) < self.queries.round {
             self.send_confirms(cx, group, true);
@@ -535,6 +522,22 @@ fn access(state: &State, grant: Grant, blocks: Blocks) -> Result<Access<'_>, Ref
         Access::Snapshot { snapshot, .. } => snapshot.size_blocks,
     };
     if blocks.range().end <= size_blocks { Ok(access) } else { Err(Refusal::Invalid) }
+}
+
+fn has_quicker(cx: &Context, group: &Group) -> bool {
+    group.members.iter().any(|it| is_far_quicker(cx, it.shard))
+}
+
+fn fetch_of(
+    cx: &mut Context,
+    group: &Group,
+    snapshot: Option<SnapshotId>,
+    blocks: Blocks,
+    is_hedge: bool,
+) -> Box<ReadFetch> {
+    let reading =
+        Reading { epoch: group.epoch(), tag: cx.ticket(), applied: group.applied, snapshot };
+    Box::new(ReadFetch::new(cx.now, reading, blocks, is_hedge))
 }
 
 fn snapshot_of(access: Access) -> Option<SnapshotId> {
