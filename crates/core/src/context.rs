@@ -14,7 +14,7 @@ use baton_proto::{Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler};
+use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler, ThirdCopies};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
 use crate::peers::Peers;
@@ -76,6 +76,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub identity: Identity,
     pub peers: Peers,
     pub stats: Stats,
+    pub third_copies: ThirdCopies,
     scheduler: Scheduler,
     budget: Budget,
     backlogs: Backlogs,
@@ -122,6 +123,7 @@ impl<S: Store> Context<S> {
             health: store.health(now),
             had_room_at: now,
             stats: Stats::default(),
+            third_copies: ThirdCopies::default(),
             outputs: VecDeque::new(),
             held: VecDeque::new(),
             farewells: VecDeque::new(),

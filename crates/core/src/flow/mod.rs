@@ -20,6 +20,7 @@ mod path;
 mod queue;
 mod repairs;
 mod scheduler;
+mod third_copies;
 
 pub use self::backlogs::Backlogs;
 pub use self::budget::{Budget, Memory};
@@ -28,3 +29,4 @@ pub use self::limit::RateLimit;
 pub use self::queue::{Class, Demand};
 pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};
+pub use self::third_copies::{Hedge, ThirdCopies};

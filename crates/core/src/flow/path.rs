@@ -11,6 +11,7 @@ use baton_proto::{Time, VolumeId};
 
 use super::credit::{Credit, FarEnd};
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
+use super::third_copies::Promptness;
 use crate::tuning::LASTING;
 
 /// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.
@@ -30,6 +31,7 @@ struct Pipe {
     patches: InFlight,
     /// The last round trip.
     latest: Duration,
+    promptness: Promptness,
     background_sent_at: Time,
 }
 
@@ -41,11 +43,11 @@ struct InFlight {
 
 impl Path {
     pub fn new(burst_bytes: usize) -> Self {
-        let (writes, patches) = Default::default();
+        let (writes, patches, promptness) = Default::default();
         let (credit, latest) = (Credit::new(burst_bytes), Duration::ZERO);
         Self {
             queue: Queue::default(),
-            pipe: Pipe { credit, writes, patches, latest, background_sent_at: Time(0) },
+            pipe: Pipe { credit, writes, patches, latest, promptness, background_sent_at: Time(0) },
         }
     }
 
@@ -55,6 +57,13 @@ impl Path {
             0 => Duration::ZERO,
             _ => self.pipe.latest.max(self.pipe.writes.waited(now)),
         }
+    }
+
+    /// The time within which it nearly always acknowledges a write, if that is short and holds now.
+    pub fn promptness(&self, now: Time) -> Option<Duration> {
+        let holds =
+            |usual: &Duration| self.pipe.writes.waited(now) <= *usual && !self.has_waiting();
+        self.pipe.promptness.get().filter(holds)
     }
 
     /// It has a standing queue, or more to carry than it has credit for. Repair alone is no cause.
@@ -228,6 +237,7 @@ impl Pipe {
 
     fn acknowledge(&mut self, now: Time, sent_at: Time, bytes: usize) {
         self.credit.acknowledge(now, sent_at, bytes);
+        self.promptness.note(now - sent_at);
         self.latest = now - sent_at;
     }
 }

@@ -18,6 +18,10 @@ pub struct PathId(u32);
 
 impl PathId {
     pub const OWN_DRIVE: Self = Self(0);
+
+    pub(super) fn index(self) -> usize {
+        self.0 as usize
+    }
 }
 
 /// A volume's turn on a path.
@@ -132,6 +136,11 @@ impl Scheduler {
     /// What a write would now take on this path.
     pub fn delay(&self, id: PathId) -> Duration {
         self.path(id).delay(self.now)
+    }
+
+    /// The time within which the path nearly always acknowledges a write, if that is short.
+    pub fn promptness(&self, id: PathId) -> Option<Duration> {
+        self.path(id).promptness(self.now)
     }
 
     pub fn is_congested(&self, id: PathId) -> bool {

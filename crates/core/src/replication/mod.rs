@@ -34,7 +34,7 @@ use self::target::Target;
 pub use self::target::check;
 use crate::blocks::{Outcome, Role};
 use crate::context::{Caller, Context};
-use crate::flow::Call;
+use crate::flow::{Call, PathId};
 use crate::need::{Cause, Need};
 use crate::store::StoreEvent;
 
@@ -351,6 +351,12 @@ impl Replica {
     pub fn end_turn(&mut self, cx: &mut Context) {
         if let Some(target) = &mut self.target {
             target.end_turn(cx, &mut self.group);
+        }
+    }
+
+    pub fn send_third_copies(&mut self, cx: &mut Context, path: PathId) {
+        if let Some(target) = &mut self.target {
+            target.send_third_copies(cx, &mut self.group, path);
         }
     }
 

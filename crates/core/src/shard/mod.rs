@@ -163,6 +163,9 @@ impl<S: Store + 'static> Shard<S> {
         while let Some(volume) = self.cx.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
+        while let Some((volume, path)) = self.cx.third_copies.pop_due(self.cx.now) {
+            self.with(volume, |replica, cx| replica.send_third_copies(cx, path));
+        }
         self.cx.identity.save_ended_doubts(&mut self.cx.store);
         self.cx.store.submit(self.cx.now);
     }
@@ -191,6 +194,7 @@ impl<S: Store + 'static> Shard<S> {
         let (peers, store) = (cx.peers.poll_timeout(), cx.store.poll_timeout());
         let others = [
             cx.poll_timeout(),
+            cx.third_copies.poll_timeout(),
             call,
             census,
             self.fills.next_at(),

@@ -264,6 +264,12 @@ impl Target {
 
     pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
         self.followers.review(cx, group);
+        if group.applied < group.committed() {
+            cx.third_copies.note_committed(group.volume, group.committed());
+        }
+        if self.transfer.is_some() {
+            self.followers.send_third_copies(cx, group, None);
+        }
         while let Some(outcome) = group.apply_next(cx, Index::MAX) {
             self.acknowledge(cx, group, outcome);
         }
@@ -284,6 +290,11 @@ impl Target {
         self.seek_confirmation(cx, group);
         group.send_messages(cx);
         self.admit(cx, group);
+    }
+
+    pub fn send_third_copies(&mut self, cx: &mut Context, group: &mut Group, path: PathId) {
+        self.followers.send_third_copies(cx, group, Some(path));
+        group.send_messages(cx);
     }
 
     /// Returns whether it is idle and has nothing to tell.

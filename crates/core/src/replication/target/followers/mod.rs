@@ -4,13 +4,15 @@ mod lag;
 mod sending;
 mod standing;
 
+use std::time::Duration;
+
 use baton_proto::peer::{Body, Envelope};
-use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, Stamp, Time};
+use baton_proto::{Blocks, Condition, Index, Member, MemberRole, ReplicaId, Stamp, Time};
 
 use self::lag::Lag;
 use self::standing::Standing;
 use crate::context::Context;
-use crate::flow::{Call, Class, Demand, QUEUED, Sender};
+use crate::flow::{Call, Class, Demand, Hedge, PathId, QUEUED, Sender};
 use crate::peers::Life;
 use crate::replication::group::{Group, Mode, Progress};
 use crate::tuning::{ANSWER_TIME, on_the_heartbeat};
@@ -39,6 +41,8 @@ pub struct Follower {
     waited_since: Time,
     lag: Lag,
     sender: Sender,
+    /// What it has not been sent are third copies, which wait for company.
+    awaits_company: bool,
     /// It has been sent entries since the target last admitted one.
     has_moved: bool,
     /// Since when the volume's VM has had requests waiting.
@@ -138,10 +142,46 @@ impl Followers {
                 follower.waited_since = cx.now;
             }
             follower.lag.note(cx.now, matched, last);
-            follower.send_entries(cx, group);
+            follower.awaits_company = false;
         }
+        self.try_two_copies(cx, group);
+        self.all.iter_mut().for_each(|follower| follower.send_entries(cx, group));
         (self.sent_up_to, self.sent_at) = (last, cx.now);
         group.wake_after(cx, ANSWER_TIME);
+    }
+
+    /// Sends what has waited for this path, or with `None` for any.
+    pub fn send_third_copies(&mut self, cx: &mut Context, group: &mut Group, path: Option<PathId>) {
+        for follower in &mut self.all {
+            if follower.awaits_company && path.is_none_or(|path| path == follower.sender.path()) {
+                follower.awaits_company = false;
+                follower.send_entries(cx, group);
+            }
+        }
+    }
+
+    /// If the new entries are writes and all is well, sends them to one follower, and lets the other's
+    /// copy wait for company.
+    fn try_two_copies(&mut self, cx: &mut Context, group: &mut Group) -> Option<()> {
+        let ([a, b], last) =
+            (<&mut [_; 2]>::try_from(&mut self.all[..]).ok()?, group.log().last().index);
+        let own_time = cx.scheduler().promptness(PathId::OWN_DRIVE)?;
+        let (a_time, b_time) = (a.promptness(cx)?, b.promptness(cx)?);
+        (self.sent_up_to + 1..=last).all(|index| group.log().is_write(index)).then_some(())?;
+        // The best costs no packet of its own, or takes the most along.
+        let merit = |it: &Follower, time| {
+            let (copies, path) = (&cx.third_copies, it.sender.path());
+            let is_quick = time < 2 * a_time.min(b_time);
+            (is_quick, copies.has_company(cx.now, path), copies.waiting_bytes(path))
+        };
+        let (second, time, third) =
+            if merit(a, a_time) >= merit(b, b_time) { (a, a_time, b) } else { (b, b_time, a) };
+        second.send_entries(cx, group);
+        let (at, path) = (cx.now + time.max(own_time), third.sender.path());
+        let hedge = Hedge { at, volume: group.volume, index: last, path };
+        third.awaits_company = second.progress(group).next > last
+            && cx.third_copies.try_hold(cx.now, hedge, group.log().weight_after(self.sent_up_to));
+        Some(())
     }
 
     pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, call: Call) {
@@ -382,6 +422,7 @@ impl Follower {
             waited_since: now,
             lag: Lag::default(),
             sender: Sender::new(path),
+            awaits_company: false,
             has_moved: false,
             backlogged_since: now,
             probed_at: now,
@@ -412,6 +453,14 @@ impl Follower {
             }
             Some(_) => Condition::CatchingUp,
         }
+    }
+
+    /// How soon it nearly always acknowledges a write, if it is a sound voter on a prompt path.
+    fn promptness(&self, cx: &Context) -> Option<Duration> {
+        let is_sound = self.standing == Standing::InQuorum
+            && self.member.role == MemberRole::Voter
+            && self.repaired;
+        cx.scheduler().promptness(self.sender.path()).filter(|_| is_sound)
     }
 
     /// Whether it lacks more than it could be sent in one turn.

@@ -46,7 +46,7 @@ impl Follower {
     }
 
     pub(super) fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
-        if !matches!(self.standing, Standing::Away | Standing::Behind) {
+        if !self.awaits_company && !matches!(self.standing, Standing::Away | Standing::Behind) {
             while self.send_append(cx, group) {}
         }
     }
@@ -80,6 +80,7 @@ impl Follower {
         }
         let (last, bytes) = group.append_to(self.member.id, bytes);
         cx.scheduler_mut().note_sent(&mut self.sender, &demand, last, bytes);
+        cx.third_copies.release(cx.now, self.sender.path());
         self.has_moved = true;
         if is_idle {
             self.waited_since = cx.now;
