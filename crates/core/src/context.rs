@@ -151,7 +151,12 @@ impl<S: Store + ?Sized> Context<S> {
         self.budget.has_log_room() && self.store.takes_writes()
     }
 
-    /// The same for a follower.
+    /// Whether some volume's turn on a path has come. The store is asked only if one waits for it.
+    pub fn may_call(&self) -> bool {
+        self.scheduler.may_call(true) && self.scheduler.may_call(self.may_admit_writes())
+    }
+
+    /// Whether there is room for a follower to log another write.
     pub fn takes_appends(&self) -> bool {
         self.store.takes_writes()
             && self.store.usage().backlog_bytes <= self.memory().backlog_bytes()

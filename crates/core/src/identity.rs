@@ -291,10 +291,13 @@ impl Identity {
     }
 
     pub fn witness(&mut self, disk: DiskId, mark: Mark) {
-        let highest = self.testimony(disk);
-        if highest.is_none_or(|it| mark.height() > it.height()) {
-            self.notes.witnessed.insert(disk, mark);
-            self.runs_durable_at.take_if(|_| highest.is_none_or(|it| it.boot != mark.boot));
+        let highest = self.notes.witnessed.entry(disk).or_insert_with(|| {
+            self.runs_durable_at = None;
+            mark
+        });
+        if mark.height() > highest.height() {
+            self.runs_durable_at.take_if(|_| highest.boot != mark.boot);
+            *highest = mark;
         }
     }
 

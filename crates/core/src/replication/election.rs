@@ -179,7 +179,7 @@ impl Election {
         let followed = Some(Followed { id, shard, epoch, life });
         if self.followed != followed {
             self.note_move(cx, group, shard);
-        } else if self.sickness(cx, group).is_some() {
+        } else if !self.has_sound_target(cx, group) && self.sickness(cx, group).is_some() {
             return;
         }
         let Self { escape, active_at, .. } = *self;
@@ -298,7 +298,22 @@ impl Election {
     }
 
     /// Sets the alarm for standing, if the target is lost and we could win, or for resigning.
+    #[inline]
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
+        let has_no_plan =
+            self.orphaned_at.is_none() && self.stand_at.is_none() && self.candidate.is_none();
+        if !(has_no_plan && self.has_sound_target(cx, group)) {
+            self.plan_anew(cx, group);
+        }
+    }
+
+    fn has_sound_target(&self, cx: &Context, group: &Group) -> bool {
+        let peer = self.target(cx, group).and_then(|target| cx.peers.get(target.shard));
+        peer.is_some_and(|it| !it.verdict().is_sick() && flush(it.health()) < STUCK_AFTER)
+    }
+
+    #[cold]
+    fn plan_anew(&mut self, cx: &mut Context, group: &mut Group) {
         if let Some(ailment) = self.ailment(cx, group)
             && let Some(escape) = &mut self.escape
         {

@@ -187,9 +187,8 @@ impl<S: Store + 'static> Shard<S> {
     /// When to call [`turn`](Self::turn) even if nothing has happened. It may have passed.
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
-        let may_call = cx.scheduler().may_call(cx.may_admit_writes());
-        let call =
-            (may_call || cx.repairs().may_start() || cx.may_resume_appends()).then_some(cx.now);
+        let call = (cx.may_call() || cx.repairs().may_start() || cx.may_resume_appends())
+            .then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
         let (peers, store) = (cx.peers.poll_timeout(), cx.store.poll_timeout());
         let others = [
@@ -428,6 +427,9 @@ impl<S: Store + 'static> Shard<S> {
 
     fn call_queues(&mut self) {
         for _ in 0..REPLICAS_PER_TURN {
+            if !self.cx.scheduler().may_call(true) {
+                break;
+            }
             let is_drive_open = self.cx.may_admit_writes();
             let Some(call) = self.cx.scheduler_mut().call(is_drive_open) else { break };
             if self.fetching(call.volume, |it, env| it.handle_call(env, call)) == Some(false) {

@@ -80,7 +80,7 @@ pub fn conf_change(old: &[Member], new: &[Member]) -> ConfChangeV2 {
 
 impl Group {
     /// Gives the library a peer's message, and the store whatever that changed.
-    pub fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
+    pub(super) fn deliberate(&mut self, cx: &mut Context, envelope: Envelope) {
         let Envelope { from, epoch, body, .. } = envelope;
         let mut message = eraftpb::Message { from: from.0, term: epoch.0, ..Default::default() };
         let mut carried = Vec::new();
@@ -152,18 +152,16 @@ impl Group {
         Body::VoteRequest(VoteRequest { round, last, repaired, healthy, committed })
     }
 
-    /// Queues an append of about `bytes` at most, and returns its last entry and its weight.
-    pub fn append_to(&mut self, follower: ReplicaId, bytes: usize) -> (Index, usize) {
-        self.raft.mut_store().allowance = bytes;
-        self.raft.send_append(follower.0);
-        self.raft.mut_store().allowance = 0;
-        let append = self.raft.msgs.last().expect("the follower is not paused, nor behind the log");
-        let last = append.index + append.entries.len() as u64;
-        (last, self.log().weight_after(append.index) - self.log().weight_after(last))
+    /// Sends all that the library has queued. It must run before the log is next trimmed.
+    #[inline]
+    pub fn send_messages(&mut self, cx: &mut Context) {
+        if !self.raft.msgs.is_empty() {
+            self.send_queued(cx);
+        }
     }
 
-    /// Sends all that the library has queued. It must run before the log is next trimmed.
-    pub fn send_messages(&mut self, cx: &mut Context) {
+    #[cold]
+    fn send_queued(&mut self, cx: &mut Context) {
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             if let Some(body) = self.translate(cx, &message) {
@@ -191,15 +189,17 @@ impl Group {
             MessageType::MsgAppendResponse if message.reject => {
                 self.appended(message.index, Some(stamp(message.reject_hint)))
             }
-            MessageType::MsgAppendResponse => {
-                self.appended(self.promotion_before(message.index).unwrap_or(message.index), None)
-            }
+            MessageType::MsgAppendResponse => self.acknowledgement(message.index),
             MessageType::MsgRequestPreVote => request(Round::PreVote),
             MessageType::MsgRequestVote => request(Round::Vote),
             MessageType::MsgRequestPreVoteResponse => ballot(Round::PreVote),
             MessageType::MsgRequestVoteResponse => ballot(Round::Vote),
             _ => return None,
         })
+    }
+
+    pub(super) fn acknowledgement(&self, index: Index) -> Body {
+        self.appended(self.promotion_before(index).unwrap_or(index), None)
     }
 
     /// The unapplied entry that gives this replica a vote with no joint configuration. It acknowledges
@@ -220,12 +220,16 @@ impl Group {
         let led = self.leads();
         self.raft.step(message).expect("only a proposal can be turned down");
         self.save_vote(cx);
+        let unstable = &self.raft.raft_log.unstable;
+        let Some(last) = unstable.entries.last() else { return };
+        let (first, stamp) =
+            (unstable.offset, Stamp { epoch: Epoch(last.term), index: last.index });
         if !led && self.leads() {
-            let stamp = Stamp { epoch: self.epoch(), index: self.raft.raft_log.last_index() };
             self.save_entries(cx, [Entry { stamp, record: Record::Noop }]);
         } else {
-            self.save_entries(cx, carried);
+            self.save_entries(cx, carried.into_iter().filter(|entry| entry.stamp.index >= first));
         }
+        self.raft.raft_log.stable_entries(stamp.index, stamp.epoch.0);
     }
 }
 

@@ -16,17 +16,14 @@ pub struct Log {
     /// Each with the total weight of all entries before it.
     entries: VecDeque<(Entry, usize)>,
     total_weight: usize,
-    /// How much the library may put in an append now, give or take one entry. While this is zero it
-    /// gets no write, so that none leaves without credit.
-    pub allowance: usize,
     /// Read once, as the Raft group starts.
-    initial: RaftState,
+    initial: Box<RaftState>,
 }
 
 impl Log {
     pub fn new(base: Stamp, entries: Vec<Entry>, initial: RaftState) -> Self {
         let mut log =
-            Self { base, entries: VecDeque::new(), total_weight: 0, allowance: 0, initial };
+            Self { base, entries: VecDeque::new(), total_weight: 0, initial: Box::new(initial) };
         entries.into_iter().for_each(|entry| log.push(entry));
         log
     }
@@ -50,6 +47,22 @@ impl Log {
 
     pub fn is_write(&self, index: Index) -> bool {
         self.get(index).is_some_and(|entry| matches!(entry.record, Record::Write { .. }))
+    }
+
+    /// The entries of an append that begins at `first`: `bytes` of them, give or take one. With zero,
+    /// those that come before the next write.
+    pub fn batch(&self, first: Index, bytes: usize) -> impl ExactSizeIterator<Item = &Entry> {
+        let rest = self.entries.range((first - self.base.index - 1) as usize..);
+        let start = self.total_weight - self.weight_after(first - 1);
+        let fits = |(entry, before): &&(Entry, usize)| {
+            let is_within = |max| *before == start || before + entry.record.weight() - start <= max;
+            match bytes {
+                0 => is_within(APPEND_BYTES_MAX) && !matches!(entry.record, Record::Write { .. }),
+                _ => is_within(bytes),
+            }
+        };
+        let count = rest.clone().take_while(fits).count();
+        rest.take(count).map(|(entry, _)| entry)
     }
 
     pub fn weight(&self) -> usize {
@@ -91,7 +104,7 @@ pub fn outline(stamp: Stamp) -> eraftpb::Entry {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(self.initial.clone())
+        Ok(RaftState::clone(&self.initial))
     }
 
     fn entries(
@@ -104,16 +117,13 @@ impl raft::Storage for Log {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
-        let is_for_append = context.can_async();
-        let fits = |&index: &Index| {
-            let weight = self.weight_after(low - 1) - self.weight_after(index);
-            match self.allowance {
-                _ if !is_for_append => true,
-                0 => (weight <= APPEND_BYTES_MAX || index == low) && !self.is_write(index),
-                allowance => weight <= allowance || index == low,
-            }
+        // Its own appends get no write, so that none leaves without credit.
+        let high = if context.can_async() {
+            high.min(low + self.batch(low, 0).len() as u64)
+        } else {
+            high
         };
-        let entries = (low..high).take_while(fits).map_while(|index| self.get(index));
+        let entries = (low..high).map_while(|index| self.get(index));
         Ok(entries.map(|entry| outline(entry.stamp)).collect())
     }
 

@@ -8,6 +8,7 @@ mod library;
 mod log;
 mod outbox;
 mod progress;
+mod stream;
 
 use std::time::Duration;
 
@@ -15,12 +16,13 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Appended;
 use baton_proto::planted::{Bug, Tripwire};
 use baton_proto::{
-    Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
+    Entry, Epoch, Generation, Index, Member, MemberRole, Outcome, Position, Record, ReplicaId,
+    ShardId,
 };
 use baton_proto::{Grant, Pin, Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
-use self::log::{Log, outline};
+use self::log::Log;
 pub use self::progress::{Mode, Progress};
 use super::Fate;
 use crate::context::{Context, Held};
@@ -211,6 +213,13 @@ impl Group {
         self.members.iter().map(|member| member.shard).collect()
     }
 
+    /// Whether its members are three voters, on the shards where they should be.
+    pub fn is_as_placed(&self) -> bool {
+        let is_placed =
+            |it: &Member| it.role == MemberRole::Voter && self.placed.contains(&it.shard);
+        self.members.len() == REPLICAS && self.members.iter().all(is_placed)
+    }
+
     /// The other voters.
     pub fn other_voters(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members.iter().filter(|member| member.is_voter() && member.id != self.me)
@@ -276,14 +285,6 @@ impl Group {
         self.save_vote(cx);
     }
 
-    /// Adds a record to the target's log. It goes to the followers at the end of the turn.
-    pub fn propose(&mut self, cx: &mut Context, record: Record) -> Index {
-        let stamp = Stamp { epoch: self.epoch(), index: self.log().last().index + 1 };
-        assert!(self.leads() && self.raft.append_entry(&mut [outline(stamp)]));
-        self.save_entries(cx, [Entry { stamp, record }]);
-        stamp.index
-    }
-
     pub fn handle_logged(&mut self, stamp: Stamp) {
         self.raft.on_persist_entries(stamp.index, stamp.epoch.0);
         if Bug::AckBeforeMajority.is_planted() && self.leads() {
@@ -294,8 +295,8 @@ impl Group {
     /// Whether the next entry to apply is committed, and removes this replica. That one is never
     /// applied: the rest may not know of it, and would then need our vote.
     pub fn is_removed(&self) -> bool {
-        let next = self.log().get(self.applied + 1).filter(|_| self.applied < self.committed());
-        matches!(next.map(|entry| &entry.record), Some(Record::Members(members))
+        self.applied < self.committed()
+            && matches!(self.log().get(self.applied + 1).map(|entry| &entry.record), Some(Record::Members(members))
             if members.iter().all(|member| member.id != self.me))
     }
 
@@ -348,7 +349,9 @@ impl Group {
     /// Frees the entries that nobody needs any more.
     pub fn trim_log(&mut self) {
         let done = self.applied.min(self.raft.raft_log.persisted);
-        self.raft.commit_apply(done);
+        if done > self.raft.raft_log.applied {
+            self.raft.commit_apply(done);
+        }
         self.raft.mut_store().drop_up_to(done.min(self.floor));
     }
 
@@ -379,12 +382,8 @@ impl Group {
         }
     }
 
-    /// Stores those of these entries that the library has just taken into its log.
     fn save_entries(&mut self, cx: &mut Context, entries: impl IntoIterator<Item = Entry>) {
-        let Some(first) = self.raft.raft_log.unstable_entries().first().map(|e| e.index) else {
-            return;
-        };
-        for entry in entries.into_iter().filter(|entry| entry.stamp.index >= first) {
+        for entry in entries {
             if matches!(entry.record, Record::Members(_)) {
                 // Members change as entries are applied. Unless the last change is durably applied
                 // by the time this one is logged, a restart could leave us two changes behind,
@@ -399,7 +398,6 @@ impl Group {
             self.raft.mut_store().push(entry);
         }
         let last = self.log().last();
-        self.raft.raft_log.stable_entries(last.index, last.epoch.0);
         cx.hold(self.logged_at, Held::Logged(self.volume, last));
     }
 

@@ -80,7 +80,7 @@ impl Group {
         self.progress_mut(follower).become_snapshot(up_to);
     }
 
-    fn progress_mut(&mut self, follower: ReplicaId) -> &mut raft::Progress {
+    pub(super) fn progress_mut(&mut self, follower: ReplicaId) -> &mut raft::Progress {
         self.raft.mut_prs().get_mut(follower.0).expect("each member has a progress")
     }
 }

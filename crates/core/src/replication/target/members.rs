@@ -3,6 +3,7 @@
 //! The target takes one step at a time, chosen by `reconfiguration`, and each is an entry in the
 //! log. A replica on a lost disk is replaced in this way with no word from a controller.
 
+use baton_proto::Time;
 use baton_proto::peer::{Body, Recall};
 use baton_proto::{Index, Member, Position, Record, ReplicaId};
 
@@ -18,6 +19,7 @@ use crate::tuning::ELECTION_TIME;
 pub struct Reshaping {
     /// Something has happened that may call for another step.
     pub due: bool,
+    pub weighed_at: Time,
     /// The entry of the last step. No other is taken until it is applied.
     last: Index,
     /// The last placement logged. No step is taken until that is applied either: one chosen for an
@@ -89,7 +91,16 @@ impl Target {
         announce(cx, group);
     }
 
+    #[inline]
     pub(super) fn reshape(&mut self, cx: &mut Context, group: &mut Group) {
+        let Reshaping { due, removed, .. } = &self.reshaping;
+        if *due || !removed.is_empty() || self.transfer.is_some() || group.is_removed() {
+            self.take_step(cx, group);
+        }
+    }
+
+    #[cold]
+    fn take_step(&mut self, cx: &mut Context, group: &mut Group) {
         if group.is_removed() {
             return self.leave(cx, group);
         }
@@ -105,7 +116,7 @@ impl Target {
         if !(self.reshaping.due && is_free && is_between_steps) {
             return;
         }
-        self.reshaping.due = false;
+        (self.reshaping.due, self.reshaping.weighed_at) = (false, cx.now);
         let state = group.state(cx);
         let whole = match state.are_leftovers_written_off() {
             true => self.followers.current(cx, group).map(|member| member.id).collect(),

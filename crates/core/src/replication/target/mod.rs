@@ -41,6 +41,7 @@ use self::transfer::Transfer;
 use super::group::Group;
 use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId, Sender};
+use crate::tuning::LASTING;
 
 pub struct Target {
     epoch: Epoch,
@@ -206,13 +207,19 @@ impl Target {
     pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
-            _ => self.reshaping.due |= self.followers.handle_answer(cx, group, envelope),
+            _ => {
+                if self.followers.handle_answer(cx, group, envelope) {
+                    self.reshaping.due = true;
+                    self.followers.review_soon();
+                }
+            }
         }
     }
 
     /// A member follows nobody: it has stopped after a panic, or has been demoted and lost us.
     pub fn handle_resignation(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         self.followers.handle_resignation(cx, group, from);
+        self.followers.review_soon();
         self.handle_stray(cx, group, from);
     }
 
@@ -233,6 +240,8 @@ impl Target {
     ) {
         if group.involved().any(|shard| changed.contains(&shard)) {
             self.followers.reset_backoff();
+            self.reshaping.due = true;
+            self.followers.review_soon();
             group.wake_now(cx);
         }
     }
@@ -250,7 +259,6 @@ impl Target {
             // The voters that it still reaches may be a majority, and elect nobody while they follow it.
             return group.follow_nobody(cx, group.epoch());
         }
-        self.reshaping.due = true;
         self.watch_transfer(cx, group);
         if self.shortage.has_dropped() || self.pending.waiting() > 0 {
             self.leave_if_full(cx, group);
@@ -260,10 +268,13 @@ impl Target {
         }
         self.followers.probe(cx, group);
         self.retry_queries(cx, group);
+        // A busy volume's alarm rings at nearly every heartbeat.
+        let is_calm = self.followers.are_keeping_up() && group.is_as_placed();
+        self.reshaping.due |= !is_calm || cx.now - self.reshaping.weighed_at >= LASTING;
     }
 
     pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
-        self.followers.review(cx, group);
+        self.followers.review_if_due(cx, group);
         if group.applied < group.committed() {
             cx.third_copies.note_committed(group.volume, group.committed());
         }
@@ -277,11 +288,15 @@ impl Target {
         self.reshape(cx, group);
         group.send_messages(cx);
 
-        group.floor = self.followers.floor(cx, group);
-        group.trim_log();
+        if group.log().base() < group.applied {
+            group.floor = self.followers.floor(cx, group);
+            group.trim_log();
+        }
         self.charge(cx, group);
-        self.admit(cx, group);
-        self.shed_if_stuck(cx, group);
+        if self.pending.waiting() > 0 {
+            self.admit(cx, group);
+            self.shed_if_stuck(cx, group);
+        }
     }
 
     pub fn end_turn(&mut self, cx: &mut Context, group: &mut Group) {

@@ -427,21 +427,22 @@ impl Target {
 
     /// Asks as few as make a majority, the healthy and the last to answer first; or, to `hedge`, all.
     fn send_confirms(&mut self, cx: &mut Context, group: &mut Group, hedge: bool) {
-        let can_confirm =
-            |f: &&Follower| f.member.is_voter() && cx.peers.reach(&f.member).is_some();
-        let mut voters: Vec<_> = self.followers.iter().filter(can_confirm).collect();
-        if !hedge {
-            let is_slow =
-                |f: &Follower| cx.peers.reach(&f.member).is_some_and(|it| it.verdict().is_slow());
-            voters.sort_by_key(|follower| (is_slow(follower), Reverse(follower.confirmed)));
-            let suffice = |&count: &usize| {
-                group
-                    .has_majority(|member| voters[..count].iter().any(|f| f.member.id == member.id))
+        let rank = |cx: &Context, it: &Follower| {
+            let peer = cx.peers.reach(&it.member).filter(|_| it.member.is_voter())?;
+            Some((peer.verdict().is_slow(), Reverse(it.confirmed), it.member.id))
+        };
+        let mut asked = None;
+        while let Some(next @ (.., id)) =
+            self.followers.iter().filter_map(|it| rank(cx, it)).filter(|it| Some(*it) > asked).min()
+        {
+            asked = Some(next);
+            group.tell(cx, id, Body::Confirm { round: self.queries.round });
+            let is_asked = |other| {
+                self.followers.get(other).and_then(|it| rank(cx, it)).is_some_and(|it| it < next)
             };
-            voters.truncate((0..voters.len()).find(suffice).unwrap_or(voters.len()));
-        }
-        for follower in voters {
-            group.tell(cx, follower.member.id, Body::Confirm { round: self.queries.round });
+            if !hedge && group.has_majority(|it| it.id == id || is_asked(it.id)) {
+                break;
+            }
         }
         group.wake_after(cx, JITTER);
     }

@@ -20,6 +20,9 @@ impl Target {
         cx.stats.writes += 1;
         let need = self.shortage.unmet_need(cx, group, &self.followers, &record);
         match need.filter(|_| self.transfer.is_none()) {
+            None if self.pending.waiting() == 0 && self.may_admit(cx, group, record.weight()) => {
+                self.log_with_credit(cx, group, caller, record)
+            }
             None => self.pending.enqueue(cx.budget_mut(), caller, record),
             Some(_)
                 if matches!(record, Record::Write { writer, .. }
@@ -52,29 +55,45 @@ impl Target {
     /// Moves waiting records into the log, for as long as the shard's own drive has credit.
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
         while let Some(bytes) = self.pending.next().map(Record::weight)
-            && self.transfer.is_none()
-            && group.uncommitted_bytes() < uncommitted_bytes_max(cx, group)
-            && !self.followers.hold_back(cx, group)
+            && self.may_admit(cx, group, bytes)
         {
-            let demand = self.followers.demand(group, Class::Write, bytes);
-            let is_open = cx.may_admit_writes();
-            let needs_credit = !(is_open && self.followers.outrun_the_target(cx, group));
-            if needs_credit && cx.scheduler_mut().ask(&mut self.sender, &demand, is_open).is_none()
-            {
-                return;
-            }
             let (caller, record) = self.pending.dequeue(cx.budget_mut()).expect("it was next");
-            self.propose(cx, group, caller, record);
-            cx.scheduler_mut().note_sent(&mut self.sender, &demand, group.logged_at.0, bytes);
-            self.followers.note_admitted();
-            self.charge(cx, group);
+            self.log_with_credit(cx, group, caller, record);
         }
+    }
+
+    /// If the drive lacks credit, the volume gets a place in its queue.
+    fn may_admit(&mut self, cx: &mut Context, group: &mut Group, bytes: usize) -> bool {
+        if self.transfer.is_some()
+            || group.uncommitted_bytes() >= uncommitted_bytes_max(cx, group)
+            || self.followers.hold_back(cx, group)
+        {
+            return false;
+        }
+        let (demand, is_open) =
+            (self.followers.demand(group, Class::Write, bytes), cx.may_admit_writes());
+        (is_open && self.followers.outrun_the_target(cx, group))
+            || cx.scheduler_mut().ask(&mut self.sender, &demand, is_open).is_some()
+    }
+
+    fn log_with_credit(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        caller: Caller,
+        record: Record,
+    ) {
+        let demand = self.followers.demand(group, Class::Write, record.weight());
+        self.propose(cx, group, caller, record);
+        cx.scheduler_mut().note_sent(&mut self.sender, &demand, group.logged_at.0, demand.bytes);
+        self.followers.note_admitted();
+        self.charge(cx, group);
     }
 
     /// Answers whoever sent the entry that has just been applied.
     pub(super) fn acknowledge(&mut self, cx: &mut Context, group: &mut Group, outcome: Outcome) {
         let index = group.applied;
-        if group.state(cx).snapshots.changed_at() == index {
+        if !group.log().is_write(index) && group.state(cx).snapshots.changed_at() == index {
             self.followers.tell_of_snapshots(cx, group);
         }
         match group.log().get(index).map(|entry| &entry.record) {

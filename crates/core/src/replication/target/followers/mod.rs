@@ -56,14 +56,20 @@ pub struct Followers {
     /// The last entry sent on, and when.
     sent_up_to: Index,
     sent_at: Time,
+    review_at: Time,
     backlogged_since: Time,
 }
 
 impl Followers {
     pub fn new(cx: &mut Context, group: &Group) -> Self {
         let (sent_up_to, now) = (group.log().last().index, cx.now);
-        let mut followers =
-            Self { all: Vec::new(), sent_up_to, sent_at: now, backlogged_since: now };
+        let mut followers = Self {
+            all: Vec::new(),
+            sent_up_to,
+            sent_at: now,
+            review_at: now,
+            backlogged_since: now,
+        };
         followers.match_members(cx, group);
         followers
     }
@@ -222,7 +228,7 @@ impl Followers {
     ) -> bool {
         let sent_up_to = self.sent_up_to;
         let Some(follower) = self.get_mut(envelope.from) else { return false };
-        let (before, path) = (follower.progress(group).mode, follower.sender.path());
+        let (before, path) = (follower.progress(group), follower.sender.path());
         match &envelope.body {
             // The library goes by indexes alone below what a follower has committed.
             Body::Appended(answer) if group.has_diverged_from(cx, answer) => {
@@ -237,34 +243,36 @@ impl Followers {
                 }
                 if answer.mismatch.is_some() {
                     cx.scheduler_mut().handle_refused(path, group.volume);
-                } else if answer.index > follower.progress(group).matched {
+                } else if answer.index > before.matched {
                     (follower.waited_since, follower.probes) = (cx.now, 0);
                     cx.scheduler_mut().handle_appended(path, group.volume, answer.index);
                 }
                 (follower.applied, follower.has_resigned) = (answer.applied, false);
-                follower.waits_for_room = answer.waits_for_room.0;
+                let waited_for_room =
+                    std::mem::replace(&mut follower.waits_for_room, answer.waits_for_room.0);
                 follower.repaired = answer.repaired && answer.applied >= follower.snapshot_up_to;
                 let was_whole = follower.is_whole;
                 follower.is_whole = answer.is_whole && follower.repaired;
                 follower.life = cx.peers.life(follower.member.shard);
                 group.receive(cx, envelope);
-                follower.lag.note(
-                    cx.now,
-                    follower.progress(group).matched,
-                    group.log().last().index,
-                );
-                follower.catch_up(cx, group);
-                if group.leads() {
-                    follower.send_backlog(cx, group, sent_up_to);
+                let after = follower.progress(group);
+                let last = group.log().last().index;
+                follower.lag.note(cx.now, after.matched, last);
+                let has_been_sent_all = after.mode == Mode::Replicate && after.next > last;
+                if !has_been_sent_all {
+                    follower.catch_up(cx, group);
+                    if group.leads() {
+                        follower.send_backlog(cx, group, sent_up_to);
+                    }
                 }
                 was != (follower.repaired, follower.life, follower.lag.is_long(cx.now))
-                    || was_whole != follower.is_whole
-                    || before != follower.progress(group).mode
+                    || (was_whole, waited_for_room) != (follower.is_whole, follower.waits_for_room)
+                    || before.mode != after.mode
             }
             &Body::Absent { applied } => {
                 cx.scheduler_mut().handle_refused(path, group.volume);
                 follower.applied = applied;
-                if before != Mode::Snapshot || applied < follower.snapshot_since {
+                if before.mode != Mode::Snapshot || applied < follower.snapshot_since {
                     follower.send_snapshot(cx, group);
                 }
                 false
@@ -354,6 +362,11 @@ impl Followers {
                 );
             }
         }
+    }
+
+    /// Something that a standing depends on has changed.
+    pub fn review_soon(&mut self) {
+        self.review_at = Time(0);
     }
 
     pub fn reset_backoff(&mut self) {

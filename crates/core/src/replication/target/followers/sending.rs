@@ -60,7 +60,7 @@ impl Follower {
         let (first, is_idle) = (progress.next, progress.next == progress.matched + 1);
         if first > log.base() && !log.is_write(first) {
             // A change of owner needs no credit.
-            group.append_to(self.member.id, 0);
+            group.append_to(cx, self.member.id, 0);
             return true;
         }
         let Some(class) = self.standing.class() else { return false };
@@ -78,7 +78,7 @@ impl Follower {
             // It gains on the others only if its turns are longer than theirs.
             bytes = bytes.max(weight_up_to(first + 1)).min(APPEND_BYTES_MAX);
         }
-        let (last, bytes) = group.append_to(self.member.id, bytes);
+        let (last, bytes) = group.append_to(cx, self.member.id, bytes);
         cx.scheduler_mut().note_sent(&mut self.sender, &demand, last, bytes);
         cx.third_copies.release(cx.now, self.sender.path());
         self.has_moved = true;

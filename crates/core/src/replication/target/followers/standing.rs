@@ -22,7 +22,7 @@ use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
 use crate::replication::group::{Group, Mode};
 use crate::replication::target::need::Need;
-use crate::tuning::{ANSWER_TIME, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -59,8 +59,22 @@ impl Standing {
 }
 
 impl Followers {
+    /// While all is well, what a standing depends on changes far more slowly than requests come.
+    #[inline]
+    pub fn review_if_due(&mut self, cx: &mut Context, group: &mut Group) {
+        if cx.now >= self.review_at || !self.are_keeping_up() {
+            self.review(cx, group);
+        }
+    }
+
+    /// Whether all are in the quorum, and none lacks credit.
+    pub fn are_keeping_up(&self) -> bool {
+        self.iter().all(|it| it.standing == Standing::InQuorum && !it.sender.is_waiting())
+    }
+
     /// The one place where a follower's standing changes.
-    pub fn review(&mut self, cx: &mut Context, group: &mut Group) {
+    pub(super) fn review(&mut self, cx: &mut Context, group: &mut Group) {
+        self.review_at = cx.now + JITTER;
         for at in 0..self.all.len() {
             let standing = self.judge(cx, group, &self.all[at]);
             let follower = &mut self.all[at];
