@@ -60,13 +60,15 @@ impl ThirdCopies {
 
     /// Returns whether that many more bytes may wait for the hedge's path.
     pub fn try_hold(&mut self, now: Time, hedge: Hedge, bytes: usize) -> bool {
-        if self.hedges.len() == HEDGES_MAX
-            || self.waiting_bytes(hedge.path) + bytes > LANE_BYTES_MAX
-            || self.has_company(now, hedge.path)
+        let lane = lane(&mut self.lanes, hedge.path);
+        // On a quiet path it would gain nothing, and lose the quicker of two followers.
+        let expects_company = lane.used_at < now && now - lane.used_at < 2 * LINGER;
+        if !expects_company
+            || self.hedges.len() == HEDGES_MAX
+            || lane.bytes + bytes > LANE_BYTES_MAX
         {
             return false;
         }
-        let lane = lane(&mut self.lanes, hedge.path);
         if lane.volumes.is_empty() {
             self.lingering.push_back((now, hedge.path));
         }
@@ -155,6 +157,7 @@ mod tests {
 
     fn holding(volumes: &[u64]) -> ThirdCopies {
         let mut copies = ThirdCopies::default();
+        copies.release(Time(900), PATH);
         for volume in volumes.iter().map(|&id| VolumeId(id)) {
             let hedge = Hedge { at: Time(1500), volume, index: 9, path: PATH };
             assert!(copies.try_hold(START, hedge, 4096));
