@@ -1,29 +1,31 @@
 //! Moves messages through one socket: frames inside TLS inside TCP.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Write};
 use std::mem;
 
 use baton_proto::health::{Segments, TcpSample};
-use baton_proto::{Buffer, Identity, Message, Version};
+use baton_proto::{Buffer, Message, Version};
 use mio::net::TcpStream;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 
 use crate::fault::Fault;
 use crate::frame::{self, Deframer, Framer, GREETING_BYTES_MAX};
 use crate::greeting::Greeting;
 use crate::loss::{self, Loss};
+use crate::records::{RECORD_BYTES_MAX, Sealer};
 use crate::socket::{self, Delivery};
-use crate::tls::Tls;
+use crate::tls::{Peer, Tls};
 
 /// About the most that one system call reads or writes. It stays in the core's cache.
 pub(crate) const BATCH_BYTES: usize = 256 * 1024;
 /// More than a record, or all of a handshake, that an honest member sends.
-const UNTAKEN_BYTES_MAX: usize = 32 * 1024;
+const UNTAKEN_BYTES_MAX: usize = 2 * RECORD_BYTES_MAX;
 
 /// The space that a thread's connections work in, one at a time.
 pub(crate) struct Scratch {
-    incoming: Box<[u8]>,
-    plain: Vec<u8>,
-    outgoing: Vec<u8>,
+    /// Reads and writes use the same, so that a turn brings it into the cache only once.
+    pub bytes: Vec<u8>,
     /// What the last read brought.
     pub greeting: Option<Greeting>,
     pub messages: Vec<Message>,
@@ -34,9 +36,7 @@ pub(crate) struct Scratch {
 impl Scratch {
     pub fn new() -> Self {
         Self {
-            incoming: vec![0; BATCH_BYTES].into(),
-            plain: Vec::new(),
-            outgoing: Vec::new(),
+            bytes: vec![0; 2 * (BATCH_BYTES + RECORD_BYTES_MAX)],
             greeting: None,
             messages: Vec::new(),
             version: None,
@@ -101,16 +101,8 @@ impl Connection {
         self.framer.backlog_bytes() + self.unsent.len()
     }
 
-    pub fn peer(&self) -> Result<Option<Identity>, Fault> {
+    pub fn peer(&self) -> Option<&Peer> {
         self.tls.peer()
-    }
-
-    pub fn peer_certified(&self) -> Option<baton_proto::roster::Certified> {
-        self.tls.peer_certified()
-    }
-
-    pub fn is_resumed(&self) -> bool {
-        self.tls.is_resumed()
     }
 
     /// The sample's segments are those since the last call.
@@ -142,13 +134,15 @@ impl Connection {
 
     /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.
     pub fn read(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
-        let Scratch { incoming, greeting, messages, version, .. } = scratch;
+        let Scratch { bytes, greeting, messages, version } = scratch;
+        let incoming = &mut bytes[..BATCH_BYTES + UNTAKEN_BYTES_MAX];
         let (old, room) = incoming.split_at_mut(self.untaken.len());
         old.copy_from_slice(&self.untaken);
-        let count = match self.stream.read(room) {
-            Ok(0) => return Err(Fault::Closed),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            count => count?,
+        let count = match recv(&self.stream, &mut *room, RecvFlags::empty()) {
+            Ok((0, _)) => return Err(Fault::Closed),
+            Ok((count, _)) => count,
+            Err(Errno::AGAIN) => 0,
+            Err(error) => return Err(Fault::Io(error.into())),
         };
         // A short read has emptied the socket, and more bytes will bring another event. The end
         // of the stream won't, if it came with these.
@@ -187,14 +181,13 @@ impl Connection {
         scratch: &mut Scratch,
     ) -> Result<(), Fault> {
         let bytes = if carries_data { socket::segment_bytes(&self.stream)? } else { 0 };
-        scratch.plain.clear();
-        frame::append(&mut scratch.plain, |frame| {
+        let mut plain = Vec::new();
+        frame::append(&mut plain, |frame| {
             version.stamp(frame, |it| greeting.encode(it));
             frame.resize(frame.len().max(bytes.min(GREETING_BYTES_MAX)), 0);
         });
-        let Scratch { plain, outgoing, .. } = scratch;
-        let length = self.tls.encrypt(plain, &mut self.untaken, outgoing, 0)?;
-        self.unsent.extend_from_slice(&outgoing[..length]);
+        let write = |to: &mut Sealer| to.write_all(&plain).expect("sealing can't fail");
+        self.unsent.extend_from_slice(self.tls.records()?.seal(&mut scratch.bytes, write));
         Ok(())
     }
 
@@ -214,19 +207,14 @@ impl Connection {
     pub fn write(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
         let mut total = 0;
         if self.writable && !self.unsent.is_empty() {
-            total += write_once(&mut self.stream, &self.unsent)?;
+            total += write_once(&self.stream, &self.unsent)?;
             self.unsent = self.unsent.split_off(total);
             self.writable = self.unsent.is_empty();
         }
         while self.writable && !self.framer.is_empty() {
-            let Scratch { plain, outgoing, .. } = scratch;
-            let mut length = 0;
-            self.framer.take(BATCH_BYTES, plain, |bytes| {
-                length += self.tls.encrypt(bytes, &mut self.untaken, outgoing, length)?;
-                Ok(())
-            })?;
-            let sealed = &outgoing[..length];
-            let count = write_once(&mut self.stream, sealed)?;
+            let write = |to: &mut Sealer| self.framer.take(BATCH_BYTES, to);
+            let sealed = self.tls.records()?.seal(&mut scratch.bytes, write);
+            let count = write_once(&self.stream, sealed)?;
             self.unsent = sealed[count..].to_vec();
             self.writable = self.unsent.is_empty();
             total += count;
@@ -236,9 +224,9 @@ impl Connection {
 }
 
 /// A short write means that the socket is full, and that an event will tell when it isn't.
-fn write_once(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
-    match stream.write(bytes) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-        result => result,
+fn write_once(stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    match send(stream, bytes, SendFlags::NOSIGNAL) {
+        Err(Errno::AGAIN) => Ok(0),
+        result => Ok(result?),
     }
 }

@@ -252,20 +252,12 @@ impl Endpoint {
 
     /// When the next turn is due even if no descriptor is ready. It may be past, or [`NEVER`].
     pub fn poll_timeout(&self) -> Time {
-        let Readable { members, hosts, dialled, strangers } = &self.readable;
-        let is_idle = members.is_empty()
-            && dialled.is_empty()
-            && strangers.is_empty()
-            && (hosts.is_empty() || self.hosts_paused)
+        let is_idle = self.readable.members.is_empty()
+            && (self.readable.hosts.is_empty() || self.hosts_paused)
             && self.writable.is_empty()
             && self.events.is_empty()
             && !self.has_host_message();
-        let timers = self.dials.poll_timeout().min(self.renewal.poll_timeout());
-        let timers = timers.min(self.revocations.poll_timeout()).min(self.next_accept());
-        match is_idle {
-            true => timers.min(self.gateways.poll_timeout()).min(self.sweep_at),
-            false => Time(0),
-        }
+        if is_idle { self.upkeep_at() } else { Time(0) }
     }
 
     /// Notes that a socket is ready. Returns false if the event is for one of the caller's own.
@@ -302,18 +294,26 @@ impl Endpoint {
         {
             budget = budget.saturating_sub(self.read(token) + READ_COST_BYTES);
         }
-        self.review_gateways();
-        self.follow_revocations();
-        self.admit((self.stats.bytes_received - received_before) as usize);
-        self.sweep();
-        self.follow_renewal();
-        self.show_new_version();
+        if now >= self.upkeep_at() || self.has_news() {
+            self.keep_up((self.stats.bytes_received - received_before) as usize);
+        }
+        if self.hosts_kept_waiting().next().is_some() {
+            self.sweep_at = self.sweep_at.min(now + watch::SWEEP_INTERVAL);
+        }
     }
 
     /// All messages from a connection come after its [`Link::Up`] and before its [`Link::Down`].
     /// A shard gets those of hosts last, and none once it has [paused](Self::pause_hosts) them.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front().or_else(|| self.poll_host_message())
+        self.events.pop_front().or_else(|| {
+            self.events.clear();
+            self.poll_host_message()
+        })
+    }
+
+    /// Lends the space that it reads and writes in, which a turn brings into the cache anyway.
+    pub fn scratch(&mut self) -> &mut [u8] {
+        &mut self.scratch.bytes[..BATCH_BYTES]
     }
 
     pub fn handle_output(&mut self, output: Output) {
@@ -410,6 +410,34 @@ impl Endpoint {
         &self.stats
     }
 
+    /// When something is next due besides moving the messages of lines that are up.
+    fn upkeep_at(&self) -> Time {
+        let Readable { dialled, strangers, .. } = &self.readable;
+        if !(dialled.is_empty() && strangers.is_empty() && self.connected.is_empty()) {
+            return Time(0);
+        }
+        let timers = self.dials.poll_timeout().min(self.renewal.poll_timeout());
+        let timers = timers.min(self.revocations.poll_timeout()).min(self.next_accept());
+        timers.min(self.gateways.poll_timeout()).min(self.sweep_at)
+    }
+
+    /// Whether another of the process's threads may have changed what this endpoint follows.
+    fn has_news(&self) -> bool {
+        !self.revocations.is_open()
+            || self.renewal.is_behind(&self.credentials)
+            || self.version.has_risen()
+    }
+
+    #[cold]
+    fn keep_up(&mut self, bytes_read: usize) {
+        self.review_gateways();
+        self.follow_revocations();
+        self.admit(bytes_read);
+        self.sweep();
+        self.follow_renewal();
+        self.show_new_version();
+    }
+
     fn connect(&mut self, shard: ShardId) {
         let party = Party::Shard(shard);
         if party != self.me
@@ -480,7 +508,7 @@ impl Endpoint {
         let mut messages = mem::take(&mut self.scratch.messages);
         self.stats.messages_received += messages.len() as u64;
         for message in messages.drain(..) {
-            self.deliver(party, message);
+            self.deliver(token, party, message);
         }
         self.scratch.messages = messages;
         Ok(())
@@ -500,12 +528,32 @@ impl Endpoint {
             || matches!(message, Message::Admin(Revocations(_) | ShutOuts(_)))
     }
 
-    fn deliver(&mut self, from: Party, message: Message) {
+    fn deliver(&mut self, token: Token, from: Party, message: Message) {
+        match message {
+            // Its line may have been closed for what it said a moment ago.
+            _ if !self.lines.contains_key(&token) || !self.may_pass(from, &message) => {}
+            Message::Admin(_) => self.deliver_admin(token, from, message),
+            // The shard that relays it may not have heard yet.
+            Message::Peer(PeerMessage::Relay { origin, .. })
+                if self.revocations.shuts_out(origin) => {}
+            _ => self.pass_on(token, from, message),
+        }
+    }
+
+    fn pass_on(&mut self, token: Token, from: Party, mut message: Message) {
+        if let (Party::Host(_), Party::Shard(_)) = (from, self.me) {
+            self.add_serial(from, &mut message);
+            self.hold(token, message);
+        } else {
+            self.events.push_back(Event::Message(from, message));
+        }
+    }
+
+    /// Takes out the messages that are for the endpoint itself.
+    #[cold]
+    fn deliver_admin(&mut self, token: Token, from: Party, message: Message) {
         use AdminMessage::{Certify, Directory, Heartbeat, Revocations, Revoked, Welcomed};
         match (from, message, &self.directory) {
-            // Its line may have been closed for what it said a moment ago.
-            _ if !self.is_up(from) => {}
-            (_, message, _) if !self.may_pass(from, &message) => {}
             (_, Message::Admin(AdminMessage::ShutOuts(signed)), _) => {
                 self.hear_shut_outs(from, *signed);
             }
@@ -525,9 +573,6 @@ impl Endpoint {
             (Party::Shard(_), Message::Admin(Directory(listings)), _) => {
                 self.hear_rumours(from, listings);
             }
-            // The shard that relays it may not have heard yet.
-            (_, Message::Peer(PeerMessage::Relay { origin, .. }), _)
-                if self.revocations.shuts_out(origin) => {}
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Welcomed), _)
                 if !self.is_gateway(from) => {}
             (Party::Control(_), Message::Admin(Directory(listings)), Some(directory)) => {
@@ -550,11 +595,7 @@ impl Endpoint {
                 self.take_certificates(certificates);
             }
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}
-            (Party::Host(_), mut message, _) if matches!(self.me, Party::Shard(_)) => {
-                self.add_serial(from, &mut message);
-                self.hold(from, message);
-            }
-            (_, message, _) => self.events.push_back(Event::Message(from, message)),
+            (_, message, _) => self.pass_on(token, from, message),
         }
     }
 }

@@ -2,15 +2,16 @@
 //! after one byte that gives its version.
 //!
 //! A large payload's data, its *bulk*, travels ahead of its message in a frame of its own, whose
-//! length has its top bit set. So the sender encrypts it from where it lies, and the receiver
-//! gathers it in aligned memory, which the drive can write from.
+//! length has its top bit set. So the receiver gathers it in aligned memory, which the drive can
+//! write from.
 
 use std::collections::VecDeque;
+use std::io::Write;
 use std::mem;
 
 use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
 use baton_proto::{Buffer, Message, Version};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::fault::Fault;
 
@@ -41,7 +42,8 @@ pub(crate) struct Framer {
 }
 
 enum Queued {
-    Message(Version, Message),
+    /// With the length of its frame.
+    Message(Version, u32, Message),
     Bulk(Bytes),
     /// Its frame's header has been taken already.
     RestOfBulk(Bytes),
@@ -49,18 +51,15 @@ enum Queued {
 
 impl Framer {
     pub fn push(&mut self, version: Version, mut message: Message) -> Result<(), Fault> {
-        let length_of = |it: &Message| size_of::<Version>() + version.coding(|| it.encoded_len());
-        let length = length_of(&message);
-        if length > FRAME_BYTES_MAX {
-            return Err(Fault::HugeFrame(length));
-        }
         let bulk = message.detach_bulk();
-        self.queued_bytes += match bulk.is_empty() {
-            true => length,
-            false => length_of(&message) + bulk.iter().map(Bytes::len).sum::<usize>(),
-        };
-        self.queue.extend(bulk.into_iter().map(Queued::Bulk));
-        self.queue.push_back(Queued::Message(version, message));
+        let length = size_of::<Version>() + version.coding(|| message.encoded_len());
+        let total = length + bulk.iter().map(Bytes::len).sum::<usize>();
+        if total > FRAME_BYTES_MAX {
+            return Err(Fault::HugeFrame(total));
+        }
+        self.queued_bytes += total;
+        bulk.into_iter().for_each(|bulk| self.queue.push_back(Queued::Bulk(bulk)));
+        self.queue.push_back(Queued::Message(version, length as u32, message));
         Ok(())
     }
 
@@ -69,9 +68,8 @@ impl Framer {
         let (mut kept, mut bulk_bytes) = (0, 0);
         for queued in mem::take(&mut self.queue) {
             match &queued {
-                Queued::Message(version, message) if kept > 0 && !keep(message) => {
-                    let length = size_of::<Version>() + version.coding(|| message.encoded_len());
-                    self.queued_bytes -= length + mem::take(&mut bulk_bytes);
+                Queued::Message(_, length, message) if kept > 0 && !keep(message) => {
+                    self.queued_bytes -= *length as usize + mem::take(&mut bulk_bytes);
                     self.queue.truncate(kept);
                     continue;
                 }
@@ -91,45 +89,48 @@ impl Framer {
         self.queued_bytes + self.queue.len() * size_of::<Queued>()
     }
 
-    /// Emits about the stream's next `bytes_wanted`. All but bulk is gathered in `scratch` first.
-    pub fn take(
-        &mut self,
-        bytes_wanted: usize,
-        scratch: &mut Vec<u8>,
-        mut emit: impl FnMut(&[u8]) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
-        let queued_before = self.queued_bytes;
-        scratch.clear();
-        while let Some(queued) = self.queue.pop_front_if(|next| {
+    /// Writes about the stream's next `bytes_wanted`, to something that takes any amount.
+    pub fn take(&mut self, bytes_wanted: usize, to: &mut impl Write) {
+        fn put(to: &mut impl Write, bytes: &[u8]) {
+            to.write_all(bytes).expect("it takes any amount");
+        }
+        let (queued_before, mut is_after_bulk) = (self.queued_bytes, false);
+        while let Some(next) = self.queue.front_mut() {
             // A message follows its bulk at once, since the bulk is of no use without it.
-            let is_small = matches!(next, Queued::Message(..)) && scratch.is_empty();
-            is_small || queued_before - self.queued_bytes < bytes_wanted
-        }) {
-            match queued {
-                Queued::Message(version, message) => {
-                    self.queued_bytes -=
-                        append(scratch, |frame| version.stamp(frame, |it| message.encode(it)));
+            let is_awaited = is_after_bulk && matches!(next, Queued::Message(..));
+            if !is_awaited && queued_before - self.queued_bytes >= bytes_wanted {
+                return;
+            }
+            is_after_bulk = !matches!(next, Queued::Message(..));
+            match next {
+                Queued::Message(version, length, message) => {
+                    let [a, b, c, d] = length.to_le_bytes();
+                    put(to, &[a, b, c, d, version.0]);
+                    version.coding(|| message.encode(to));
+                    self.queued_bytes -= *length as usize;
                 }
                 Queued::Bulk(bulk) => {
-                    scratch.extend((bulk.len() as u32 | IS_BULK).to_le_bytes());
-                    self.queue.push_front(Queued::RestOfBulk(bulk));
+                    put(to, &(bulk.len() as u32 | IS_BULK).to_le_bytes());
+                    *next = Queued::RestOfBulk(mem::take(bulk));
+                    continue;
                 }
-                Queued::RestOfBulk(mut rest) => {
-                    let part = rest.split_to(rest.len().min(bytes_wanted));
-                    self.queued_bytes -= part.len();
-                    emit(scratch)?;
-                    emit(&part)?;
-                    scratch.clear();
+                Queued::RestOfBulk(rest) => {
+                    let length = rest.len().min(bytes_wanted);
+                    put(to, &rest[..length]);
+                    rest.advance(length);
+                    self.queued_bytes -= length;
                     if !rest.is_empty() {
-                        self.queue.push_front(Queued::RestOfBulk(rest));
+                        continue;
                     }
                 }
             }
+            self.queue.pop_front();
         }
-        if self.queue.is_empty() {
+        // This starts the ring from its first slot again, which is the likeliest to be cached.
+        self.queue.clear();
+        if self.queue.capacity() > IDLE_QUEUE_MAX {
             self.queue.shrink_to(IDLE_QUEUE_MAX);
         }
-        emit(scratch)
     }
 }
 
@@ -276,11 +277,7 @@ mod tests {
             let (mut framer, mut stream) = (Framer::default(), Vec::new());
             sent.iter().for_each(|message| framer.push(Version::NEWEST, message.clone()).unwrap());
             while !framer.is_empty() {
-                let emit = |bytes: &[u8]| {
-                    stream.extend_from_slice(bytes);
-                    Ok(())
-                };
-                framer.take(size, &mut Vec::new(), emit).unwrap();
+                framer.take(size, &mut stream);
             }
             assert_eq!(framer.backlog_bytes(), 0);
 

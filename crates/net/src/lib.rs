@@ -17,6 +17,7 @@ mod greeting;
 mod loss;
 mod pki;
 mod poller;
+mod records;
 mod socket;
 mod tls;
 

@@ -3,6 +3,7 @@
 mod credentials;
 mod flow;
 mod links;
+mod records;
 mod refusals;
 mod renewal;
 mod rosters;

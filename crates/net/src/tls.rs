@@ -1,18 +1,20 @@
-//! One end of a TLS session, on rustls's unbuffered API: the bytes live in buffers that all of a
-//! thread's connections share, so an idle connection holds none.
+//! One end of a TLS session: a handshake on rustls's unbuffered API, and then [`Records`]. The bytes
+//! live in a buffer that all of a thread's connections share, so an idle connection holds none.
 
+use std::mem;
 use std::sync::Arc;
 
 use baton_proto::roster::Certified;
 use baton_proto::{Identity, Role};
-use rustls::ClientConfig;
 use rustls::client::{Resumption, UnbufferedClientConnection};
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
+use rustls::{ClientConfig, HandshakeKind};
 
 use crate::Credentials;
 use crate::fault::Fault;
 use crate::pki::{certified_in, identity_in, server_name};
+use crate::records::{Records, Schedule};
 
 /// What a dialler keeps from one connection to the next with the same peer, to resume its session.
 ///
@@ -39,17 +41,31 @@ impl Ticket {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "a session is secure for nearly all of its life")]
 pub(crate) enum Tls {
+    Securing(Box<Handshake>),
+    Secure(Records, Box<Peer>),
+    Failed,
+}
+
+pub(crate) enum Handshake {
     Dialler(UnbufferedClientConnection),
     Acceptor(UnbufferedServerConnection),
 }
 
+/// Who the other end has proved to be.
+pub(crate) struct Peer {
+    pub identity: Identity,
+    pub certified: Certified,
+    pub is_resumed: bool,
+}
+
 /// The two ends have the same methods, and no trait in common.
 macro_rules! either {
-    ($tls:expr, $end:ident => $body:expr) => {
-        match $tls {
-            Tls::Dialler($end) => $body,
-            Tls::Acceptor($end) => $body,
+    ($handshake:expr, $end:ident => $body:expr) => {
+        match $handshake {
+            Handshake::Dialler($end) => $body,
+            Handshake::Acceptor($end) => $body,
         }
     };
 }
@@ -57,48 +73,75 @@ macro_rules! either {
 impl Tls {
     pub fn dialler(ticket: &Ticket, to: Role) -> Result<Self, Fault> {
         let name = server_name(to).try_into().expect("a role's name is a valid DNS name");
-        Ok(Self::Dialler(UnbufferedClientConnection::new(ticket.config.clone(), name)?))
+        let end = UnbufferedClientConnection::new(ticket.config.clone(), name)?;
+        Ok(Self::Securing(Handshake::Dialler(end).into()))
     }
 
     pub fn acceptor(credentials: &Credentials) -> Result<Self, Fault> {
-        Ok(Self::Acceptor(UnbufferedServerConnection::new(credentials.accepting())?))
+        let end = UnbufferedServerConnection::new(credentials.accepting())?;
+        Ok(Self::Securing(Handshake::Acceptor(end).into()))
     }
 
-    pub fn is_resumed(&self) -> bool {
-        either!(self, end => end.handshake_kind()) == Some(rustls::HandshakeKind::Resumed)
+    /// `None` until the handshake is over.
+    pub fn peer(&self) -> Option<&Peer> {
+        if let Self::Secure(_, peer) = self { Some(peer) } else { None }
     }
 
-    /// Who the other end has proved to be. `None` until the handshake is over.
-    pub fn peer(&self) -> Result<Option<Identity>, Fault> {
-        if either!(self, end => end.is_handshaking()) {
-            return Ok(None);
-        }
-        let certificate = either!(self, end => end.peer_certificates()).and_then(<[_]>::first);
-        certificate.and_then(identity_in).map(Some).ok_or(Fault::Nameless)
+    pub fn records(&mut self) -> Result<&mut Records, Fault> {
+        if let Self::Secure(records, _) = self { Ok(records) } else { Err(Fault::Closed) }
     }
 
-    /// The key and the serial of the [`peer`](Self::peer).
-    pub fn peer_certified(&self) -> Option<Certified> {
-        either!(self, end => end.peer_certificates()).and_then(<[_]>::first).and_then(certified_in)
-    }
-
-    /// Takes in the whole records at the start of `input`, and returns their length. What TLS has
-    /// to say for itself, a fatal alert included, is appended to `reply`.
+    /// Takes in the whole records at the start of `input`, and returns their length. What the
+    /// handshake has to say, a fatal alert included, is appended to `reply`.
     pub fn decrypt(
+        &mut self,
+        input: &mut [u8],
+        reply: &mut Vec<u8>,
+        deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> Result<usize, Fault> {
+        match self {
+            Self::Secure(records, _) => records.open(input, deliver),
+            _ => self.secure(input, reply, deliver),
+        }
+    }
+
+    #[cold]
+    fn secure(
         &mut self,
         input: &mut [u8],
         reply: &mut Vec<u8>,
         mut deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Fault> {
+        let Self::Securing(mut handshake) = mem::replace(self, Self::Failed) else {
+            return Err(Fault::Closed);
+        };
+        let mut plain = Vec::new();
+        let taken = handshake.advance(input, reply, &mut plain)?;
+        *self = match either!(&*handshake, end => end.is_handshaking()) {
+            true => Self::Securing(handshake),
+            false => handshake.finish()?,
+        };
+        // Only now, so that a greeting that is refused can be answered.
+        deliver(&plain).map(|()| taken)
+    }
+}
+
+impl Handshake {
+    fn advance(
+        &mut self,
+        input: &mut [u8],
+        reply: &mut Vec<u8>,
+        plain: &mut Vec<u8>,
+    ) -> Result<usize, Fault> {
         let mut taken = 0;
         loop {
             let rest = &mut input[taken..];
-            match either!(self, end => step(end.process_tls_records(rest), reply, &mut deliver)) {
+            match either!(self, end => step(end.process_tls_records(rest), reply, plain)) {
                 Ok(Step::Again(count)) => taken += count,
                 Ok(Step::Idle(count)) => return Ok(taken + count),
                 Err(fault) => {
                     either!(self, end => while end.wants_write() {
-                        step(end.process_tls_records(&mut []), reply, &mut deliver)?;
+                        step(end.process_tls_records(&mut []), reply, plain)?;
                     });
                     return Err(fault);
                 }
@@ -106,29 +149,24 @@ impl Tls {
         }
     }
 
-    /// Encrypts into `output` from `start` on, and returns how many bytes. `output` only ever grows.
-    /// `untaken` is what [`decrypt`](Self::decrypt) left over, which rustls must see again.
-    pub fn encrypt(
-        &mut self,
-        plain: &[u8],
-        untaken: &mut [u8],
-        output: &mut Vec<u8>,
-        start: usize,
-    ) -> Result<usize, Fault> {
-        if plain.is_empty() {
-            return Ok(0);
-        }
-        // Each record of 16 KiB grows by 22 bytes, and a key update may go before them.
-        let room = start + plain.len() + plain.len() / 512 + 256;
-        if output.len() < room {
-            output.resize(room, 0);
-        }
-        let output = &mut output[start..];
-        let length = either!(self, end => match end.process_tls_records(untaken).state? {
-            ConnectionState::WriteTraffic(mut traffic) => traffic.encrypt(plain, output).ok(),
-            _ => None,
-        });
-        length.ok_or(Fault::Closed)
+    fn finish(self) -> Result<Tls, Fault> {
+        let certificate = either!(&self, end => end.peer_certificates()).and_then(<[_]>::first);
+        let peer = Peer {
+            identity: certificate.and_then(identity_in).ok_or(Fault::Nameless)?,
+            certified: certificate.and_then(certified_in).ok_or(Fault::Nameless)?,
+            is_resumed: either!(&self, end => end.handshake_kind()) == Some(HandshakeKind::Resumed),
+        };
+        let records = match self {
+            Self::Dialler(end) => {
+                let (secrets, end) = end.dangerous_into_kernel_connection()?;
+                Records::new(secrets, Schedule::Dialler(end))
+            }
+            Self::Acceptor(end) => {
+                let (secrets, end) = end.dangerous_into_kernel_connection()?;
+                Records::new(secrets, Schedule::Acceptor(end))
+            }
+        };
+        Ok(Tls::Secure(records, peer.into()))
     }
 }
 
@@ -141,13 +179,13 @@ enum Step {
 fn step<End>(
     UnbufferedStatus { mut discard, state }: UnbufferedStatus<End>,
     reply: &mut Vec<u8>,
-    deliver: &mut impl FnMut(&[u8]) -> Result<(), Fault>,
+    plain: &mut Vec<u8>,
 ) -> Result<Step, Fault> {
     match state? {
         ConnectionState::ReadTraffic(mut traffic) => {
             while let Some(record) = traffic.next_record().transpose()? {
                 discard += record.discard;
-                deliver(record.payload)?;
+                plain.extend_from_slice(record.payload);
             }
         }
         ConnectionState::EncodeTlsData(mut data) => {

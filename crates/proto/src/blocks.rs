@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
 
@@ -77,7 +78,8 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Payload {
     pub data: Bytes,
-    pub sums: Vec<u32>,
+    /// Those of most requests fit inline.
+    pub sums: SmallVec<[u32; 4]>,
 }
 
 impl Payload {

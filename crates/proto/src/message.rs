@@ -1,5 +1,7 @@
 //! The one type that travels on every connection, and its encoding.
 
+use std::io::Write;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +41,8 @@ pub enum DecodeError {
 }
 
 impl Message {
-    /// Appends the message to `buffer`, with no framing.
-    pub fn encode(&self, buffer: &mut Vec<u8>) {
+    /// Appends the message to a growing `buffer`, with no framing.
+    pub fn encode(&self, buffer: &mut impl Write) {
         postcard::to_io(self, buffer).expect("a message always fits in a growing buffer");
     }
 
@@ -69,14 +71,22 @@ impl Message {
     }
 
     /// Undoes [`detach_bulk`](Self::detach_bulk). A payload that gets none is not intact.
+    #[inline]
     pub fn with_bulk(mut self, bulk: Vec<Buffer>) -> Result<Self, DecodeError> {
+        if !bulk.is_empty() {
+            self.attach_bulk(bulk)?;
+        }
+        Ok(self)
+    }
+
+    fn attach_bulk(&mut self, bulk: Vec<Buffer>) -> Result<(), DecodeError> {
         let mut bulk = bulk.into_iter();
         self.visit_payloads(|payload| {
             if payload.data.is_empty() && payload.blocks() > 0 {
                 payload.data = bulk.next().map(Bytes::from).unwrap_or_default();
             }
         });
-        bulk.next().map_or(Ok(self), |_| Err(DecodeError::StrayBulk))
+        bulk.next().map_or(Ok(()), |_| Err(DecodeError::StrayBulk))
     }
 
     /// Leaves out a patch's, which are single blocks.

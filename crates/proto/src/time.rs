@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub struct Time(pub u64);
 
 impl Time {
+    #[inline]
     pub fn saturating_sub(self, span: Duration) -> Time {
         Time(self.0.saturating_sub(span.as_micros() as u64))
     }
@@ -21,6 +22,7 @@ impl Time {
 impl Add<Duration> for Time {
     type Output = Time;
 
+    #[inline]
     fn add(self, span: Duration) -> Time {
         Time(self.0.saturating_add(span.as_micros() as u64))
     }
@@ -30,6 +32,7 @@ impl Sub for Time {
     type Output = Duration;
 
     /// Zero if `earlier` is in fact later.
+    #[inline]
     fn sub(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

@@ -146,7 +146,7 @@ impl Load {
         let sequence = self.store.state(volume).expect("it is installed").applied.index;
         let (data, sums) = (
             self.zeros.data.slice(..count as usize * BLOCK_BYTES),
-            self.zeros.sums[..count as usize].to_vec(),
+            self.zeros.sums[..count as usize].into(),
         );
         let record = Record::Write {
             writer: Writer { grant: GRANT, session: SessionId(1), sequence },

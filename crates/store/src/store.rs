@@ -365,7 +365,7 @@ impl<Q: Queue> Reads for ShardStore<Q> {
         for (nth, block) in within(blocks, extent).enumerate() {
             let data = origin.data.slice(nth * BLOCK_BYTES..(nth + 1) * BLOCK_BYTES);
             contents[usize::from(block)] =
-                Content::Data(Payload { data, sums: vec![origin.sums[nth]] });
+                Content::Data(Payload { data, sums: origin.sums[nth..=nth].into() });
         }
         let patch = self.patch_of_origin(volume, extent, contents);
         let task = Task::Read(ticket, snapshot, blocks);

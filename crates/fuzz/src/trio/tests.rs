@@ -25,7 +25,7 @@ fn request(relay: bool, record: Record) -> Message {
 fn a_relayed_request_never_outgrows_a_frame() {
     let write = |bytes| {
         let writer = Writer { grant: GRANT, session: SESSION, sequence: 0 };
-        let payload = Payload { data: vec![0; bytes].into(), sums: Vec::new() };
+        let payload = Payload { data: vec![0; bytes].into(), sums: Default::default() };
         request(
             true,
             Record::Write {

@@ -151,12 +151,13 @@ impl Endpoint {
     }
 
     /// Moves a line that isn't up yet as far on as its last read allows.
+    #[cold]
     pub(super) fn advance(&mut self, token: Token) -> Result<(), Fault> {
         let line = &self.lines[&token];
         let goal = line.goal;
-        let Some(identity) = line.connection.peer()? else { return Ok(()) };
+        let Some(peer) = line.connection.peer() else { return Ok(()) };
+        let (identity, certified) = (peer.identity.clone(), peer.certified);
         if let Stage::Securing = line.stage {
-            let certified = line.connection.peer_certified().ok_or(Fault::Nameless)?;
             let line = self.line(token);
             (line.stage, line.certified) = (Stage::Greeting(identity.clone()), Some(certified));
             if identity.role == Role::Host {
@@ -246,7 +247,7 @@ impl Endpoint {
         let line = self.lines.get_mut(&token).expect("the line is being read");
         debug!(peer = %identity, address = %line.address, "connected");
         (line.stage, line.since) = (Stage::Up { identity, party, hello }, now);
-        self.stats.resumed += u64::from(line.connection.is_resumed());
+        self.stats.resumed += u64::from(line.connection.peer().is_some_and(|it| it.is_resumed));
         self.parties.insert(party, token);
         self.controllers += usize::from(matches!(party, Party::Control(_)));
         self.stats.opened += 1;
@@ -257,6 +258,7 @@ impl Endpoint {
         self.show_build(party);
     }
 
+    #[cold]
     pub(super) fn close(&mut self, token: Token, fault: Fault) {
         let Some(mut line) = self.lines.remove(&token) else { return };
         self.report(&line, &fault);

@@ -72,8 +72,7 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn hold(&mut self, host: Party, message: Message) {
-        let Some(&token) = self.parties.get(&host) else { return };
+    pub(super) fn hold(&mut self, token: Token, message: Message) {
         let inbox = &mut self.line(token).pushback.inbox;
         inbox.push_back(message);
         if inbox.len() == 1 {
@@ -218,6 +217,7 @@ impl Pushback {
         self.begun.add(now, answer_size(&message).filter(|_| is_crowded));
         if self.inbox.is_empty() {
             self.is_held = false;
+            self.inbox.clear();
             self.inbox.shrink_to(BATCH_BYTES / BLOCK_BYTES);
         }
         message

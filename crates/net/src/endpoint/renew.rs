@@ -42,6 +42,10 @@ impl Renewal {
     pub fn poll_timeout(&self) -> Time {
         self.step_at
     }
+
+    pub fn is_behind(&self, credentials: &Credentials) -> bool {
+        credentials.renewals() != self.renewals
+    }
 }
 
 impl Endpoint {

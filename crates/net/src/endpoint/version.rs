@@ -34,6 +34,11 @@ impl Following {
         self.cluster.spoken()
     }
 
+    /// Whether the controllers have yet to be told of it.
+    pub fn has_risen(&self) -> bool {
+        self.shown.is_some_and(|shown| shown != self.cluster.recorded())
+    }
+
     pub fn spoken_on(&self, me: Party, line: &Line) -> Version {
         if let Party::Host(_) = me { self.spoken().min(line.heard) } else { self.spoken() }
     }
@@ -73,9 +78,8 @@ impl Endpoint {
 
     /// Tells the controllers of a rise, whichever of the process's threads has made it.
     pub(super) fn show_new_version(&mut self) {
-        let recorded = self.version.cluster.recorded();
-        if self.version.shown.is_some_and(|shown| shown != recorded) {
-            self.version.shown = Some(recorded);
+        if self.version.has_risen() {
+            self.version.shown = Some(self.version.cluster.recorded());
             self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.show_build(it));
         }
     }

@@ -49,9 +49,6 @@ impl Endpoint {
             self.shed_stopped_hosts();
             self.reassure_hosts();
         }
-        if self.hosts_kept_waiting().next().is_some() {
-            self.sweep_at = self.sweep_at.min(self.now + SWEEP_INTERVAL);
-        }
     }
 
     fn inspect_watched(&mut self) {

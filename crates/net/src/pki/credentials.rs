@@ -231,6 +231,8 @@ fn configure(
     // Not in sealed tickets, whose keys expire: a connection may last for months before a glitch.
     accepting.session_storage = ServerSessionMemoryCache::new(SESSIONS_MAX);
     accepting.send_tls13_tickets = 1;
+    // For `Records`.
+    (dialling.enable_secret_extraction, accepting.enable_secret_extraction) = (true, true);
     (dialling.into(), accepting.into())
 }
 

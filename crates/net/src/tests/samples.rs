@@ -24,11 +24,7 @@ fn frames(version: Version) -> String {
     let (mut framer, mut stream) = (Framer::default(), Vec::new());
     framer.push(version, Message::Ping).unwrap();
     framer.push(version, Message::Reply(reply)).unwrap();
-    let emit = |bytes: &[u8]| {
-        stream.extend_from_slice(bytes);
-        Ok(())
-    };
-    framer.take(usize::MAX, &mut Vec::new(), emit).unwrap();
+    framer.take(usize::MAX, &mut stream);
     let [start, end] = [&stream[..16], &stream[BULK_BYTES_MIN..]].map(hex);
     format!("{start}…{end} {:08x}", checksum(&stream))
 }

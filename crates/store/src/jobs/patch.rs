@@ -64,7 +64,7 @@ pub fn rows(volume: &Volume, patch: &Patch) -> Vec<RowId> {
 pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>, crc: u32) -> PatchBlock {
     let content = match (slot.place, data) {
         (Place::Zeros, _) => Content::Zeros,
-        (_, Some(data)) => Content::Data(Payload { data, sums: vec![crc] }),
+        (_, Some(data)) => Content::Data(Payload { data, sums: [crc][..].into() }),
         (_, None) => Content::Damaged,
     };
     PatchBlock { block, version: slot.version, content }

@@ -157,7 +157,7 @@ impl Trial {
         assert_eq!(self.rig.store.health(self.rig.now).space, Space::Ample);
         let (data, sums) = (
             self.zeros.data.slice(..count as usize * BLOCK_BYTES),
-            self.zeros.sums[..count as usize].to_vec(),
+            self.zeros.sums[..count as usize].into(),
         );
         let (index, blocks) =
             (self.rig.next_index(VOLUME), Blocks { first: first as u32, count: count as u32 });

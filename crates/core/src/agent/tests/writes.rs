@@ -91,7 +91,7 @@ fn an_acknowledgement_covers_earlier_writes_and_is_presented_from_then_on() {
 
 #[test]
 fn data_that_fails_its_checksum_is_asked_for_again_and_never_served() {
-    let corrupt = Answer::Data(Payload { data: vec![1; BLOCK_BYTES].into(), sums: vec![0] });
+    let corrupt = Answer::Data(Payload { data: vec![1; BLOCK_BYTES].into(), sums: vec![0].into() });
     let mut story = Story::owner(1);
     let read = story.submit(1, Io::Read { offset: 0, length: 512 });
     for _ in 0..3 {
