@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 
 use crate::words;
 
+/// The most disks in one attachment.
+pub const DISKS_MAX: usize = 32;
+
 /// Each volume's NBD URI: `nbd+unix:///VOLUME?socket=PATH`.
 pub type Exports = BTreeMap<String, String>;
 

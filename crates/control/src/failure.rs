@@ -1,14 +1,11 @@
 //! Every way in which a call can fail, with what to do about it.
 
-use baton_api::{ApiError, Code};
+use baton_api::{ApiError, Code, DISKS_MAX};
 use baton_net::PkiError;
 use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, PINS_MAX, SNAPSHOTS_MAX, VOLUME_BLOCKS_MAX};
 use baton_proto::{Identity, NAME_RULE, Refusal, Version};
-
-use crate::catalog::CatalogError;
-use crate::catalog::rows::DISKS_MAX;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
@@ -354,6 +351,32 @@ pub enum Failure {
     NoAuthority(String),
     #[error("the controller can't use its credentials ({0}); mend that, and try again")]
     Pki(String),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CatalogError {
+    #[error("another call changed the same things at the same time; try again")]
+    Contended,
+    #[error("the catalog is unavailable ({0}); try again")]
+    Unavailable(String),
+    #[error(
+        "the controller waits for the nodes to confirm that its catalog is current; try again once \
+         any is running"
+    )]
+    Unconfirmed,
+    #[error(
+        "the catalog is empty or old ({0}), so nothing is changed: run `baton catalog rebuild` \
+         (POST /v1/catalog/rebuild)"
+    )]
+    Old(String),
+    #[error("a row of the catalog's {table} is unreadable ({why}); run the version that wrote it")]
+    Unreadable { table: &'static str, why: String },
+}
+
+impl CatalogError {
+    pub(crate) fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
 }
 
 impl Failure {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use baton_proto::{Generation, SnapshotId, State, VolumeId};
 
-use crate::catalog::{Catalog, Counter};
+use crate::catalog::Catalog;
+use crate::catalog::counter::Counter;
 use crate::failure::Result;
 use crate::members::Fleet;
 

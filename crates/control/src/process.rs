@@ -135,7 +135,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     parts.spawn(controller.reception.clone().run(notices));
     parts.spawn({
         let it = controller.clone();
-        async move { it.registrar.keep_publishing(&it.versions, &it.continuity).await }
+        async move { it.registrar.keep_publishing(&it.versions, |why| it.continuity.condemn(why)).await }
     });
     parts.spawn(controller.reception.clone().digest_reports());
     parts.spawn(controller.reception.clone().save_marks());

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Guard;
+pub use crate::failure::CatalogError;
 
 pub type Value = Vec<u8>;
 
@@ -27,32 +28,6 @@ pub trait Backend: Send + Sync {
 pub struct Swap {
     pub expected: BTreeMap<String, Option<Value>>,
     pub writes: BTreeMap<String, Option<Value>>,
-}
-
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum CatalogError {
-    #[error("another call changed the same things at the same time; try again")]
-    Contended,
-    #[error("the catalog is unavailable ({0}); try again")]
-    Unavailable(String),
-    #[error(
-        "the controller waits for the nodes to confirm that its catalog is current; try again once \
-         any is running"
-    )]
-    Unconfirmed,
-    #[error(
-        "the catalog is empty or old ({0}), so nothing is changed: run `baton catalog rebuild` \
-         (POST /v1/catalog/rebuild)"
-    )]
-    Old(String),
-    #[error("a row of the catalog's {table} is unreadable ({why}); run the version that wrote it")]
-    Unreadable { table: &'static str, why: String },
-}
-
-impl CatalogError {
-    pub(super) fn unavailable(cause: impl ToString) -> Self {
-        Self::Unavailable(cause.to_string())
-    }
 }
 
 /// A call that waits for its turn in a batch.

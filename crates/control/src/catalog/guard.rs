@@ -14,7 +14,7 @@ use baton_proto::admin::CatalogMark;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::backend::{CatalogError, Value};
+use crate::failure::CatalogError;
 
 /// How long a request waits for the nodes to vouch for the catalog, as they do soon after a start.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ pub struct Guard {
 #[derive(Clone)]
 pub struct Pass {
     /// The row of the [`Era`](super::rows::Era), byte for byte.
-    pub era: Option<Value>,
+    pub era: Option<Vec<u8>>,
     pub run: u64,
 }
 

@@ -2,11 +2,12 @@
 //! for it.
 
 mod backend;
-mod counter;
+pub mod counter;
 mod embedded;
 mod etcd;
 mod grpc;
 mod guard;
+pub mod rewrite;
 pub mod rows;
 #[cfg(test)]
 mod scale;
@@ -18,27 +19,20 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use baton_proto::VolumeId;
 use baton_proto::admin::CatalogMark;
 use futures_util::future::try_join_all;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 pub use backend::CatalogError;
 use backend::{Backend, Swap, Value};
-pub use counter::Counter;
 pub use guard::Guard;
 use guard::{Pass, run_key};
-use rows::Era;
+pub use rows::Row;
+use rows::{Era, Volume, VolumeName};
+
+use crate::failure::{CONTENDED, Failure, known};
 
 const PAGE_ROWS: usize = 1000;
-
-/// A value that is kept, as JSON and a stamp, under `TABLE/key`.
-pub trait Row: Serialize + DeserializeOwned {
-    const TABLE: &str;
-    /// Whether the table grows with the fleet and is listed, so that it needs [`signposts`].
-    const IS_LONG: bool = false;
-    fn key(&self) -> String;
-}
 
 #[derive(Clone)]
 pub struct Catalog {
@@ -122,6 +116,19 @@ impl Catalog {
     pub async fn get<R: Row>(&self, key: &str) -> Result<Option<R>, CatalogError> {
         self.admit().await?;
         self.backend.get(path::<R>(key)).await?.as_ref().map(decode).transpose()
+    }
+
+    /// The row that a caller has named.
+    pub async fn known<R: Row>(&self, kind: &'static str, name: &str) -> Result<R, Failure> {
+        known(self.get(name).await?, kind, name)
+    }
+
+    /// By its id, since it may have lost its name. `None` once it has been erased.
+    pub async fn volume(&self, id: VolumeId) -> Result<Option<Volume>, Failure> {
+        let name = self.get::<VolumeName>(&id.to_string()).await?;
+        let Some(name) = name.filter(|row| !row.deleted) else { return Ok(None) };
+        let volume = self.get::<Volume>(&name.name).await?;
+        volume.filter(|volume| volume.id == id).map(Some).ok_or(CONTENDED)
     }
 
     /// The rows whose keys start with `prefix` and come after `after`, in order.

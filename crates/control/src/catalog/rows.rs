@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
+pub use baton_api::{Connection, DISKS_MAX};
 use baton_net::{Certificate, Fingerprint, Trust};
 use baton_proto::admin::{self, Limits, Listing, Moment, Site};
 use baton_proto::limits::REPLICAS;
@@ -14,17 +14,23 @@ use baton_proto::{
 };
 use baton_proto::{CopyId, Lineage, Pin, Reader, SnapshotLabel, Stamp, VolumeLabel};
 use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Row;
 use crate::failure::Failure;
 
-/// The most disks in one attachment.
-pub const DISKS_MAX: usize = 32;
 /// The most rows that one transaction reads, or writes.
 pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
 /// How many changes of each kind a volume's history keeps.
 const HISTORY_SLOTS: u64 = 16;
+
+/// A value that is kept, as JSON and a stamp, under `TABLE/key`.
+pub trait Row: Serialize + DeserializeOwned {
+    const TABLE: &str;
+    /// Whether the table grows with the fleet and is listed, so that it needs [signposts](super::signposts).
+    const IS_LONG: bool = false;
+    fn key(&self) -> String;
+}
 
 macro_rules! tables {
     ($($row:ty: $table:literal, $(long = $is_long:literal,)? |$this:pat_param| $key:expr;)*) => {
@@ -215,21 +221,6 @@ pub struct VolumeName {
     pub deleted: bool,
     /// The catalog's, when the row was written.
     pub era: u64,
-}
-
-impl super::Catalog {
-    /// The row that a caller has named.
-    pub async fn known<R: Row>(&self, kind: &'static str, name: &str) -> Result<R, Failure> {
-        crate::failure::known(self.get(name).await?, kind, name)
-    }
-
-    /// By its id, since it may have lost its name. `None` once it has been erased.
-    pub async fn volume(&self, id: VolumeId) -> Result<Option<Volume>, Failure> {
-        let name = self.get::<VolumeName>(&id.to_string()).await?;
-        let Some(name) = name.filter(|row| !row.deleted) else { return Ok(None) };
-        let volume = self.get::<Volume>(&name.name).await?;
-        volume.filter(|volume| volume.id == id).map(Some).ok_or(crate::failure::CONTENDED)
-    }
 }
 
 /// The index from a shard to the volumes that are placed on it.

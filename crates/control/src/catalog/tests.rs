@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use baton_proto::{BootId, DiskId, Mark, Position};
 use futures_util::future::join_all;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use super::counter::Counter;
 use super::*;
 use crate::members::Marks;
 use crate::repeat::repeat;

@@ -19,11 +19,11 @@ use baton_proto::{Identity, Role, Serial};
 use parking_lot::Mutex;
 
 use super::signer::Signer;
-use super::{enrolments, is_listed};
 use crate::Config;
 use crate::catalog::rows::{Enrolled, Holding, Host, Invitation, Node, Presence, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
+use crate::members::enrolments::{self, is_listed};
 
 const VALID_DEFAULT_S: u64 = 15 * 60;
 const VALID_MAX_S: u64 = 24 * 3600;

@@ -19,10 +19,10 @@ use parking_lot::Mutex;
 
 use super::problems::problems;
 use super::signer::Signer;
-use super::{RECORDED_AT_ONCE, enrolments, is_listed};
 use crate::catalog::rows::{Holding, Host, Node, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result};
+use crate::members::enrolments::{self, RECORDED_AT_ONCE, is_listed};
 use crate::members::{Links, Machine, Roster};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);

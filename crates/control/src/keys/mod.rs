@@ -3,27 +3,19 @@
 //! Every controller has the authority's key on its own disk, and signs for whichever members are
 //! connected to it. The catalog says which authorities are trusted, and what each member holds.
 
-pub mod enrolments;
 mod invitations;
 mod issuer;
 mod problems;
 mod signer;
-pub mod v18;
 
 use std::sync::Arc;
-
-use baton_proto::{Identity, Role};
 
 use self::invitations::Invitations;
 use self::issuer::Issuer;
 pub use self::signer::Signer;
 use crate::Config;
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Host, Node};
-use crate::failure::Result;
 use crate::members::Links;
-
-const RECORDED_AT_ONCE: usize = 64;
 
 pub struct Keys {
     pub signer: Arc<Signer>,
@@ -40,13 +32,4 @@ impl Keys {
             signer,
         }
     }
-}
-
-/// A member is listed without its key only by a rebuild, to which others have vouched for it.
-async fn is_listed(catalog: &Catalog, Identity { role, name }: &Identity) -> Result<bool> {
-    Ok(match role {
-        Role::Node => catalog.get::<Node>(name).await?.is_some(),
-        Role::Host => catalog.get::<Host>(name).await?.is_some(),
-        Role::Control => false,
-    })
 }

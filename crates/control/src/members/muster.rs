@@ -11,11 +11,12 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::Links;
-use super::publisher::{Edition, SAVING_TIME, name};
+use super::publisher::{Edition, name};
+use super::roster::SAVING_TIME;
 use crate::catalog::Catalog;
+use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::{Enrolled, Host, Invitation, Node, RosterHead, RosterVersion};
 use crate::failure::{Failure, Result};
-use crate::recovery::Rewrite;
 
 pub struct Mustered {
     pub muster: Muster,

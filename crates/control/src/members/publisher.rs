@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use baton_plan::roster as plan;
 use baton_proto::NodeId;
@@ -16,15 +16,11 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::roster::SAVING_TIME;
 use super::{Links, Machine, v18};
 use crate::catalog::Catalog;
 use crate::catalog::rows::{RosterHead, RosterVersion};
 use crate::failure::{CONTENDED, Failure, Result};
-
-/// How long nodes are given to save a roster. After that another controller may take it over.
-pub const SAVING_TIME: Duration = Duration::from_secs(2);
-/// How soon to look again at what another is about to finish.
-pub const PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Publisher {
     catalog: Catalog,

@@ -13,13 +13,13 @@ use baton_proto::{HostId, Identity, Party, Role, Version};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::publisher::{PAUSE, Publisher, SAVING_TIME};
+use super::enrolments;
+use super::publisher::Publisher;
+use super::roster::{PAUSE, SAVING_TIME};
 use super::{Fleet, Links, Machine, Roster, Versions, v18};
 use crate::catalog::rows::{Node, RosterVersion};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::keys::enrolments;
-use crate::recovery::Continuity;
 
 /// How soon a controller hears of a change that another has made, if that one's word is lost.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -112,13 +112,17 @@ impl Registrar {
         enrolment.next.is_some_and(|next| self.links.keys_of(member).contains(&next.key))
     }
 
-    /// Has the nodes confirm each change, for ever.
-    pub async fn keep_publishing(&self, versions: &Versions, continuity: &Continuity) {
+    /// Has the nodes confirm each change, for ever. `condemn` is told why if one shows the catalog to be old.
+    pub async fn keep_publishing<F: Future<Output = Result<()>>>(
+        &self,
+        versions: &Versions,
+        condemn: impl Fn(String) -> F,
+    ) {
         loop {
             self.catalog.opened().await;
             let is_due = versions.in_force() >= Version::ROSTER;
             // What fails is tried again in the next round.
-            if is_due && self.publish(continuity).await == Err(CONTENDED) {
+            if is_due && self.publish(&condemn).await == Err(CONTENDED) {
                 sleep(PAUSE).await;
             } else {
                 drop(timeout(POLL_INTERVAL, self.to_publish.notified()).await);
@@ -126,7 +130,10 @@ impl Registrar {
         }
     }
 
-    async fn publish(&self, continuity: &Continuity) -> Result<()> {
+    async fn publish<F: Future<Output = Result<()>>>(
+        &self,
+        condemn: impl Fn(String) -> F,
+    ) -> Result<()> {
         let began = Instant::now();
         let roster = self.refresh().await?;
         match self.publisher.publish(&roster).await {
@@ -139,7 +146,7 @@ impl Registrar {
                 Err(CONTENDED)
             }
             Err(Failure::Superseded(node)) => {
-                continuity.condemn(format!("node {node} knows more than it does")).await
+                condemn(format!("node {node} knows more than it does")).await
             }
             failed => failed,
         }

@@ -1,19 +1,23 @@
 //! Who the members are: each controller's copy of that part of the catalog.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_proto::admin::AdminMessage;
 use baton_proto::roster::{self, Enrolment, Entry, MemberState};
 use baton_proto::{HostId, Identity, NodeId, RackId, Role, Salvaged, ShardId, VolumeId};
 
-use super::v18;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Enrolled, Host, Node, RosterHead, RosterVersion, Shard};
 use crate::failure::Result;
 
 /// Keeps a message well within a frame, whatever the names.
 pub const LISTINGS_MAX: usize = 4096;
+/// How long nodes are given to save a roster. After that another controller may take it over.
+pub const SAVING_TIME: Duration = Duration::from_secs(2);
+/// How soon to look again at what another is about to finish.
+pub const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Roster {
@@ -35,7 +39,7 @@ impl Roster {
         let confirmed = catalog.get::<RosterHead>("").await?.map(|head| head.nodes);
         let mut enrolments = match confirmed {
             Some(_) => BTreeMap::new(),
-            None => crate::keys::v18::load_all(catalog).await?,
+            None => super::enrolments::v18::load_all(catalog).await?,
         };
         let (nodes, hosts, salvages, revoked, enrolled) = tokio::try_join!(
             catalog.all::<Node>(""),
@@ -159,5 +163,24 @@ impl Roster {
             salvaged.map(|(&volume, &count)| Salvaged { volume, count }).collect();
         let salvaged = salvaged.chunks(LISTINGS_MAX).map(|it| AdminMessage::Salvaged(it.into()));
         salvaged.chain(directory).chain(revoked.unwrap_or_default()).collect()
+    }
+}
+
+/// Until the cluster is finalised, members hear of revocations as a list.
+mod v18 {
+    use baton_proto::admin::Revocation;
+
+    use super::{AdminMessage, BTreeSet, LISTINGS_MAX, Roster};
+
+    pub fn revocations_since(new: &Roster, old: &Roster) -> Vec<AdminMessage> {
+        let news = Vec::from_iter(&revocations(new) - &revocations(old));
+        news.chunks(LISTINGS_MAX).map(|some| AdminMessage::Revoked(some.into())).collect()
+    }
+
+    fn revocations(roster: &Roster) -> BTreeSet<Revocation> {
+        let keys = roster.enrolments.iter().flat_map(|(member, it)| {
+            it.replaced.iter().map(|&key| Revocation { member: member.clone(), key: Some(key) })
+        });
+        roster.revoked.iter().cloned().map(Revocation::from).chain(keys).collect()
     }
 }

@@ -3,31 +3,18 @@
 use std::collections::BTreeSet;
 
 use baton_plan::roster::v18::outlasts_catalog;
-use baton_proto::admin::{AdminMessage, Command, Done, Revocation};
+use baton_proto::admin::{Command, Done};
 use baton_proto::roster::{Ballot, Header};
 use baton_proto::{Identity, Role};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
-use super::publisher::{PAUSE, SAVING_TIME};
-use super::roster::LISTINGS_MAX;
+use super::roster::{PAUSE, SAVING_TIME};
 use super::{Links, Machine, Roster};
 use crate::catalog::rows::{Node, RosterHead, RosterVersion};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result};
-
-pub fn revocations_since(new: &Roster, old: &Roster) -> Vec<AdminMessage> {
-    let news = Vec::from_iter(&revocations(new) - &revocations(old));
-    news.chunks(LISTINGS_MAX).map(|some| AdminMessage::Revoked(some.into())).collect()
-}
-
-fn revocations(roster: &Roster) -> BTreeSet<Revocation> {
-    let keys = roster.enrolments.iter().flat_map(|(member, it)| {
-        it.replaced.iter().map(|&key| Revocation { member: member.clone(), key: Some(key) })
-    });
-    roster.revoked.iter().cloned().map(Revocation::from).chain(keys).collect()
-}
 
 /// Waits until a revocation that has been committed would outlast the catalog.
 pub async fn confirm_revocation(links: &Links, roster: &Roster, member: &Identity) -> Result<()> {
@@ -56,7 +43,7 @@ pub async fn confirm_revocation(links: &Links, roster: &Roster, member: &Identit
 
 /// `transaction` has found that the roster has no head yet.
 pub async fn found_roster(catalog: &Catalog, mut transaction: Transaction) -> Result<()> {
-    crate::keys::v18::convert(catalog).await?;
+    super::enrolments::convert(catalog).await?;
     let roster = Roster::read(catalog).await?;
     let nodes = roster.nodes_in_use().filter(|it| !roster.is_revoked(it)).map(Node::id).collect();
     // An empty catalog that passes for a new one must not pass for the same incarnation.

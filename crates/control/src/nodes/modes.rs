@@ -13,7 +13,7 @@ use futures_util::future::try_join_all;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, Volume};
 use crate::failure::{Failure, Result, known};
-use crate::keys::enrolments;
+use crate::members::enrolments;
 use crate::members::{Fleet, Registrar, Roster, Targets};
 use crate::nodes::drives::Drives;
 use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};

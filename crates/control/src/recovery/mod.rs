@@ -12,7 +12,6 @@
 //! rebuild's last commit takes that back.
 
 mod continuity;
-mod rewrite;
 mod rows;
 mod survey;
 pub mod v18;
@@ -30,8 +29,8 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 pub use self::continuity::Continuity;
-pub use self::rewrite::Rewrite;
 use self::survey::Surveyed;
+use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::{Era, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result, check_name, known};
@@ -141,13 +140,14 @@ impl Parts {
                 None => return self.last_rebuild(&options.expel).await,
             },
         };
-        let surveyed = Surveyed::gather(&self, &options).await?;
+        let Self { catalog, links, targets, write_offs, .. } = &self;
+        let surveyed = Surveyed::gather(catalog, links, targets, write_offs, &options).await?;
         let mut report = surveyed.report(&options.expel);
         let Some(mut rewrite) = rewrite else { return Ok(report) };
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
         surveyed.mustered.promise(&self.links).await?;
-        rows::write(&mut rewrite, &self, &surveyed, &report).await?;
+        rows::write(&mut rewrite, links, targets, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");
         self.last_rebuild(&options.expel).await

@@ -13,10 +13,9 @@ use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Label, Reco
 
 use futures_util::future::try_join_all;
 
-use super::Parts;
-use super::rewrite::Rewrite;
 use super::survey::Surveyed;
 use crate::catalog::Row;
+use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::*;
 use crate::failure::Result;
 use crate::members::{Links, Targets};
@@ -42,7 +41,8 @@ struct Tables {
 
 pub(super) async fn write(
     rewrite: &mut Rewrite,
-    Parts { links, targets, .. }: &Parts,
+    links: &Links,
+    targets: &Targets,
     surveyed: &Surveyed,
     report: &api::Rebuild,
 ) -> Result<()> {

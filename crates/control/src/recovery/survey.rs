@@ -13,10 +13,10 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Parts;
+use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Volume, VolumeName, is_nameless};
 use crate::failure::{Failure, Result};
-use crate::members::{Links, Machine, Mustered, Targets, muster};
+use crate::members::{Links, Machine, Mustered, Targets, WriteOffs, muster};
 
 const ASKED_AT_ONCE: usize = 256;
 /// A shard answers once it has flushed, which a sick one may be slow to do.
@@ -37,8 +37,13 @@ pub struct Surveyed {
 
 impl Surveyed {
     /// Unless it is a dry run, this fails if the catalog could not be rebuilt whole.
-    pub(super) async fn gather(parts: &Parts, options: &api::RebuildOptions) -> Result<Self> {
-        let Parts { catalog, links, targets, write_offs, .. } = parts;
+    pub(super) async fn gather(
+        catalog: &Catalog,
+        links: &Links,
+        targets: &Targets,
+        write_offs: &WriteOffs,
+        options: &api::RebuildOptions,
+    ) -> Result<Self> {
         let mustered = muster(catalog, links, &options.expel).await?;
         let Muster { roster, absent, .. } = &mustered.muster;
         let check = |obstacle: Option<Obstacle>| match obstacle {

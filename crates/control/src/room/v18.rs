@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Room;
+use crate::catalog::Catalog;
 use crate::catalog::rows::{Placed, Volume};
 use crate::failure::Result;
 use crate::members::Targets;
@@ -48,10 +48,15 @@ pub async fn growth_by_clone(targets: &Targets, source: &Volume, id: SnapshotId)
 }
 
 /// Reports have no sizes. So some of the volumes are asked, and each stands for those next to it.
-pub async fn sizes(room: &Room, placed: &[Placed], patience: Duration) -> HashMap<VolumeId, u64> {
+pub async fn sizes(
+    catalog: &Catalog,
+    targets: &Targets,
+    placed: &[Placed],
+    patience: Duration,
+) -> HashMap<VolumeId, u64> {
     let ask = async |alike: &[Placed]| {
-        let volume = room.catalog.get::<Volume>(&alike[0].name).await.ok()??;
-        let bytes = room.targets.describe(&volume).await.ok()?.description.used_bytes;
+        let volume = catalog.get::<Volume>(&alike[0].name).await.ok()??;
+        let bytes = targets.describe(&volume).await.ok()?.description.used_bytes;
         Some(Vec::from_iter(alike.iter().map(|it| (it.id, bytes))))
     };
     let groups = placed.chunks(placed.len().div_ceil(ASKED_MAX).max(1));

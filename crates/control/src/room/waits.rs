@@ -99,7 +99,7 @@ impl Room {
             let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
             served.map(|it| (it.volume, it.footprint_bytes)).collect()
         } else {
-            v18::sizes(self, &placed, PATIENCE).await
+            v18::sizes(&self.catalog, &self.targets, &placed, PATIENCE).await
         };
         let need = |it: Placed| {
             Some((it.id, Need { from: it.shard, shards: it.shards, bytes: *sizes.get(&it.id)? }))

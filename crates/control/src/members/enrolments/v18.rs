@@ -1,13 +1,11 @@
 //! Version 18 keeps an enrolment in three tables, and has no serials.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_proto::roster::{Certified, Enrolment};
 use baton_proto::{Identity, Serial};
-use futures_util::future::try_join_all;
 
-use super::enrolments;
-use crate::catalog::rows::{Enrolled, Holding, ReplacedKey, Succession, member_key};
+use crate::catalog::rows::{Holding, ReplacedKey, Succession, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::Result;
 
@@ -70,23 +68,4 @@ pub fn store(transaction: &mut Transaction, member: &Identity, enrolment: Enrolm
         true => transaction.delete(&succession),
         false => transaction.put(&succession),
     }
-}
-
-/// Gives each member a row of the present kind, once the cluster has been finalised.
-pub async fn convert(catalog: &Catalog) -> Result<()> {
-    let holders = catalog.all::<Holding>("").await?.into_iter().map(|it| it.member);
-    let members = BTreeSet::from_iter(holders.chain(load_all(catalog).await?.into_keys()));
-    let convert = async |member: &Identity| -> Result<()> {
-        let mut transaction = catalog.transaction();
-        if transaction.get::<Enrolled>(&member_key(member)).await?.is_none() {
-            let enrolment = load(catalog, &mut transaction, member).await?;
-            enrolments::store(&mut transaction, member, enrolment).await?;
-            transaction.commit().await?;
-        }
-        Ok(())
-    };
-    for some in Vec::from_iter(members).chunks(super::RECORDED_AT_ONCE) {
-        try_join_all(some.iter().map(convert).collect::<Vec<_>>()).await?;
-    }
-    Ok(())
 }
