@@ -201,5 +201,6 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
 
 ## The code
 
+- [The controller's parts](controller-parts.md): each holds only what it uses.
 - [Constants](constants.md): a few shared time scales, and how they are counted.
 - [Libraries](libraries.md): what each is for, and where its choice is explained.

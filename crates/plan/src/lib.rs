@@ -1,11 +1,15 @@
-//! The controller's decisions: where replicas go, and when they and their targets move.
+//! The controller's decisions: where replicas go, when they and their targets move, and how a
+//! migration ends.
 //!
 //! Nothing here does I/O, reads a clock or draws an unseeded number, and every map is ordered. So
 //! the simulator runs the same decisions as the controller, and one seed gives one outcome.
 
 mod balance;
 pub mod cluster;
+pub mod connections;
+pub mod drain;
 pub mod ended;
+pub mod handoff;
 pub mod moves;
 pub mod placement;
 pub mod rebuild;

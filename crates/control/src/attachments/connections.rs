@@ -26,6 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::{self as api, MigrationState};
+use baton_plan::connections::{self as plan, Side};
+use baton_plan::handoff::Wish;
 use baton_proto::admin::Whereabouts;
 use baton_proto::{Generation, State};
 use futures_util::future::try_join_all;
@@ -34,8 +36,8 @@ use tokio::time::{Instant, sleep};
 use crate::attachments::disks::{Disks, is_settled, record_unsettled};
 use crate::attachments::exports::{grant, volumes_of};
 use crate::attachments::holds::MigrationHolds;
-use crate::attachments::migrations::{Migrations, Wish};
-use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, Disk, DiskStage, Migration, Volume};
+use crate::attachments::migrations::Migrations;
+use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, DiskStage, Migration, Volume};
 use crate::catalog::{Catalog, Transaction};
 use crate::copies::Copies;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
@@ -287,28 +289,15 @@ impl Connections {
 }
 
 /// What the end of a connection asks of the migration that is under way.
-///
-/// While the source has other connections, the VM may still be running there. So only the last
-/// one's end takes its disks away.
 fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) -> Wish {
-    let siblings = || rest.iter().filter(|it| it.volume == ended.volume);
-    let is_at_source = |disk: &Disk| {
-        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), &migration.from)
+    let side = |it: &Connection| match it {
+        it if is_open_on([it], &migration.from) => Side::Source,
+        it if is_open_on([it], &migration.to) => Side::Destination,
+        _ => Side::Neither,
     };
-    let may_have_moved = migration.may_have_moved || !migration.disks.iter().all(is_at_source);
-    let is_given_up = match may_have_moved {
-        true => !is_open_on(rest, &migration.to),
-        false => !is_open_on(siblings(), &migration.to),
-    };
-    if is_open_on([ended], &migration.to) && is_given_up {
-        Wish::Abort
-    } else if !is_open_on(rest, &migration.from) {
-        Wish::Finish
-    } else if siblings().next().is_none() && !may_have_moved {
-        Wish::Abort
-    } else {
-        Wish::Look
-    }
+    let rest = Vec::from_iter(rest.iter().map(|it| (it.volume.as_str(), side(it))));
+    let disks = Vec::from_iter(migration.disks.iter().map(|it| it.name.as_str()));
+    plan::wish_without((&ended.volume, side(ended)), &rest, &disks, migration.may_have_moved)
 }
 
 fn is_open_on<'a>(connections: impl IntoIterator<Item = &'a Connection>, host: &str) -> bool {

@@ -24,10 +24,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
+use baton_plan::handoff::{Handoff, Next, Verdict, Wish};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Generation, Grant, GrantLabel, HeldOffer, MigrationLabel, Outcome, Ownership, Record, Since,
-    Version,
+    Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record, Since, Version,
 };
 use futures_util::future::{join_all, try_join_all};
 
@@ -48,22 +48,6 @@ use crate::repeat::repeat;
 
 /// The reconciler aborts a migration whose destination is still not ready after this long.
 const BEGINNING_MAX: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Wish {
-    /// Only to know how things stand.
-    Look,
-    Begin,
-    Switch,
-    Finish,
-    Abort,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Verdict {
-    Switched,
-    Aborted,
-}
 
 part! {
     pub struct Migrations {
@@ -262,7 +246,7 @@ impl Migrations {
         let volumes = volumes_of(&mut transaction, &migration.disks).await?;
         let is_held = has_hold(&migration);
         let Self { targets, hosts, exports, .. } = self;
-        let mut handoff = Handoff {
+        let mut under_way = UnderWay {
             targets,
             hosts,
             exports,
@@ -272,9 +256,9 @@ impl Migrations {
             volumes,
             is_held,
         };
-        handoff.carry_out(wish).await?;
-        let held = handoff.is_held && handoff.migration.state == State::Open;
-        Ok(api::Migration { held, ..shown(handoff.migration) })
+        under_way.carry_out(wish).await?;
+        let held = under_way.is_held && under_way.migration.state == State::Open;
+        Ok(api::Migration { held, ..shown(under_way.migration) })
     }
 
     /// An abort that stopped half-way is completed here, and so holds nothing up.
@@ -331,7 +315,7 @@ pub async fn drop_disk(
 }
 
 /// A migration that is under way, with all that it moves.
-struct Handoff<'a> {
+struct UnderWay<'a> {
     targets: &'a Targets,
     hosts: &'a Hosts,
     exports: &'a Exports,
@@ -344,7 +328,7 @@ struct Handoff<'a> {
     is_held: bool,
 }
 
-impl Handoff<'_> {
+impl UnderWay<'_> {
     async fn carry_out(&mut self, wish: Wish) -> Result<()> {
         let before = self.migration.state;
         if self.migration.state == State::Open {
@@ -381,19 +365,19 @@ impl Handoff<'_> {
             match self.ready_destination().await {
                 Ok(()) if wish == Wish::Begin => return Ok(None),
                 Ok(()) => {}
-                Err(Failure::Fenced(_)) => return self.withdraw_lead().await.map(Some),
+                Err(Failure::Fenced(_)) => return self.ask_lead(self.handoff().abort()).await,
                 Err(failure) => return Err(failure),
             }
         }
         match wish {
             Wish::Look | Wish::Begin => self.look_at_lead().await,
-            Wish::Switch | Wish::Finish => self.claim_lead().await.map(Some),
+            Wish::Switch | Wish::Finish => self.ask_lead(self.handoff().switch()).await,
             Wish::Abort => {
                 if self.migration.socket.is_none() {
                     // The log remembers the migration by its offer, which may not have been made.
                     self.targets.commit(&self.volumes[0], self.offer(0)).await?;
                 }
-                self.withdraw_lead().await.map(Some)
+                self.ask_lead(self.handoff().abort()).await
             }
         }
     }
@@ -416,39 +400,24 @@ impl Handoff<'_> {
 
     async fn look_at_lead(&mut self) -> Result<Option<Verdict>> {
         let described = self.targets.describe(&self.volumes[0]).await?;
-        let (ownership, generation) =
-            (described.description.state.ownership, self.migration.generation);
+        let ownership = described.description.state.ownership;
         self.is_held = is_held(&self.migration, &ownership);
-        let is_offered = ownership.offered.as_ref().is_some_and(|h| h.grant == self.destination());
-        Ok(if ownership.has_owned(generation) {
-            Some(Verdict::Switched)
-        } else if is_offered || ownership.highest < generation {
-            None
-        } else {
-            Some(Verdict::Aborted)
-        })
+        Ok(self.handoff().seen(&ownership))
     }
 
-    async fn claim_lead(&self) -> Result<Verdict> {
-        let claim = if self.migration.is_hold_logged.0 { Record::Switch } else { Record::Claim };
-        match self.targets.commit(&self.volumes[0], claim(self.destination())).await? {
-            Outcome::Held => Err(CONTENDED),
-            // It was withdrawn, or a salvage has lost its offer, a copy of which may yet arrive.
-            Outcome::Fenced | Outcome::Forgotten => self.withdraw_lead().await,
-            _ => Ok(Verdict::Switched),
-        }
-    }
-
-    async fn withdraw_lead(&self) -> Result<Verdict> {
-        let withdraw = Record::Withdraw(self.migration.generation);
-        match self.targets.commit(&self.volumes[0], withdraw).await? {
-            Outcome::TooLate => Ok(Verdict::Switched),
-            _ => Ok(Verdict::Aborted),
+    async fn ask_lead(&self, mut record: Record) -> Result<Option<Verdict>> {
+        loop {
+            let outcome = self.targets.commit(&self.volumes[0], record.clone()).await?;
+            match self.handoff().after(&record, outcome) {
+                Next::Decided(verdict) => return Ok(Some(verdict)),
+                Next::Commit(next) => record = next,
+                Next::Retry => return Err(CONTENDED),
+            }
         }
     }
 
     async fn complete_switch(&mut self) -> Result<()> {
-        let claim = Record::Claim(self.destination());
+        let claim = self.handoff().follow(Verdict::Switched);
         self.targets.commit_on_each(&self.volumes[1..], claim).await?;
         if self.migration.socket.is_none() {
             self.ready_destination().await?;
@@ -485,7 +454,7 @@ impl Handoff<'_> {
                 return self.complete_switch().await;
             }
         }
-        let withdrawals = targets.commit_on_each(others, Record::Withdraw(generation));
+        let withdrawals = targets.commit_on_each(others, self.handoff().follow(Verdict::Aborted));
         let unexport = self.hosts.unexport(self.destination());
         let mut end = State::Aborted;
         let outcomes = if lead_has_forgotten {
@@ -571,15 +540,12 @@ impl Handoff<'_> {
             slot: disks[index].slot,
             migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source, is_held }),
         };
-        if !is_held.0 {
-            return Record::LabelledOffer(Box::new(label));
-        }
-        Record::HeldOffer(Box::new(HeldOffer {
-            grant: self.destination(),
-            is_lead: index == 0,
-            disks: disks.iter().map(|disk| (disk.id, disk.generation)).collect(),
-            label: Some(label),
-        }))
+        let disks = Vec::from_iter(disks.iter().map(|disk| (disk.id, disk.generation)));
+        self.handoff().offer(&disks, index, Some(label))
+    }
+
+    fn handoff(&self) -> Handoff {
+        Handoff { to: self.destination(), is_held: self.migration.is_hold_logged.0 }
     }
 
     fn destination(&self) -> Grant {

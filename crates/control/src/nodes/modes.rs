@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode};
+use baton_plan::drain::{self, Fitness};
+use baton_proto::ShardId;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
-use baton_proto::{Condition, Member, ShardId, is_quorum};
 use futures_util::future::try_join_all;
 
 use crate::catalog::Catalog;
@@ -92,20 +93,17 @@ impl NodeModes {
 
     /// Every volume on the node must have a majority elsewhere that is current, and here to stay.
     async fn check_spare(&self, node: &Node, roster: &Roster) -> Result<()> {
-        let stays = |shard: ShardId| {
-            let may_stop = |it: &Node| it.mode == NodeMode::Draining || it.was_drained;
-            shard.node != node.id() && !roster.nodes.get(&shard.node).is_some_and(may_stop)
+        let fitness = |shard: ShardId| {
+            let node = roster.nodes.get(&shard.node);
+            let health = self.fleet.sighting(shard).map(|it| it.report.health);
+            let mut drives = node.into_iter().flat_map(|it| self.drives.reported(it));
+            Fitness {
+                may_stop: node.is_some_and(|it| it.mode == NodeMode::Draining || it.was_drained),
+                commits: drives.all(|it| it.state != api::DriveState::Failing)
+                    && health.is_none_or(|it| u64::from(it.flush_us) <= STUCK_FLUSH_US),
+                has_room: health.is_none_or(|it| it.space == Space::Ample),
+            }
         };
-        // An idle volume's replica is current though its node could commit nothing.
-        let report = |shard| self.fleet.sighting(shard).map(|it| it.report);
-        let commits = |shard: ShardId| {
-            let is_failing = |node| {
-                self.drives.reported(node).iter().any(|it| it.state == api::DriveState::Failing)
-            };
-            !roster.nodes.get(&shard.node).is_some_and(is_failing)
-                && report(shard).is_none_or(|it| u64::from(it.health.flush_us) <= STUCK_FLUSH_US)
-        };
-        let has_room = |shard| report(shard).is_none_or(|it| it.health.space == Space::Ample);
         let check = async |stake: &Stake| {
             let deadline = Instant::now() + SETTLING_TIME;
             while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
@@ -114,27 +112,9 @@ impl NodeModes {
                 let is_last_look = Instant::now() >= deadline;
                 let described = self.targets.describe(&volume).await;
                 let replicas = described.map(|it| it.description.replicas).unwrap_or_default();
-                let members: Vec<_> = replicas.iter().map(|(member, _)| *member).collect();
-                let is_current =
-                    |member: &Member| replicas.contains(&(*member, Condition::Current));
-                let placed = volume.placement.shards;
-                let mut homes = members.iter().map(|it| it.shard).chain(placed);
-                // With no target to name the members, any shard that it is leaving may have one.
-                let is_here = |shard: ShardId| shard.node == node.id();
-                let is_leaving = members.is_empty() && volume.leaving.iter().copied().any(is_here);
-                let is_spared = !is_leaving && !homes.any(is_here);
-                // A volume that takes no writes as it is loses none, and its nodes may need restarts for room.
-                let is_full = !is_quorum(&members, |it| has_room(it.shard));
-                let has_majority = is_quorum(&members, |it| {
-                    stays(it.shard)
-                        && is_current(it)
-                        && commits(it.shard)
-                        && (is_full || has_room(it.shard))
-                });
-                // A move may end while the node is away.
-                let will_have = !placed.into_iter().any(is_here)
-                    || placed.into_iter().filter(|&shard| stays(shard)).count() > REPLICAS / 2;
-                if is_spared || (has_majority && will_have) {
+                let (placed, leaving) = (volume.placement.shards, &Vec::from_iter(volume.leaving));
+                let found = drain::Volume { replicas: &replicas, placed, leaving };
+                if found.can_spare(node.id(), fitness) {
                     break;
                 }
                 if is_last_look {

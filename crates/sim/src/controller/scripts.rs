@@ -8,11 +8,11 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
+use baton_plan::handoff::{self, Handoff, Next};
 use baton_proto::admin::{Command, DELETED};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Answer, Generation, Grant, HeldOffer, Op, Outcome, Party, Placement, Record, ShardId, State,
-    VolumeId,
+    Answer, Generation, Grant, Op, Outcome, Party, Placement, Record, ShardId, State, VolumeId,
 };
 use futures_util::future::{Either, select};
 
@@ -68,20 +68,15 @@ impl Script {
         if let Plan::Revert { volume, snapshot } = plan {
             self.revert(volume, snapshot, Generation(to.generation.0 - 1)).await;
         }
-        let offer = |volume| match (plan, home) {
-            (Plan::Held(_), Some(home)) => {
-                let disks = volumes.iter().map(|&it| (it, home.generation)).collect();
-                let is_lead = volume == volumes[0];
-                Record::HeldOffer(Box::new(HeldOffer { grant: to, is_lead, disks, label: None }))
-            }
-            _ => Record::Offer(to),
-        };
+        let handoff = Handoff { to, is_held: matches!((plan, home), (Plan::Held(_), Some(_))) };
+        let disks = Vec::from_iter(volumes.iter().filter_map(|&it| Some((it, home?.generation))));
+        let offer = |position| handoff.offer(&disks, position, None);
         let is_fenced = self.commit_each(&volumes, offer).await.contains(&Outcome::Fenced);
         if is_fenced && matches!(plan, Plan::Held(None)) {
             return Ok(());
         }
         if is_fenced || matches!(plan, Plan::Held(Some(End::Abort))) {
-            return self.settle(vm, to, Record::Withdraw(to.generation)).await;
+            return self.settle(vm, handoff, handoff.abort()).await;
         }
         if let Plan::Migrate { .. } | Plan::Held(None) = plan {
             if let Some(moving) = self.catalog().current(vm, to) {
@@ -92,34 +87,38 @@ impl Script {
         match plan {
             Plan::Migrate { finish_after, .. } => self.sleep(finish_after).await,
             Plan::Held(None) => return Ok(()),
-            Plan::Held(Some(_)) => return self.settle(vm, to, Record::Switch(to)).await,
             _ => {}
         }
-        self.settle(vm, to, Record::Claim(to)).await
+        self.settle(vm, handoff, handoff.switch()).await
     }
 
     pub async fn abort(self, vm: usize, to: Grant, after: Duration) -> Verdict {
         self.sleep(after).await;
-        self.settle(vm, to, Record::Withdraw(to.generation)).await
+        let handoff = Handoff { to, is_held: false };
+        self.settle(vm, handoff, handoff.abort()).await
     }
 
     /// Tries to end the move by `record`. The lead volume picks the winner, and the rest follow.
-    async fn settle(self, vm: usize, to: Grant, record: Record) -> Verdict {
-        let (volumes, home) = self.vm(vm);
+    async fn settle(self, vm: usize, handoff: Handoff, mut record: Record) -> Verdict {
+        let ((volumes, home), to) = (self.vm(vm), handoff.to);
         if volumes.is_empty() {
             return Ok(());
         }
-        let is_switched = matches!(
-            (&record, self.commit(&volumes[..1], record.clone()).await[0]),
-            (Record::Claim(_) | Record::Switch(_), Outcome::Applied | Outcome::Repeated)
-                | (_, Outcome::TooLate)
-        );
+        let verdict = loop {
+            match handoff.after(&record, self.commit(&volumes[..1], record.clone()).await[0]) {
+                Next::Decided(verdict) => break verdict,
+                _ if !self.is_current(vm, to) => return Ok(()),
+                Next::Commit(next) => record = next,
+                Next::Retry => self.sleep(POLL).await,
+            }
+        };
+        let is_switched = verdict == handoff::Verdict::Switched;
         let earlier = self.catalog().current(vm, to).map(|m| m.is_switched.replace(is_switched));
         let Some(earlier) = earlier else { return Ok(()) };
         require!(SafeAbort, earlier != Some(!is_switched), "{to:?} both switched and aborted");
 
         if is_switched {
-            let claims = self.commit(&volumes[1..], Record::Claim(to)).await;
+            let claims = self.commit(&volumes[1..], handoff.follow(verdict)).await;
             let is_torn = claims.contains(&Outcome::Fenced) && self.is_current(vm, to);
             require!(WholeVms, !is_torn, "{to:?} won the lead volume, and then got {claims:?}");
             if let Some(home) = home {
@@ -130,7 +129,7 @@ impl Script {
             if Bug::AbortSwitchesOneDisk.is_planted() && volumes.len() > 1 {
                 self.commit(&volumes[1..2], Record::Claim(to)).await;
             }
-            self.commit(&volumes[1..], Record::Withdraw(to.generation)).await;
+            self.commit(&volumes[1..], handoff.follow(verdict)).await;
         }
         if !self.is_current(vm, to) {
             return Ok(());
@@ -274,11 +273,11 @@ impl Script {
     async fn commit_each(
         &self,
         volumes: &[VolumeId],
-        record: impl Fn(VolumeId) -> Record,
+        record: impl Fn(usize) -> Record,
     ) -> Vec<Outcome> {
-        let ask = |&id| self.0.borrow_mut().calls.make(Call::Ask(id, Op::Commit(record(id))));
+        let ask = |(at, &id)| self.0.borrow_mut().calls.make(Call::Ask(id, Op::Commit(record(at))));
         let mut outcomes = Vec::new();
-        for tag in volumes.iter().map(ask).collect::<Vec<_>>() {
+        for tag in volumes.iter().enumerate().map(ask).collect::<Vec<_>>() {
             match self.response(tag).await {
                 Response::Answer(Answer::Committed { outcome, .. }) => outcomes.push(outcome),
                 other => panic!("a record for {volumes:?} was answered with {other:?}"),
