@@ -30,6 +30,10 @@ const STRIPE_BYTES: u64 = Geometry::SLAB_BYTES_MAX;
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// Once one file's flush has taken this long, the files are flushed side by side.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
+/// The most room that one call takes or gives back.
+const FALLOCATE_BYTES: u64 = 256 << 10;
+/// Where CPU is short, yielding for longer would leave the store without slabs.
+const FALLOCATE_YIELDS_FOR: Duration = Duration::from_millis(10);
 
 /// A handle, which can be cloned.
 #[derive(Clone)]
@@ -229,9 +233,17 @@ impl FileDevice {
         result
     }
 
+    /// A call keeps its file locked and its CPU busy, so it goes in slices, and makes way between them.
     fn fallocate(&self, flags: FallocateFlags, offset: u64, bytes: u64) -> io::Result<()> {
-        let (file, offset) = self.locate(offset);
-        Ok(retry_on_intr(|| rustix::fs::fallocate(file, flags, offset, bytes))?)
+        let ((file, offset), began) = (self.locate(offset), Instant::now());
+        for done in (0..bytes).step_by(FALLOCATE_BYTES as usize) {
+            let length = FALLOCATE_BYTES.min(bytes - done);
+            retry_on_intr(|| rustix::fs::fallocate(file, flags, offset + done, length))?;
+            if began.elapsed() < FALLOCATE_YIELDS_FOR {
+                thread::yield_now();
+            }
+        }
+        Ok(())
     }
 
     fn part(&self, offset: u64) -> (&Part, u64) {

@@ -86,11 +86,13 @@ impl FileQueue {
             self.lanes.retain(|lane| lane.under_way > 0 || lane.device.is_open());
             let warn =
                 |error: &_| tracing::warn!(%error, "no io_uring, so threads do the disk I/O");
-            let ring = || Ring::new(self.signal.as_fd(), self.lanes.len()).inspect_err(warn).ok();
+            let ring = || Ring::new(self.signal.as_fd()).inspect_err(warn).ok();
             let ring = self.has_rings.then(ring);
             let (device, workers) = (device.downgrade(), Workers::new(self.signal.clone()));
             self.lanes.push(Lane { device, ring: ring.flatten(), workers, under_way: 0 });
-            self.lanes.len() - 1
+            let others = self.lanes.len() - 1;
+            self.lanes.iter().flat_map(|it| &it.ring).for_each(|ring| ring.allow_for(others));
+            others
         });
         &mut self.lanes[at]
     }
@@ -200,6 +202,30 @@ mod tests {
             assert!(read(&mut queue, &device)[..] == [fill; BYTES], "after {answer:?}");
         }
         assert_eq!(device.failed_flushes(), 0);
+    }
+
+    #[test]
+    fn the_kernels_workers_keep_to_the_cpu_of_whichever_thread_submits() {
+        use rustix::thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity};
+        let folder = tempfile::tempdir().unwrap();
+        let (device, mut queue) =
+            (FileDevice::open(folder.path()).unwrap(), FileQueue::new().unwrap());
+        for length in [BYTES, 2 * BYTES] {
+            let submit = || {
+                let (cpu, mut cpus) = (sched_getcpu(), CpuSet::new());
+                cpus.set(cpu);
+                sched_setaffinity(None, &cpus).unwrap();
+                // No file system lengthens a file without waiting.
+                run(&mut queue, &device, write(1, length));
+                let name = format!("iou-wrk-{}\n", gettid().as_raw_nonzero());
+                let mut threads = std::fs::read_dir("/proc/self/task")
+                    .unwrap()
+                    .filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("status")).ok());
+                let worker = threads.find(|status| status.contains(&name)).unwrap();
+                assert!(worker.contains(&format!("Cpus_allowed_list:\t{cpu}\n")), "{worker}");
+            };
+            std::thread::scope(|scope| scope.spawn(submit).join().unwrap());
+        }
     }
 
     #[test]

@@ -8,12 +8,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use baton_proto::planted::Bug;
 use io_uring::{IoUring, opcode, squeue, types};
 use rustc_hash::FxHashMap;
 use rustix::io::{Errno, ReadWriteFlags};
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 use super::{Completion, FileDevice, Operation, Tag};
 
@@ -33,6 +35,8 @@ pub struct Ring {
     ring: IoUring,
     queued: VecDeque<(Tag, FileDevice, Operation)>,
     lent: FxHashMap<Tag, (FileDevice, Operation)>,
+    /// The threads that have submitted to it.
+    callers: Vec<ThreadId>,
     delegated_until: Instant,
     /// The kernel is given nothing to do, and is taken to have answered this.
     #[cfg(test)]
@@ -46,8 +50,8 @@ pub enum Answer {
 }
 
 impl Ring {
-    /// Fails where io_uring is missing or forbidden. `others` is how many rings this thread has already.
-    pub fn new(signal: BorrowedFd, others: usize) -> io::Result<Self> {
+    /// Fails where io_uring is missing or forbidden.
+    pub fn new(signal: BorrowedFd) -> io::Result<Self> {
         // Completions then wait for the thread's next system call, instead of interrupting it.
         let ring = IoUring::builder().setup_coop_taskrun().build(ENTRIES);
         let ring = ring.or_else(|_| IoUring::new(ENTRIES))?;
@@ -57,20 +61,24 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submitter().register_eventfd(signal.as_raw_fd())?;
-        // The kernel's threads are shared by all of the caller's rings, and a drive that hangs keeps
-        // one for each operation. So the limit leaves some over if all drives but one hang.
-        let threads = THREADS_MAX + ENTRIES * others as u32;
-        // Since Linux 5.15.
-        let _ = ring.submitter().register_iowq_max_workers(&mut [threads; 2]);
-        let (queued, lent) = Default::default();
+        let (queued, lent, callers) = Default::default();
         Ok(Self {
             ring,
             queued,
             lent,
+            callers,
             delegated_until: Instant::now(),
             #[cfg(test)]
             feigned: None,
         })
+    }
+
+    /// The kernel's workers are shared by all of a caller's rings, and a drive that hangs keeps one for
+    /// each operation. So their limit leaves some over if all of the `others` hang.
+    pub fn allow_for(&self, others: usize) {
+        let workers = THREADS_MAX + ENTRIES * others as u32;
+        // Since Linux 5.15.
+        let _ = self.ring.submitter().register_iowq_max_workers(&mut [workers; 2]);
     }
 
     pub fn push(&mut self, tag: Tag, device: FileDevice, operation: Operation) {
@@ -86,6 +94,10 @@ impl Ring {
     /// What an error leaves in the queue goes with the next call.
     pub fn submit(&mut self) -> io::Result<()> {
         while self.may_lend() || !self.ring.submission().is_empty() {
+            if !self.callers.contains(&thread::current().id()) {
+                self.callers.push(thread::current().id());
+                let _ = self.keep_workers_near();
+            }
             if self.submit_batch()? == 0 {
                 break;
             }
@@ -106,6 +118,19 @@ impl Ring {
             Some(result) => Answer::Done(Completion { tag, operation, result }),
             None => Answer::Unfinished(tag, device, operation),
         })
+    }
+
+    /// What a file system can't start without waiting goes to a worker of the caller's. By default that
+    /// runs on any idle CPU, which must be woken, and which must then wake the caller's. On the caller's
+    /// own CPU it costs two switches (journal/handing-io-to-the-kernel.md).
+    fn keep_workers_near(&self) -> io::Result<()> {
+        let (submitter, cpus) = (self.ring.submitter(), sched_getaffinity(None)?);
+        // A thread has a pool of workers only once it has tried to submit.
+        // SAFETY: no argument is passed, and all that the queue may hold has been lent.
+        unsafe { submitter.enter::<()>(1, 0, 0, None)? };
+        // SAFETY: both are the kernel's mask of CPUs, in which any bits are valid.
+        submitter
+            .register_iowq_aff(&unsafe { std::mem::transmute::<CpuSet, libc::cpu_set_t>(cpus) })
     }
 
     fn may_lend(&self) -> bool {

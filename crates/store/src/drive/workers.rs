@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
+use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 use super::{Completion, Device, FileDevice, Operation, Tag};
@@ -64,10 +65,13 @@ impl Drop for Workers {
 }
 
 /// A thread inherits its shard's CPU, where milliseconds spent on an allocation would hold up every
-/// request. So it takes the main thread's CPUs instead.
+/// request. So it takes the main thread's CPUs instead, and its priority.
 fn leave_the_shards_cpu() {
     if let Ok(cpus) = sched_getaffinity(Some(rustix::process::getpid())) {
         sched_setaffinity(None, &cpus).ok();
+    }
+    if let Ok(priority) = getpriority_process(Some(rustix::process::getpid())) {
+        setpriority_process(None, priority).ok();
     }
 }
 
