@@ -30,6 +30,8 @@ impl Version {
     pub const ROSTER: Self = Self(19);
     /// Nodes report the room that is promised to copies under way.
     pub const RESERVED_ROOM: Self = Self(19);
+    /// A store's sums are AEGIS, and a frame's is made of its blocks'.
+    pub const FAST_SUMS: Self = Self(19);
     /// A store's log writes around damaged blocks.
     pub const SKIPPING_FRAMES: Self = Self(19);
     /// A detach first lets the host finish the writes of clients that have disconnected.

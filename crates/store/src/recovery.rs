@@ -290,7 +290,7 @@ impl<D: Device> Replayed<D> {
     ) -> ShardStore<Q> {
         let Self { config, lease, index, end, references, loss, is_in_doubt, recovery, .. } = self;
         let cold = ColdLog::new(lease.geometry(), segments.split_off(COLD_START));
-        let log = Log::new(root, segments, end, config.commit_bytes_max, lease.geometry());
+        let log = Log::new(root, segments, end, config.commit_bytes_max, &lease);
         let mut engine = Engine::new(config, index, log, cold, queue, lease, references);
         engine.reconcile_drives(loss);
         if is_in_doubt {
@@ -385,7 +385,7 @@ impl<D: Device> Replayed<D> {
         let mut segments = Segments::new(self.lease.geometry());
         self.slabs.iter().for_each(|(from, slab)| segments.insert(*from, *slab));
         let (lease, loss, damaged) = (&self.lease, &self.loss, &mut self.recovery.damaged_entries);
-        let key = SumKey::new(self.root.salt);
+        let key = SumKey::new(self.root.salt, lease.version());
         let locate = |logged: &Logged, block, place| {
             let location = match place {
                 Place::Log(address) => segments

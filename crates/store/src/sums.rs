@@ -1,55 +1,97 @@
 //! The checksums that tell what was stored from whatever was in its place before.
 //!
 //! A write that is torn or lost leaves earlier bytes behind, and tenants chose those. A CRC can't tell
-//! them apart: all blocks that end with their own CRC have the same one. So these sums are BLAKE3,
-//! keyed with a secret of the store's, and they never leave the store. Whatever two blocks hold,
-//! they have the same sum by a chance of one in 2^32.
+//! them apart: all blocks that end with their own CRC have the same one. So these sums are a MAC,
+//! AEGIS-128X2's, keyed with a secret of the store's, and they never leave the store.
+//!
+//! Version 18's sums are keyed BLAKE3. Nothing records which kind a sum is, so a check that fails tries
+//! the other. Whatever two blocks hold, one passes for the other by a chance of one in 2^31.
 
+use aegis::aegis128x2::Aegis128X2Mac;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Payload, checksum};
+use baton_proto::{Payload, Version, checksum};
+
+/// The sum of a block's bytes alone, as it goes into the sum of a frame or a unit.
+pub type BlockSum = [u8; size_of::<u32>()];
 
 #[derive(Clone, Copy)]
-pub struct SumKey([u8; blake3::KEY_LEN]);
+pub struct SumKey {
+    salt: u64,
+    is_v18: bool,
+}
 
 impl SumKey {
-    /// `salt` is the one in the store's root.
-    pub fn new(salt: u64) -> Self {
-        let mut key = [0; blake3::KEY_LEN];
-        key[..size_of::<u64>()].copy_from_slice(&salt.to_le_bytes());
-        Self(key)
+    /// `salt` is the one in the store's root. The sums that it makes are those of `version`.
+    pub fn new(salt: u64, version: Version) -> Self {
+        Self { salt, is_v18: version < Version::FAST_SUMS }
     }
 
-    pub fn sum(&self, bytes: &[u8]) -> u32 {
-        shorten(blake3::keyed_hash(&self.0, bytes))
+    pub(crate) fn is_v18(self) -> bool {
+        self.is_v18
+    }
+
+    /// Those that a stored sum may have been made with, the likelier first.
+    pub(crate) fn kinds(self) -> impl Iterator<Item = Self> {
+        [self, Self { is_v18: !self.is_v18, ..self }].into_iter()
+    }
+
+    pub(crate) fn sum(self, bytes: &[u8]) -> u32 {
+        self.sum_parts(&[bytes])
     }
 
     /// The sum of those parts, one after the other.
-    pub(crate) fn sum_parts(&self, parts: &[&[u8]]) -> u32 {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        parts.iter().for_each(|part| _ = hasher.update(part));
-        shorten(hasher.finalize())
+    pub(crate) fn sum_parts(self, parts: &[&[u8]]) -> u32 {
+        if self.is_v18 {
+            return v18::sum_parts(&self.key(), parts);
+        }
+        let mut mac = Aegis128X2Mac::<16>::new(&self.key());
+        parts.iter().for_each(|part| mac.update(part));
+        shorten(&mac.finalize())
     }
 
-    /// Turns the CRC with which a block travels into its stored sum, or that back into the CRC. The
-    /// one includes the other, so that a block which is damaged in between matches neither.
-    pub fn convert(&self, block: &[u8], sum: u32) -> u32 {
-        sum ^ self.sum(block)
+    pub(crate) fn block_sums(self, blocks: &[u8]) -> impl Iterator<Item = BlockSum> {
+        blocks.chunks(BLOCK_BYTES).map(move |block| self.sum(block).to_le_bytes())
     }
 
-    /// The same for each block of a payload.
-    pub(crate) fn convert_all(&self, payload: &mut Payload) {
-        let blocks = payload.data.chunks(BLOCK_BYTES).zip(&mut payload.sums);
-        blocks.for_each(|(block, sum)| *sum = self.convert(block, *sum));
+    pub(crate) fn matches(self, bytes: &[u8], sum: u32) -> bool {
+        self.kinds().any(|key| key.sum(bytes) == sum)
+    }
+
+    /// Turns the CRC with which a block travels into its stored sum. That includes the CRC, so that a
+    /// block which was damaged on its way does not match it.
+    pub fn convert(self, block: &[u8], crc: u32) -> u32 {
+        crc ^ self.sum(block)
+    }
+
+    /// Turns each block's stored sum back into its CRC. A damaged block gets a wrong one.
+    pub(crate) fn restore_crcs(self, payload: &mut Payload) {
+        for (block, sum) in payload.data.chunks(BLOCK_BYTES).zip(&mut payload.sums) {
+            *sum = self.verify(block, *sum).unwrap_or_else(|| self.convert(block, *sum));
+        }
     }
 
     /// The block's CRC, if it is the one that was stored with this sum.
-    pub(crate) fn verify(&self, block: &[u8], stored: u32) -> Option<u32> {
-        Some(checksum(block)).filter(|crc| self.convert(block, *crc) == stored)
+    pub(crate) fn verify(self, block: &[u8], stored: u32) -> Option<u32> {
+        Some(checksum(block)).filter(|crc| self.matches(block, crc ^ stored))
+    }
+
+    fn key<const BYTES: usize>(self) -> [u8; BYTES] {
+        let mut key = [0; BYTES];
+        key[..size_of::<u64>()].copy_from_slice(&self.salt.to_le_bytes());
+        key
     }
 }
 
-fn shorten(hash: blake3::Hash) -> u32 {
-    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+fn shorten(tag: &[u8]) -> u32 {
+    u32::from_le_bytes(*tag.first_chunk().expect("a tag is longer"))
+}
+
+mod v18 {
+    pub fn sum_parts(key: &[u8; blake3::KEY_LEN], parts: &[&[u8]]) -> u32 {
+        let mut hasher = blake3::Hasher::new_keyed(key);
+        parts.iter().for_each(|part| _ = hasher.update(part));
+        super::shorten(hasher.finalize().as_bytes())
+    }
 }
 
 #[cfg(test)]
@@ -58,13 +100,29 @@ mod tests {
 
     use super::*;
 
+    const VERSIONS: [Version; 2] = [Version(18), Version::FAST_SUMS];
+
     #[test]
     fn blocks_that_are_made_to_collide_in_one_store_do_not_in_another() {
-        let (known, secret, mut seen) = (SumKey::new(1), SumKey::new(2), HashMap::new());
-        let stored = |key: SumKey, bytes: [u8; 8]| key.convert(&bytes, checksum(&bytes));
-        let mut all = (0..).map(u64::to_le_bytes);
-        let (a, b) = all.find_map(|it| Some((it, seen.insert(stored(known, it), it)?))).unwrap();
-        assert!(known.verify(&a, stored(known, b)).is_some());
-        assert!(secret.verify(&a, stored(secret, b)).is_none());
+        for version in VERSIONS {
+            let (known, secret) = (SumKey::new(1, version), SumKey::new(2, version));
+            let stored = |key: SumKey, bytes: [u8; 8]| key.convert(&bytes, checksum(&bytes));
+            let (mut all, mut seen) = ((0..).map(u64::to_le_bytes), HashMap::new());
+            let (a, b) =
+                all.find_map(|it| Some((it, seen.insert(stored(known, it), it)?))).unwrap();
+            assert!(known.verify(&a, stored(known, b)).is_some());
+            assert!(secret.verify(&a, stored(secret, b)).is_none());
+        }
+    }
+
+    #[test]
+    fn a_block_passes_whichever_version_summed_it() {
+        let (block, keys) = ([7; BLOCK_BYTES], VERSIONS.map(|it| SumKey::new(1, it)));
+        let sums = keys.map(|key| key.convert(&block, checksum(&block)));
+        assert_ne!(sums[0], sums[1]);
+        for (key, sum) in keys.into_iter().flat_map(|key| sums.map(|sum| (key, sum))) {
+            assert_eq!(key.verify(&block, sum), Some(checksum(&block)));
+            assert_eq!(key.verify(&[8; BLOCK_BYTES], sum), None);
+        }
     }
 }

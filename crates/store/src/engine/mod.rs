@@ -34,9 +34,9 @@ use crate::layout::{
     Address, BOTTOM, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
 use crate::layout::{COLD_START, EXTENT_UNITS, Geometry, blocks, bytes};
-use crate::log::{ColdLog, DirectWrite, Log, Segments};
+use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
 use crate::space::{ADMISSION_SLABS, Demand, LEAP_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
-use crate::sums::SumKey;
+use crate::sums::{BlockSum, SumKey};
 use crate::{Config, Stats};
 
 /// A checkpoint is due once the log since the last is this many times its size.
@@ -74,7 +74,9 @@ pub struct Engine<Q: Queue> {
     /// The position of the latest change, other than to a drive's mark.
     changed: Position,
     stats: Stats,
+    /// Kept for their memory.
     record: Vec<u8>,
+    sums: Vec<BlockSum>,
 }
 
 enum Freed {
@@ -147,6 +149,7 @@ impl<Q: Queue> Engine<Q> {
             changed,
             stats,
             record,
+            sums: Vec::new(),
         };
         engine.pin_head();
         engine.lease.provision_now(engine.demand());
@@ -167,7 +170,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     pub fn sum_key(&self) -> SumKey {
-        SumKey::new(self.log.root().salt)
+        self.log.sum_key()
     }
 
     pub fn log_mut(&mut self) -> &mut Log {
@@ -214,7 +217,7 @@ impl<Q: Queue> Engine<Q> {
     // Making changes.
 
     pub fn record(&mut self, change: Change) -> Option<Outcome> {
-        self.record_with(change, None, Vec::new(), Vec::new())
+        self.record_with(change, None, Data::default())
     }
 
     /// Returns its bytes.
@@ -229,7 +232,11 @@ impl<Q: Queue> Engine<Q> {
             self.record(Change::Append { volume, entry, units: Vec::new(), data: Bytes::new() });
             return;
         };
-        self.sum_key().convert_all(payload);
+        // This is the one time that a block is summed on its way to the drive.
+        let (sum_key, mut sums) = (self.sum_key(), std::mem::take(&mut self.sums));
+        sums.clear();
+        sums.extend(sum_key.block_sums(&payload.data));
+        payload.sums.iter_mut().zip(&sums).for_each(|(crc, sum)| *crc ^= u32::from_le_bytes(*sum));
         let (blocks, data) = (*blocks, std::mem::take(&mut payload.data));
         self.stats.appended_blocks += u64::from(blocks.count);
         let key = (volume, self.index.volume(volume).row_for(blocks.extent(), EntryIndex::MAX));
@@ -238,19 +245,23 @@ impl<Q: Queue> Engine<Q> {
         let head_blocks =
             if units.is_empty() { 0 } else { blocks.first.wrapping_neg() % UNIT_BLOCKS as u32 };
         let head = rest.split_to(head_blocks as usize * BLOCK_BYTES);
-        let direct = units.iter().zip(0..).map(|(&unit, at)| {
-            let first_block = blocks.first + head_blocks + at * UNIT_BLOCKS as u32;
-            let after = rest.slice(UNIT_BYTES..);
-            DirectWrite::new(unit, first_block, std::mem::replace(&mut rest, after))
+        let (head_sums, rest_sums) = sums.split_at(head_blocks as usize);
+        let (direct_sums, rest_sums) = rest_sums.split_at(units.len() * UNIT_BLOCKS as usize);
+        let firsts = (0..).map(|at| blocks.first + head_blocks + at * UNIT_BLOCKS as u32);
+        let direct = units.iter().zip(firsts).zip(direct_sums.chunks(UNIT_BLOCKS as usize));
+        let direct = direct.map(|((&unit, first_block), sums)| {
+            let (sum, after) =
+                (unit_sum(sum_key, &rest[..UNIT_BYTES], sums), rest.slice(UNIT_BYTES..));
+            DirectWrite::new(unit, first_block, sum, std::mem::replace(&mut rest, after))
         });
         let direct = direct.collect();
         let payloads = [head, rest].into_iter().filter(|part| !part.is_empty()).collect();
         self.record_with(
             Change::Append { volume, entry, units, data },
             Some((volume, RowId::new(BOTTOM, blocks.extent()))),
-            payloads,
-            direct,
+            Data { payloads, sums: [head_sums, rest_sums], direct },
         );
+        self.sums = sums;
     }
 
     /// Applies the first unapplied entry.
@@ -287,12 +298,17 @@ impl<Q: Queue> Engine<Q> {
             let first = blocks[0].0;
             let slots =
                 blocks.iter().map(|(block, slot, _)| (*block, slot.at(Place::Home))).collect();
-            let data =
+            let data: Bytes =
                 blocks.iter().map(|(.., data)| &data[..]).collect::<Vec<_>>().concat().into();
             let first_block = key.1.extent() << u8::BITS | u32::from(first);
-            let direct = DirectWrite::new(unit, first_block, data);
+            let sum = unit_sum(self.sum_key(), &data, &[]);
+            let direct = vec![DirectWrite::new(unit, first_block, sum, data)];
             let homes = vec![(unit_of(first), Some(unit))];
-            self.record_with(Change::Put { key, homes, slots }, None, Vec::new(), vec![direct]);
+            self.record_with(
+                Change::Put { key, homes, slots },
+                None,
+                Data { direct, ..Data::default() },
+            );
         } else {
             let slots = blocks
                 .iter()
@@ -304,12 +320,8 @@ impl<Q: Queue> Engine<Q> {
                 homes: vacate.map(|at| (at, None)).into_iter().collect(),
                 slots,
             };
-            self.record_with(
-                change,
-                Some(key),
-                blocks.into_iter().map(|(.., data)| data).collect(),
-                Vec::new(),
-            );
+            let payloads = blocks.into_iter().map(|(.., data)| data).collect();
+            self.record_with(change, Some(key), Data { payloads, ..Data::default() });
         }
     }
 
@@ -322,7 +334,8 @@ impl<Q: Queue> Engine<Q> {
             logged.data.clone(),
         );
         self.stats.relogged_blocks += blocks(data.len() as u64);
-        self.record_with(Change::MoveEntry { volume, index }, key, vec![data], Vec::new());
+        let data = Data { payloads: vec![data], ..Data::default() };
+        self.record_with(Change::MoveEntry { volume, index }, key, data);
     }
 
     /// The same for every such write that passes a test.
@@ -723,7 +736,7 @@ impl<Q: Queue> Engine<Q> {
 
     /// The log takes a slab that damaged blocks keep before it takes a free one.
     fn reuse_pinned(&mut self) {
-        let is_allowed = self.lease.version() >= Version::SKIPPING_FRAMES;
+        let is_allowed = self.log.format() >= Version::SKIPPING_FRAMES;
         if self.pinned.is_empty() || !is_allowed || !self.log.may_reuse() {
             return;
         }
@@ -840,14 +853,13 @@ impl<Q: Queue> Engine<Q> {
         &mut self,
         change: Change,
         owner: Option<ExtentKey>,
-        payloads: Vec<Bytes>,
-        direct: Vec<DirectWrite>,
+        data: Data,
     ) -> Option<Outcome> {
         self.record.clear();
         encode(&change, self.lease.version(), &mut self.record);
-        let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
-        self.stats.direct_blocks += direct.len() as u64 * UNIT_BLOCKS;
-        let address = self.log.push(&self.record, payloads, direct);
+        let payload_blocks = blocks(data.payloads.iter().map(|payload| payload.len() as u64).sum());
+        self.stats.direct_blocks += data.direct.len() as u64 * UNIT_BLOCKS;
+        let address = self.log.push(&self.record, data);
         if let Some(key) = owner.filter(|_| payload_blocks > 0) {
             for address in [address, address + payload_blocks - 1] {
                 note_referrer(&mut self.referrers, self.lease.geometry().segment(address), key);

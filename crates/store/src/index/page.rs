@@ -41,7 +41,7 @@ impl Page {
 
     /// `None` unless it is the page pointed to. It is copied, since a read's buffer is larger.
     pub fn verify(key: SumKey, pointer: PagePointer, bytes: &[u8]) -> Option<Self> {
-        (key.sum(bytes) == pointer.sum).then(|| Self(Bytes::copy_from_slice(bytes)))
+        key.matches(bytes, pointer.sum).then(|| Self(Bytes::copy_from_slice(bytes)))
     }
 
     pub fn bytes(&self) -> &[u8] {

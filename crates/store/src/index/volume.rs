@@ -662,7 +662,7 @@ impl Logged {
         let mut entry = self.entry.clone();
         if let Record::Write { payload, .. } = &mut entry.record {
             payload.data = self.data.clone();
-            key.convert_all(payload);
+            key.restore_crcs(payload);
         }
         entry
     }

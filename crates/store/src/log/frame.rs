@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::drive::{Aligned, Buffer};
 use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
-use crate::sums::SumKey;
+use crate::sums::{BlockSum, SumKey};
 
 /// What a header block has left after its checksum and the largest [`Header`] with no unit.
 pub const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
@@ -39,8 +39,33 @@ pub struct Header {
 
 /// The sum of a frame's payload, and of all that may lie beyond its header's first sector. A torn
 /// write can leave a tenant's old bytes in either, and the header's own CRC can be aimed at.
-pub fn contents_sum(key: SumKey, payload: &[u8], units: &[(Unit, u32)], records: &[u8]) -> u32 {
-    key.sum_parts(&[payload, &postcard::to_stdvec(units).expect("they are plain data"), records])
+///
+/// `known` has the sums of the payload's blocks, unless they have yet to be made.
+pub fn contents_sum(
+    key: SumKey,
+    payload: &[u8],
+    known: &[BlockSum],
+    units: &[(Unit, u32)],
+    records: &[u8],
+) -> u32 {
+    let units = &postcard::to_stdvec(units).expect("they are plain data");
+    if key.is_v18() {
+        key.sum_parts(&[payload, units, records])
+    } else if known.len() * BLOCK_BYTES == payload.len() {
+        key.sum_parts(&[known.as_flattened(), units, records])
+    } else {
+        let sums = Vec::from_iter(key.block_sums(payload));
+        key.sum_parts(&[sums.as_flattened(), units, records])
+    }
+}
+
+/// The same for a unit that is written directly.
+pub fn unit_sum(key: SumKey, data: &[u8], known: &[BlockSum]) -> u32 {
+    match known {
+        _ if key.is_v18() => key.sum(data),
+        [] => key.sum(Vec::from_iter(key.block_sums(data)).as_flattened()),
+        known => key.sum(known.as_flattened()),
+    }
 }
 
 /// What all the headers of a commit have in common.
@@ -67,15 +92,17 @@ pub struct DirectWrite {
     pub unit: Unit,
     /// Its place in its volume.
     pub first_block: u32,
+    /// See [`unit_sum`].
+    sum: u32,
     /// Its data, and then whatever followed that in the same payload.
     onward: Bytes,
 }
 
 impl DirectWrite {
     /// Of the unit's worth of data that `onward` starts with.
-    pub fn new(unit: Unit, first_block: u32, onward: Bytes) -> Self {
+    pub fn new(unit: Unit, first_block: u32, sum: u32, onward: Bytes) -> Self {
         assert!(onward.len() >= UNIT_BYTES, "a direct write fills its unit");
-        Self { unit, first_block, onward }
+        Self { unit, first_block, sum, onward }
     }
 
     pub fn data(&self) -> Bytes {
@@ -104,6 +131,8 @@ pub struct Frame {
     pub records: Vec<u8>,
     pub payloads: Vec<Bytes>,
     pub payload_blocks: u64,
+    /// Of those blocks that came with theirs.
+    pub sums: Vec<BlockSum>,
     /// Blocks after it that are left as they are. It then holds nothing.
     pub skipped_blocks: u64,
     pub direct: Vec<DirectWrite>,
@@ -119,6 +148,7 @@ impl Frame {
             records,
             payloads,
             payload_blocks,
+            sums: Vec::new(),
             skipped_blocks: 0,
             direct,
         }
@@ -151,13 +181,12 @@ impl Frame {
         self.payloads.push(payload);
     }
 
-    pub fn write_to(&self, buffer: &mut Buffer, stamp: Stamp, next: Slab) {
+    pub fn write_to(&self, buffer: &mut Buffer, key: SumKey, stamp: Stamp, next: Slab) {
         let start = buffer.len();
         buffer.resize(start + BLOCK_BYTES);
         self.payloads.iter().for_each(|payload| buffer.extend(payload));
         let (block, payload) = buffer[start..].split_at_mut(BLOCK_BYTES);
-        let key = SumKey::new(stamp.salt);
-        let units: Vec<_> = self.direct.iter().map(|it| (it.unit, key.sum(&it.data()))).collect();
+        let units: Vec<_> = self.direct.iter().map(|it| (it.unit, it.sum)).collect();
         let header = Header {
             stamp,
             address: self.address,
@@ -166,7 +195,7 @@ impl Frame {
             ends_segment: self.ends_segment,
             record_bytes: self.records.len() as u16,
             payload_blocks: (self.payload_blocks + self.skipped_blocks) as u32,
-            payload_sum: contents_sum(key, payload, &units, &self.records),
+            payload_sum: contents_sum(key, payload, &self.sums, &units, &self.records),
             units,
         };
         seal(block, &header, &self.records);
@@ -184,7 +213,7 @@ mod tests {
         let payload = Bytes::from(buffer);
         let unit = Unit { drive: 1.try_into().unwrap(), number: 0 };
         let is_copied = |starts: &[usize]| {
-            let write = |&start| DirectWrite::new(unit, 0, payload.slice(start..));
+            let write = |&start| DirectWrite::new(unit, 0, 0, payload.slice(start..));
             let run: Vec<_> = starts.iter().map(write).collect();
             let joined = DirectWrite::join(&run);
             assert!(*joined == run.iter().map(DirectWrite::data).collect::<Vec<_>>().concat());

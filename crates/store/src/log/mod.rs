@@ -26,12 +26,12 @@ use std::time::Duration;
 #[cfg(doc)]
 use baton_proto::Position;
 pub use cold::ColdLog;
-pub use frame::DirectWrite;
+pub use frame::{DirectWrite, unit_sum};
 #[cfg(test)]
 pub use frame::{Header, Prefix};
 pub use reader::{Reader, Sink, Tail};
 pub use root::{Checkpoint, Found, Root, RootWriter, root_quorum};
 pub use segments::Segments;
-pub use writer::Log;
+pub use writer::{Data, Log};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);

@@ -12,7 +12,7 @@ use std::ops::Range;
 use baton_proto::Position;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 
-use super::frame::{Header, Prefix, contents_sum};
+use super::frame::{Header, Prefix, contents_sum, unit_sum};
 use super::root::{Checkpoint, Root};
 use crate::drive::{Buffer, Device, read_now, with_retries};
 use crate::layout::{
@@ -191,16 +191,15 @@ impl<'a, D: Device> Reader<'a, D> {
 
     /// A direct write to a drive that is lost can't be checked. It counts as lost with the drive.
     fn is_whole(&mut self, header: &Header, records: &[u8], sink: &impl Sink) -> io::Result<bool> {
-        let key = SumKey::new(self.root.salt);
+        let key = SumKey::new(self.root.salt, self.lease.version());
         let has_payload = |reader: &mut Self| {
             let mut payload = Vec::new();
             let written = if records.is_empty() { 0 } else { header.payload_blocks };
             for address in (header.address + 1..).take(written as usize) {
                 payload.extend_from_slice(reader.block(address)?.unwrap_or_default());
             }
-            io::Result::Ok(
-                contents_sum(key, &payload, &header.units, records) == header.payload_sum,
-            )
+            let sum = |key| contents_sum(key, &payload, &[], &header.units, records);
+            io::Result::Ok(key.kinds().any(|key| sum(key) == header.payload_sum))
         };
         let look = |reader: &mut Self| has_payload(reader).ok().filter(|it| *it);
         if !has_payload(self)? && self.read_again(header.address, look)?.is_none() {
@@ -210,7 +209,8 @@ impl<'a, D: Device> Reader<'a, D> {
         let units = kept.filter_map(|it| Some((&self.lease.drive(it.0.drive)?.device, *it)));
         let units = Vec::from_iter(units);
         let matches = |device: &D, &(unit, sum): &(Unit, _)| {
-            read_now(device, unit.start().block, UNIT_BLOCKS).map(|data| key.sum(&data) == sum)
+            let data = read_now(device, unit.start().block, UNIT_BLOCKS)?;
+            io::Result::Ok(key.kinds().any(|key| unit_sum(key, &data, &[]) == sum))
         };
         for (is_match, (device, unit)) in D::for_each(&units, matches).into_iter().zip(&units) {
             let look = || matches(device, unit).ok().filter(|it| *it);

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_proto::limits::EXTENT_BYTES;
-use baton_proto::{Position, Time};
+use baton_proto::{Position, Time, Version};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -24,6 +24,7 @@ use crate::layout::{
     Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes,
 };
 use crate::space::{Claim, Lease};
+use crate::sums::{BlockSum, SumKey};
 
 /// How long records that no one waits for may stay in memory,
 const LINGER: Duration = Duration::from_secs(1);
@@ -42,7 +43,20 @@ const LATE_COMMIT_FACTOR: u64 = 4;
 /// A flush longer ago than this says nothing about the drive now.
 const HEALTH_MEMORY: Duration = Duration::from_secs(10);
 
+/// What goes to the drives with a record.
+#[derive(Default)]
+pub struct Data<'a> {
+    pub payloads: Vec<Bytes>,
+    /// The sums of the payloads' blocks, if they are at hand.
+    pub sums: [&'a [BlockSum]; 2],
+    pub direct: Vec<DirectWrite>,
+}
+
 pub struct Log {
+    /// The version of its frames and sums. An older build would take a later one's frames for torn. So
+    /// it rises only once a record of that version is settled, which makes such a build refuse the log.
+    format: Version,
+    next_format: Option<(Version, Position)>,
     geometry: Geometry,
     commit_blocks_max: u64,
     root: RootWriter,
@@ -120,16 +134,18 @@ enum Write {
 
 impl Log {
     /// Goes on from `end`.
-    pub fn new(
+    pub fn new<D: Device>(
         root: RootWriter,
         segments: Segments,
         end: Address,
         commit_bytes_max: u64,
-        geometry: Geometry,
+        lease: &Lease<D>,
     ) -> Self {
         let (last, needed_revision) = (root.get().inherited, root.get().head.revision);
         Self {
-            geometry,
+            format: lease.version(),
+            next_format: None,
+            geometry: lease.geometry(),
             commit_blocks_max: blocks(commit_bytes_max),
             root,
             segments,
@@ -169,12 +185,7 @@ impl Log {
     // Adding to it.
 
     /// Returns the address of the record's payload.
-    pub fn push(
-        &mut self,
-        record: &[u8],
-        payloads: Vec<Bytes>,
-        direct: Vec<DirectWrite>,
-    ) -> Address {
+    pub fn push(&mut self, record: &[u8], Data { payloads, sums, direct }: Data) -> Address {
         let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
         let mut prefix = [0; PREFIX_BYTES_MAX];
         let prefix =
@@ -201,6 +212,9 @@ impl Log {
             self.last_with_data = self.last;
         }
         payloads.into_iter().for_each(|payload| frame.attach(payload));
+        if self.format >= Version::FAST_SUMS {
+            frame.sums.extend(sums.into_iter().flatten());
+        }
         self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
         self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
         frame.direct.extend(direct);
@@ -213,6 +227,8 @@ impl Log {
             let taken = rest.split_off(..rest.len().min(frame.room(0))).expect("it is no longer");
             frame.records.extend_from_slice(taken);
             if rest.is_empty() {
+                let later = Some(Version(record[0])).filter(|it| *it > self.format);
+                self.next_format = self.next_format.or(later.map(|it| (it, self.last)));
                 return address;
             }
             self.begin_frame(false);
@@ -277,7 +293,7 @@ impl Log {
         let start = self.geometry.addresses(self.geometry.segment(self.end) + 2).start;
         self.frames.clear();
         (self.is_open, self.is_starved, self.backlog_blocks, self.end) = (false, false, 0, start);
-        records.iter().for_each(|record| _ = self.push(record, Vec::new(), Vec::new()));
+        records.iter().for_each(|record| _ = self.push(record, Data::default()));
         self.close_frame();
         self.leap = Some((start, self.sync()));
         start
@@ -339,6 +355,14 @@ impl Log {
     }
 
     // Looking at it.
+
+    pub fn format(&self) -> Version {
+        self.format
+    }
+
+    pub fn sum_key(&self) -> SumKey {
+        SumKey::new(self.root().salt, self.format)
+    }
 
     pub fn end(&self) -> Address {
         self.end
@@ -534,6 +558,8 @@ impl Log {
         }
         if self.leap.is_none() {
             self.settled = commit.attests;
+            let risen = self.next_format.take_if(|(_, since)| *since <= self.settled);
+            self.format = risen.map_or(self.format, |(format, _)| format);
             if commit.failed.is_empty() && written >= self.rescued {
                 self.attested = written;
             }
@@ -722,7 +748,12 @@ impl Log {
                 ));
             }
             let (start, buffer) = runs.last_mut().expect("there is one");
-            frame.write_to(buffer, stamp, self.segments.slab(segment.end).expect("it is placed"));
+            frame.write_to(
+                buffer,
+                self.sum_key(),
+                stamp,
+                self.segments.slab(segment.end).expect("it is placed"),
+            );
             if frame.end() > segment.end {
                 let overflow = buffer.split_off(bytes(segment.end - *start) as usize);
                 runs.push((segment.end, overflow));

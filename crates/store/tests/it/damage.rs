@@ -67,7 +67,9 @@ fn pages(disk: &Drive, fill: u64) -> Vec<u64> {
     let (_, salt): ((u64, u64, bool), u64) =
         postcard::from_bytes(&disk.platter.blocks[&1][4..]).unwrap();
     let Payload { data, sums } = payload(fill, 1);
-    let sum = baton_store::SumKey::new(salt).convert(&data, sums[0]).to_le_bytes();
+    let sum = baton_store::SumKey::new(salt, baton_proto::Version::NEWEST)
+        .convert(&data, sums[0])
+        .to_le_bytes();
     let pages = disk.platter.blocks.range(HOMES).filter(|(_, block)| block[8..12] == sum);
     pages.map(|(number, _)| *number).collect()
 }
