@@ -1,8 +1,7 @@
 //! All that a shard's replicas share: the store, the peers, the clock, budgets and outgoing
 //! messages.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use baton_proto::{Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use crate::agenda::Agenda;
 use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler, ThirdCopies};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
@@ -75,6 +75,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub now: Time,
     pub identity: Identity,
     pub peers: Peers,
+    pub agenda: Agenda,
     pub stats: Stats,
     pub third_copies: ThirdCopies,
     scheduler: Scheduler,
@@ -89,10 +90,6 @@ pub struct Context<S: ?Sized = dyn Store> {
     held: VecDeque<(Position, Held)>,
     /// The latest messages to or from removed replicas, oldest first. See `send_farewell`.
     farewells: VecDeque<(ShardId, Envelope)>,
-    alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
-    dirty: Vec<VolumeId>,
-    needs: VecDeque<(VolumeId, Need)>,
-    awaiting_steady_peers: BTreeSet<VolumeId>,
     takeovers: VecDeque<Takeover>,
     last_generation: Generation,
     rng: Pcg64Mcg,
@@ -127,10 +124,7 @@ impl<S: Store> Context<S> {
             outputs: VecDeque::new(),
             held: VecDeque::new(),
             farewells: VecDeque::new(),
-            alarms: BinaryHeap::new(),
-            dirty: Vec::new(),
-            needs: VecDeque::new(),
-            awaiting_steady_peers: BTreeSet::new(),
+            agenda: Agenda::default(),
             takeovers: VecDeque::new(),
             last_generation: Generation::default(),
             rng,
@@ -167,6 +161,7 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn backlogs_mut(&mut self) -> &mut Backlogs {
+        self.agenda.stir();
         &mut self.backlogs
     }
 
@@ -205,6 +200,7 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn repairs_mut(&mut self) -> &mut Repairs {
+        self.agenda.stir();
         &mut self.repairs
     }
 
@@ -250,47 +246,9 @@ impl<S: Store + ?Sized> Context<S> {
         self.outputs.pop_front()
     }
 
-    /// When the first alarm or need is due.
-    pub fn poll_timeout(&self) -> Option<Time> {
-        let alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
-        if self.needs.is_empty() { alarm } else { Some(self.now) }
-    }
-
-    pub fn set_alarm(&mut self, at: Time, volume: VolumeId) {
-        self.alarms.push(Reverse((at, volume)));
-    }
-
-    /// An alarm that is due, with the time that it was set for.
-    pub fn pop_alarm(&mut self) -> Option<(Time, VolumeId)> {
-        self.alarms.peek().filter(|Reverse((at, _))| *at <= self.now)?;
-        self.alarms.pop().map(|Reverse(alarm)| alarm)
-    }
-
-    /// The volume's target has something to send at the end of this turn.
-    pub fn mark_dirty(&mut self, volume: VolumeId) {
-        self.dirty.push(volume);
-    }
-
-    pub fn pop_dirty(&mut self) -> Option<VolumeId> {
-        self.dirty.pop()
-    }
-
     /// The shard begins the fetch before this turn ends.
     pub fn need(&mut self, volume: VolumeId, need: Need) {
-        self.needs.push_back((volume, need));
-    }
-
-    pub fn pop_need(&mut self) -> Option<(VolumeId, Need)> {
-        self.needs.pop_front()
-    }
-
-    /// The volume has no target, and can't elect one until a majority is steadily in touch.
-    pub fn await_steady_peers(&mut self, volume: VolumeId) {
-        self.awaiting_steady_peers.insert(volume);
-    }
-
-    pub fn take_awaiting_steady_peers(&mut self) -> BTreeSet<VolumeId> {
-        std::mem::take(&mut self.awaiting_steady_peers)
+        self.agenda.push_need(volume, need);
     }
 
     /// Keeps the latest takeovers for the next report.
@@ -398,6 +356,9 @@ impl Context {
     }
 
     pub fn hold(&mut self, position: Position, held: Held) {
+        if self.held.back().is_none_or(|(last, _)| *last <= position) {
+            return self.held.push_back((position, held));
+        }
         let at = self.held.partition_point(|(earlier, _)| *earlier <= position);
         self.held.insert(at, (position, held));
     }

@@ -9,11 +9,13 @@
 //!  replication         one volume's Raft group
 //!  blocks              fetching what a copy lacks
 //!  context             what a shard's replicas share
+//!  agenda              what is due, and when
 //!  peers   identity    who is in touch; whether the disk is old
 //!  health  flow        a verdict from measurements; credit and the fair queue
 //!  store  need  tuning what a shard needs of its drives, and a replica of others; budgets and timers
 //! ```
 
+mod agenda;
 pub mod agent;
 mod blocks;
 mod context;

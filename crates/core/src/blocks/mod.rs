@@ -177,6 +177,11 @@ impl Fetcher {
         self.settle(env);
     }
 
+    /// Whether some receipt waits for a flush.
+    pub fn awaits_store(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
     /// Outcomes must be acted on at once: what a full node has fetched is in memory, and not for long.
     pub fn poll_outcome(&mut self, env: &mut Env) -> Option<(VolumeId, Outcome)> {
         let (volume, outcome) = self.resolver.poll_outcome()?;

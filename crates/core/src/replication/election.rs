@@ -333,7 +333,7 @@ impl Election {
         });
         if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
-                cx.await_steady_peers(group.volume);
+                cx.agenda.await_steady_peers(group.volume);
                 if group.is_eligible() && group.reaches_majority(cx, |_| true) {
                     group.wake_after(cx, LASTING / 2);
                 }

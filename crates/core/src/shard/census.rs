@@ -34,7 +34,7 @@ impl<S: Store + 'static> Shard<S> {
         let Some(mut census) = self.census.take() else { return };
         let Census { began, uncounted, draft } = &mut *census;
         // A shard whose turns are long must still get through them all in good time.
-        let count = REPLICAS_PER_TURN * (1 + (cx.now - *began).as_millis() as usize / 50);
+        let count = REPLICAS_PER_TURN / 4 * (1 + (cx.now - *began).as_millis() as usize / 10);
         for volume in uncounted.drain(uncounted.len().saturating_sub(count)..) {
             draft.last_volume = draft.last_volume.max(volume);
             self.guard(volume, |Self { replicas, cx, .. }| {

@@ -29,7 +29,7 @@ impl<S: Store + 'static> Shard<S> {
             self.fetching(copy, Fetcher::handle_timeout);
         }
         self.fill();
-        while let Some((volume, need)) = self.cx.pop_need() {
+        while let Some((volume, need)) = self.cx.agenda.pop_need() {
             self.start_fetch(volume, need);
         }
     }
@@ -97,6 +97,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn with_fetcher<T>(&mut self, step: impl FnOnce(&mut Fetcher, &mut Env) -> T) -> T {
+        self.cx.agenda.stir();
         step(&mut self.fetcher, &mut Env::new(&mut self.cx, &(&self.replicas, &self.remnants)))
     }
 }

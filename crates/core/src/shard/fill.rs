@@ -41,6 +41,10 @@ pub struct Fills {
 }
 
 impl Fills {
+    pub fn awaits_store(&self) -> bool {
+        !self.flushing.is_empty()
+    }
+
     pub fn next_at(&self) -> Option<Time> {
         self.due.first().map(|(at, _)| *at).filter(|_| self.has_room())
     }

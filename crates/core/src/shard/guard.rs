@@ -116,7 +116,7 @@ impl<S: Store + 'static> Shard<S> {
         if has_copy && !volume.is_remnant() && !self.quarantined.contains(&volume) {
             self.unload(volume);
             let at = self.restarts.plan(self.cx.now, volume);
-            self.cx.set_alarm(at, volume);
+            self.cx.agenda.set_alarm(at, volume);
             resign(self.cx(), volume);
         }
     }

@@ -50,7 +50,7 @@ impl<S: Store + 'static> Shard<S> {
         }
         self.cx.peers.handle_timeout(now);
         if self.cx.peers.take_steadied() {
-            for volume in self.cx.take_awaiting_steady_peers() {
+            for volume in self.cx.agenda.take_awaiting_steady_peers() {
                 self.with(volume, Replica::reconsider);
             }
         }
@@ -94,6 +94,7 @@ impl<S: Store + 'static> Shard<S> {
 
     pub(super) fn handle_heartbeat(&mut self, from: ShardId, heartbeat: &Heartbeat) {
         let cx = self.cx();
+        cx.agenda.stir();
         if let Some(mark) = heartbeat.mark {
             cx.identity.witness(heartbeat.disk, mark);
         }

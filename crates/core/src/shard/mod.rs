@@ -6,6 +6,7 @@
 
 mod admin;
 mod census;
+mod chores;
 mod departure;
 mod fetch;
 mod fill;
@@ -119,6 +120,7 @@ impl<S: Store + 'static> Shard<S> {
             }
             (party, Message::Ping) => self.cx().send(party, Message::Pong),
             (Party::Control(control), Message::Admin(message)) => {
+                self.cx.agenda.stir();
                 self.handle_admin(control, message);
             }
             _ => {}
@@ -127,6 +129,7 @@ impl<S: Store + 'static> Shard<S> {
 
     pub fn handle_link(&mut self, now: Time, party: Party, link: Link) {
         self.observe(now);
+        self.cx.agenda.stir();
         match (party, link) {
             (Party::Shard(shard), Link::Up) => {
                 self.cx.scheduler_mut().handle_reconnected(shard);
@@ -148,19 +151,17 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.peers.handle_tcp_sample(peer, sample);
     }
 
-    /// Does what is due, each kind of work within its budget, and starts the next flush.
+    /// Takes in what the store has finished, sends what that and the messages have led to, and starts
+    /// the next flush.
     pub fn turn(&mut self, now: Time) {
         self.observe(now);
         self.take_store_events();
         self.release_held();
-        self.resume_appends();
-        self.keep_in_touch();
-        self.ring_alarms();
+        if self.cx.agenda.quiet_until() <= Some(self.cx.now) {
+            self.do_chores();
+        }
         self.call_queues();
-        self.start_repairs();
-        self.fetch();
-        self.take_census();
-        while let Some(volume) = self.cx.pop_dirty() {
+        while let Some(volume) = self.cx.agenda.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
         while let Some((volume, path)) = self.cx.third_copies.pop_due(self.cx.now) {
@@ -187,21 +188,13 @@ impl<S: Store + 'static> Shard<S> {
     /// When to call [`turn`](Self::turn) even if nothing has happened. It may have passed.
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
-        let call = (cx.may_call() || cx.repairs().may_start() || cx.may_resume_appends())
-            .then_some(cx.now);
-        let census = self.census.is_some().then_some(cx.now);
-        let (peers, store) = (cx.peers.poll_timeout(), cx.store.poll_timeout());
-        let others = [
-            cx.poll_timeout(),
-            cx.third_copies.poll_timeout(),
-            call,
-            census,
-            self.fills.next_at(),
-            self.fetcher.poll_timeout(),
-            peers,
-            store,
-        ];
-        others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
+        let chore = cx.agenda.quiet_until().unwrap_or_else(|| self.next_chore());
+        debug_assert!(chore <= self.next_chore().max(cx.now), "a chore has not stirred the agenda");
+        let call = cx.may_call().then_some(cx.now);
+        [call, cx.third_copies.poll_timeout(), cx.store.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .fold(chore, Time::min)
     }
 
     /// While this is false, the driver leaves hosts' requests in their sockets.
@@ -279,6 +272,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn unload(&mut self, volume: VolumeId) {
         self.quarantined.remove(&volume);
+        self.cx.agenda.stir();
         self.fills.forget(volume);
         self.fetcher.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
@@ -405,26 +399,6 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn resume_appends(&mut self) {
-        for _ in 0..REPLICAS_PER_TURN {
-            if !self.cx.may_resume_appends() {
-                break;
-            }
-            let volume = self.cx.backlogs_mut().pop().expect("one is waiting");
-            self.with(volume, Replica::resume_appends);
-        }
-    }
-
-    fn ring_alarms(&mut self) {
-        for _ in 0..REPLICAS_PER_TURN {
-            let Some((at, volume)) = self.cx.pop_alarm() else { break };
-            if self.restarts.is_due(self.cx.now, volume) {
-                self.load(volume);
-            }
-            self.with(volume, |replica, cx| replica.handle_alarm(cx, at));
-        }
-    }
-
     fn call_queues(&mut self) {
         for _ in 0..REPLICAS_PER_TURN {
             if !self.cx.scheduler().may_call(true) {
@@ -435,13 +409,6 @@ impl<S: Store + 'static> Shard<S> {
             if self.fetching(call.volume, |it, env| it.handle_call(env, call)) == Some(false) {
                 self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
             }
-        }
-    }
-
-    fn start_repairs(&mut self) {
-        for _ in 0..REPLICAS_PER_TURN {
-            let Some(volume) = self.cx.repairs_mut().pop() else { break };
-            self.with(volume, Replica::repair_next);
         }
     }
 }

@@ -244,7 +244,7 @@ impl Group {
     pub fn wake_by(&mut self, cx: &mut Context, time: Time) {
         if self.alarm.is_none_or(|alarm| time < alarm) {
             self.alarm = Some(time);
-            cx.set_alarm(time, self.volume);
+            cx.agenda.set_alarm(time, self.volume);
         }
     }
 

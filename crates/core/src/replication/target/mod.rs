@@ -379,7 +379,7 @@ impl Target {
 
     fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {
         if !std::mem::replace(&mut self.dirty, true) {
-            cx.mark_dirty(group.volume);
+            cx.agenda.mark_dirty(group.volume);
         }
     }
 
