@@ -311,9 +311,22 @@ impl Chunk {
     }
 }
 
+/// Where a block's delta is among its extent's, or belongs. Each step of a binary search would miss the
+/// cache, so this begins where the block would be if the deltas were evenly spread, and walks outwards.
+fn search(deltas: &[Delta], block: u8) -> Result<usize, usize> {
+    let mut at = (usize::from(block) * deltas.len()) >> Delta::BLOCK_BITS;
+    while at > 0 && deltas[at - 1].block() >= block {
+        at -= 1;
+    }
+    while deltas.get(at).is_some_and(|delta| delta.block() < block) {
+        at += 1;
+    }
+    if deltas.get(at).is_some_and(|delta| delta.block() == block) { Ok(at) } else { Err(at) }
+}
+
 impl<'a> ExtentRef<'a> {
     pub fn delta(self, block: u8) -> Option<Slot> {
-        let at = self.deltas.binary_search_by_key(&block, Delta::block).ok()?;
+        let at = search(self.deltas, block).ok()?;
         Some(self.deltas[at].slot())
     }
 
@@ -364,7 +377,7 @@ impl ExtentMut<'_> {
     /// holds only versions that have been applied, and a caller with an older one has compared them.
     pub fn put(&mut self, block: u8, slot: Slot) -> bool {
         let delta = Delta::new(block, slot);
-        let found = self.deltas[self.span()].binary_search_by_key(&block, Delta::block);
+        let found = search(&self.deltas[self.span()], block);
         match found.map(|at| self.start + at).map_err(|at| self.start + at) {
             Ok(at) if self.deltas[at].version > slot.version => return false,
             Ok(at) => {
@@ -514,6 +527,20 @@ impl SubAssign for Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_delta_is_found_however_the_others_are_spread() {
+        for (blocks, step) in [(0..0, 1), (0..256, 1), (3..256, 7), (0..40, 1), (200..256, 2)] {
+            let delta = |block: u16| Delta::new(block as u8, Slot::zeros(1));
+            let deltas = Vec::from_iter(blocks.step_by(step).map(delta));
+            for block in 0..=u8::MAX {
+                assert_eq!(
+                    search(&deltas, block),
+                    deltas.binary_search_by_key(&block, Delta::block)
+                );
+            }
+        }
+    }
 
     #[test]
     fn the_tally_follows_deltas_that_are_added_replaced_refused_and_dropped() {

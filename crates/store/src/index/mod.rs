@@ -10,7 +10,7 @@ mod runs;
 mod stacks;
 mod volume;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_core::store::DELETED_TOMBSTONE;
@@ -20,6 +20,7 @@ pub use change::{Change, Image, KnownDrive, Mark, Sinking};
 pub use flaws::difference;
 pub use map::{ExtentRef, Place, Slot, Tally};
 pub use page::{Page, PagePointer};
+use rustc_hash::FxHashMap;
 pub use volume::{ALL_VERSIONS, Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
 
 use self::map::Map;
@@ -31,7 +32,10 @@ pub struct Index {
     notes: Vec<u8>,
     tombstones: BTreeMap<VolumeId, ReplicaId>,
     drives: BTreeMap<DriveNumber, KnownDrive>,
-    volumes: BTreeMap<VolumeId, Arc<Volume>>,
+    /// Each write looks its volume up several times, which must not take a walk down a tree.
+    volumes: FxHashMap<VolumeId, Arc<Volume>>,
+    /// Their ids, for the passes that go in order.
+    ids: BTreeSet<VolumeId>,
     /// Of all the maps. Its `owed_units` include those of unapplied entries.
     tally: Tally,
 }
@@ -73,11 +77,11 @@ impl Index {
     }
 
     pub fn volumes(&self) -> impl ExactSizeIterator<Item = (VolumeId, &Volume)> {
-        self.volumes.iter().map(|(id, volume)| (*id, volume.as_ref()))
+        self.ids.iter().map(|&id| (id, self.volume(id)))
     }
 
     pub fn volumes_from(&self, first: VolumeId) -> impl Iterator<Item = (VolumeId, &Volume)> {
-        self.volumes.range(first..).map(|(id, volume)| (*id, volume.as_ref()))
+        self.ids.range(first..).map(|&id| (id, self.volume(id)))
     }
 
     pub fn extent(&self, (volume, extent): ExtentKey) -> Option<ExtentRef<'_>> {
@@ -170,9 +174,10 @@ impl Index {
 
     /// Takes it apart, a piece at a time, so that what has been imaged is no longer shared.
     pub fn into_image(self) -> impl Iterator<Item = Image> + Send {
-        let Self { notes, tombstones, drives, volumes, .. } = self;
+        let Self { notes, tombstones, drives, mut volumes, ids, .. } = self;
         let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
-        let volumes = volumes.into_iter().flat_map(|(id, volume)| {
+        let volumes = ids.into_iter().flat_map(move |id| {
+            let volume = volumes.remove(&id).expect("each id has a volume");
             let (replica, map) = Arc::unwrap_or_clone(volume).into_parts();
             let chunks =
                 map.into_chunks().map(move |(number, chunk)| Image::Chunk(id, number, chunk));
@@ -203,13 +208,15 @@ impl Index {
         &mut self,
         mut load: impl FnMut(&Logged) -> Result<Bytes, E>,
     ) -> Result<(), E> {
-        self.volumes
-            .values_mut()
-            .try_for_each(|volume| Arc::make_mut(volume).load_entries(&mut load))
+        self.ids.iter().try_for_each(|id| {
+            let volume = self.volumes.get_mut(id).expect("each id has a volume");
+            Arc::make_mut(volume).load_entries(&mut load)
+        })
     }
 
     fn insert(&mut self, id: VolumeId, volume: Volume) {
         self.tally += volume.tally();
+        self.ids.insert(id);
         self.volumes.insert(id, Arc::new(volume));
     }
 
@@ -217,6 +224,7 @@ impl Index {
         let tombstone = self.tombstones.entry(id).or_default();
         *tombstone = up_to.max(*tombstone);
         let volume = self.volumes.remove(&id)?;
+        self.ids.remove(&id);
         self.tally -= volume.tally();
         Some(Arc::unwrap_or_clone(volume))
     }
@@ -230,7 +238,7 @@ impl Index {
     }
 
     fn edit_all(&mut self, mut change: impl FnMut(&mut Volume)) {
-        for id in self.volumes.keys().copied().collect::<Vec<_>>() {
+        for id in self.ids.clone() {
             self.edit(id, &mut change);
         }
     }
