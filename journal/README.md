@@ -60,6 +60,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
 - [A slow etcd](slow-etcd.md): the next member is asked, and the first is still heard.
 - [Rebuilding the catalog](catalog-rebuild.md): labels in the logs, and marks by which an old catalog is found out.
+- [Demotion](demotion.md): a replica that is away loses its vote, so that a reboot needs no operator.
+- [Letting a copy go](letting-a-copy-go.md): one rule for write-offs, and a fresh start for a full replica.
 - [Whole rebuilds](whole-rebuilds.md): every node answers, and a deletion lives in its volume's log.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.

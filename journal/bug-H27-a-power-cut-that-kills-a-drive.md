@@ -1,6 +1,6 @@
 # H27: after a power cut that kills a drive, the write-off and the doubt wait for each other
 
-Nearly all fixed. It came with [the wait after a reboot](bug-L1-old-disks.md). One command ends what is left.
+Fixed: what is called open below was ended by [one rule for letting a copy go](letting-a-copy-go.md). It came with [the wait after a reboot](bug-L1-old-disks.md). One command ends what is left.
 
 ## How it showed
 

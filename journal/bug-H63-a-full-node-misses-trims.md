@@ -1,6 +1,6 @@
 # H63: a full node frees nothing for trims that it has missed
 
-This bug is open.
+Fixed since, by [one rule for letting a copy go](letting-a-copy-go.md). The rest is as it stood before.
 
 ## How it showed
 

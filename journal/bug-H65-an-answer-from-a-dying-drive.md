@@ -1,4 +1,6 @@
-# H65: `trust-disks` did not end the wait for a node whose drive died after its answer (open)
+# H65: `trust-disks` did not end the wait for a node whose drive died after its answer
+
+Fixed since, by [one rule for letting a copy go](letting-a-copy-go.md): the wait stays, and `status` names it. The rest is as it stood before.
 
 ## How it showed
 

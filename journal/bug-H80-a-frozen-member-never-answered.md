@@ -1,5 +1,7 @@
 # H80: after a salvage, two replicas that had rebooted waited for good
 
+The cases that this fix left to an operator were narrowed by [one rule for letting a copy go](letting-a-copy-go.md).
+
 ## How it showed
 
 Two nodes died, the volume was salvaged from the third, and the two came back rebooted. The old volume stayed held with every node up, and `status` said to bring back an absent node.

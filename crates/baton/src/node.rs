@@ -73,6 +73,12 @@ enum ClusterVerb {
         #[arg(long, value_name = "SECONDS")]
         timeout: Option<u64>,
     },
+    /// Give up a node that is down for good, so that no volume waits for its vote
+    ///
+    /// A replica that has been away for 30 s loses its vote, and its volume then needs both of the other
+    /// two. This passes the node's votes to such replicas, and loses no write. It revokes the node, whose
+    /// name can't be used again.
+    Expel { name: String },
     /// Let the volumes go on that wait because a node has rebooted while another is away
     ///
     /// Their VMs stay attached. If a rebooted node's disk has lost writes, acknowledged writes are
@@ -103,6 +109,10 @@ impl ClusterVerb {
             Self::Drive(verb) => verb.run(api, out).await,
             Self::TrustDisks { accept_data_loss } => trust_disks(api, out, accept_data_loss).await,
             Self::Show { name } => out.one(api.node(&name).await?),
+            Self::Expel { name } if api.node(&name).await?.up => Err(Error::Conflict(format!(
+                "node {name} is up. Stop it first, or move its replicas away with `baton node remove {name}`"
+            ))),
+            Self::Expel { name } => out.one(api.revoke(Role::Node.into(), &name).await?),
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;
                 let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };

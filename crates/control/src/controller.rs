@@ -48,6 +48,7 @@ use crate::snapshots::holds::Holds;
 use crate::snapshots::keepers::Keepers;
 use crate::status::Status;
 use crate::status::gauges::Gauges;
+use crate::status::holdups::Holdups;
 use crate::status::nodes::NodeProblems;
 use crate::status::volumes::VolumeProblems;
 use crate::upkeep::audit::Auditor;
@@ -61,6 +62,7 @@ use crate::upkeep::removals::Removals;
 use crate::upkeep::unconfirmed::Confirmations;
 use crate::upkeep::unheld::Unheld;
 use crate::upkeep::v18::Absentees;
+use crate::upkeep::votes::Votes;
 use crate::upkeep::write_offs::Approvals;
 use crate::volumes::changes::VolumeChanges;
 use crate::volumes::creation::Creations;
@@ -272,6 +274,7 @@ impl Controller {
             &lost_disks,
             &removals,
             &approvals,
+            &Votes::new(&links, &fleet),
             &confirmations,
             &absentees,
         );
@@ -311,6 +314,7 @@ impl Controller {
             &unheld,
             &reconciler,
             &doubts,
+            &Holdups::new(&catalog, &fleet, &write_offs, &approvals),
             &node_problems,
         );
         let takeovers = Takeovers::new(&catalog, &targets, &fleet);

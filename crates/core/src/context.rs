@@ -13,10 +13,12 @@ use baton_proto::{Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use crate::absences::Absences;
 use crate::agenda::Agenda;
 use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler, ThirdCopies};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
+use crate::outlook::Outlook;
 use crate::peers::Peers;
 use crate::store::{Store, Ticket};
 use crate::tuning::{HISTORY_MAX, LIST_MAX};
@@ -31,6 +33,10 @@ pub struct Stats {
     /// Elections won.
     pub elections: u64,
     pub transfers: u64,
+    /// Voters that targets here have begun to demote for being away.
+    pub demotions: u64,
+    /// Demoted members that have been given the vote of one that is gone for good.
+    pub reinstatements: u64,
     pub snapshots_installed: u64,
     pub repaired_blocks: u64,
     /// Extents that clones and reverted volumes have taken from their origins.
@@ -76,6 +82,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub identity: Identity,
     pub peers: Peers,
     pub agenda: Agenda,
+    pub absences: Absences,
+    pub outlook: Outlook,
     pub stats: Stats,
     pub third_copies: ThirdCopies,
     scheduler: Scheduler,
@@ -113,6 +121,8 @@ impl<S: Store> Context<S> {
             now,
             identity,
             peers: Peers::default(),
+            absences: Absences::new(now),
+            outlook: Outlook::default(),
             budget: Budget::new(memory),
             backlogs: Backlogs::new(memory),
             repairs: Repairs::default(),

@@ -11,10 +11,12 @@
 //!  context             what a shard's replicas share
 //!  agenda              what is due, and when
 //!  peers   identity    who is in touch; whether the disk is old
+//!  absences outlook    how long each peer has been away; whether a full shard could catch up
 //!  health  flow        a verdict from measurements; credit and the fair queue
 //!  store  need  tuning what a shard needs of its drives, and a replica of others; budgets and timers
 //! ```
 
+mod absences;
 mod agenda;
 pub mod agent;
 mod blocks;
@@ -23,6 +25,7 @@ mod flow;
 mod health;
 mod identity;
 mod need;
+mod outlook;
 mod peers;
 mod replication;
 pub mod shard;

@@ -51,6 +51,14 @@ pub struct Config {
     /// vouch for old drives. Always set it, under `/run`, as `baton init` and `baton join` do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub runtime: Option<PathBuf>,
+    /// After a reboot, go on without a replica that is away, as if `baton node trust-disks` had been run.
+    ///
+    /// It gains a start with no operator after a power cut that also kills a node, and no speed. It is
+    /// off since a drive that ignores flushes, or a restored backup, then loses acknowledged writes
+    /// unnoticed. Turn it on where drives have power-loss protection, and are never put back in time
+    /// (journal/demotion.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_flushes: bool,
     /// The folders or raw block devices that hold the replicas. The default is one folder in `data`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drives: Vec<PathBuf>,

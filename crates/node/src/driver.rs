@@ -35,6 +35,7 @@ pub struct Driver {
     id: ShardId,
     cpu: Option<usize>,
     bookmark: Option<BookmarkFile>,
+    trusts_flushes: bool,
     poll: Poller,
     endpoint: Endpoint,
     uplink: Tap,
@@ -72,6 +73,7 @@ impl Driver {
         let bookmark = config.runtime.as_ref().map(|folder| BookmarkFile::open(folder, index));
         Ok(Self {
             bookmark: bookmark.transpose()?,
+            trusts_flushes: config.trust_flushes,
             id: ShardId { node: NodeId::named(&config.name), index },
             cpu: config.cpus.get(usize::from(index % config.cores)).copied(),
             uplink: uplink.tap(poll.registry(), UPLINK)?,
@@ -126,7 +128,9 @@ impl Driver {
         self.poll.registry().register(&mut SourceFd(&queue), DISK, Interest::READABLE)?;
         info!(id = %self.id, recovery = ?store.recovery(), "opened the store");
         let bookmark = self.bookmark.as_ref().and_then(BookmarkFile::kept);
-        Ok(Shard::resume(self.id, store, bookmark, entropy(), now(), Memory::DEFAULT))
+        let mut shard = Shard::resume(self.id, store, bookmark, entropy(), now(), Memory::DEFAULT);
+        shard.set_trusts_flushes(self.trusts_flushes);
+        Ok(shard)
     }
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.

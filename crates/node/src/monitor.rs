@@ -139,6 +139,7 @@ const COUNTERS: &[Metric] = &[
     ("fenced_writes", "Writes refused to an earlier owner", |r| r.shard.fenced_writes as f64),
     ("relayed", "Requests passed on to a target", |r| r.shard.relayed as f64),
     ("elections", "Elections won", |r| r.shard.elections as f64),
+    ("demotions", "Voters demoted for being away", |r| r.shard.demotions as f64),
     ("transfers", "Targets handed to another replica", |r| r.shard.transfers as f64),
     ("snapshots", "Catch-ups that the log alone could not do", |r| r.shard.snapshots_installed as f64),
     ("repaired_blocks", "Blocks fetched from other replicas", |r| r.shard.repaired_blocks as f64),

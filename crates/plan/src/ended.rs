@@ -1,7 +1,9 @@
-//! Whether a volume has ended: its members that are left can make no quorum, so its log commits
-//! nothing more. A member is gone once its node is expelled, or says that it no longer runs it.
+//! Whether a volume has ended: its members that are left, demoted ones included, can make no quorum,
+//! so its log commits nothing more.
+//!
+//! A member is gone once its node is expelled, or says that it no longer runs it.
 
-use baton_proto::{DiskId, Member, ShardId, State, is_quorum};
+use baton_proto::{DiskId, Member, ShardId, State, may_regain_quorum};
 
 /// What a shard that may have a member of the volume says.
 pub enum Reach {
@@ -30,8 +32,9 @@ pub fn has_ended(shards: &[(ShardId, Reach)], may_have_lone_voter: bool) -> bool
         })
     };
     match shards.iter().filter(|(_, reach)| matches!(reach, Reach::Silent)).count() {
-        0 => (members().max_by_key(|state| state.applied))
-            .is_none_or(|latest| !is_quorum(&latest.members, |it| may_vote(latest, it))),
+        0 => (members().max_by_key(|state| state.applied)).is_none_or(|latest| {
+            !may_regain_quorum(&latest.members, &latest.placement, |it| may_vote(latest, it))
+        }),
         // A silent shard may know of other voters than the rest do, so any two could be a quorum.
         silent => !may_have_lone_voter && silent + members().count() < 2,
     }
@@ -61,6 +64,17 @@ mod tests {
         assert!(!ended(&[1], &[2], &[3]) && !ended(&[], &[1, 2], &[]) && !ended(&[1, 2], &[], &[]));
         assert!(!ended(&[1], &[4], &[]), "it may have been promoted");
         assert!(!ended(&[1], &[], &[3]) && ended(&[1], &[], &[2]), "a founder can still be set up");
+    }
+
+    #[test]
+    fn a_demoted_member_keeps_a_volume_alive_only_beside_one_of_its_two_voters() {
+        let mut state = State::new(1, [1, 2, 3].map(|it| (shard(it), RackId(it), DiskId(it))));
+        state.members[2].role = baton_proto::MemberRole::Demoted;
+        let ended = |left: &[u64]| {
+            let left = left.iter().map(|&it| (shard(it), Reach::Member(state.clone().into())));
+            has_ended(&Vec::from_iter(left), false)
+        };
+        assert!(!ended(&[1, 3]) && ended(&[1]) && ended(&[3]));
     }
 
     #[test]

@@ -301,9 +301,9 @@ impl Planner {
             };
             // A part-built copy that can't be finished gives its room back, even if that leaves the
             // volume on a node that is lost.
-            let gives_way = cause == Cause::Starved && !votes(description, from);
+            let gives_way = cause == Cause::Starved && !has_voted(description, from);
             let to = (ways_back().find(is_good).or_else(onward))
-                .or_else(|| ways_back().find(|&old| gives_way && votes(description, old)));
+                .or_else(|| ways_back().find(|&old| gives_way && has_voted(description, old)));
             let Some(to) = to else {
                 if self.cluster.is_leaving(from) {
                     self.queue.join(volume, urgency, Need { from, shards, bytes });
@@ -554,8 +554,10 @@ impl Progress {
     }
 }
 
-fn votes(description: &Description, shard: ShardId) -> bool {
-    description.replicas.iter().any(|(member, _)| member.shard == shard && member.is_voter())
+/// Whether the shard has a member that votes, or did until it was demoted.
+fn has_voted(description: &Description, shard: ShardId) -> bool {
+    let is_built = |it: &baton_proto::Member| it.role != baton_proto::MemberRole::Learner;
+    description.replicas.iter().any(|(member, _)| member.shard == shard && is_built(member))
 }
 
 /// Whether a node's removal is complete: nothing is placed on it, and no volume may still need a

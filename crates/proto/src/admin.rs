@@ -301,6 +301,20 @@ pub struct Report {
     pub room: Since<19, Option<crate::room::RoomReport>>,
     /// Those of `in_doubt` that wait for a member which has been frozen or erased.
     pub in_doubt_for_good: Since<19, Sample>,
+    /// The shards that some of `in_doubt` wait for, which run and can't flush.
+    pub stuck_peers: Since<19, std::collections::BTreeSet<ShardId>>,
+    pub awaited_voters: Since<19, Vec<AwaitedVoter>>,
+    /// The peers that are away, each with for how many seconds. A controller that restarts goes by it.
+    pub missed: Since<19, Vec<(ShardId, u64)>>,
+}
+
+/// A shard that is down, and has one of the only two voters of these volumes. The member that each
+/// had demoted is back, and gets that vote if the node is expelled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AwaitedVoter {
+    pub shard: ShardId,
+    pub disk: DiskId,
+    pub volumes: Sample,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -333,6 +347,16 @@ impl Report {
         self.snapshots += served.snapshots;
         self.filling += u32::from(served.is_filling);
         self.served.0.push(served);
+    }
+
+    pub fn add_awaited_voter(&mut self, voter: &crate::Member, volume: VolumeId) {
+        let (all, shard, disk) = (&mut self.awaited_voters.0, voter.shard, voter.disk);
+        let at = all.iter().position(|it| (it.shard, it.disk) == (shard, disk));
+        let at = at.unwrap_or_else(|| {
+            all.push(AwaitedVoter { shard, disk, volumes: Sample::default() });
+            all.len() - 1
+        });
+        all[at].volumes.add(volume);
     }
 
     pub fn moment(&self) -> Moment {
@@ -550,6 +574,8 @@ pub enum Command {
     FinishWrites { volume: VolumeId, generation: Generation },
     /// To a shard: how much room a clone of a remnant's head or snapshot would take.
     GrowthByClone { volume: VolumeId, copy: ReplicaId, snapshot: crate::SnapshotId },
+    /// To a shard that reports an [`AwaitedVoter`]: that disk's node is expelled, and so never returns.
+    Expelled { disk: DiskId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Index, ReplicaId, Stamp};
+use crate::peer::Want;
+use crate::{Generation, Index, NodeId, Origin, ReplicaId, Since, Stamp};
 
 /// What one shard holds of a volume: its replica, or a [remnant](crate::Remnant).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,27 @@ pub struct VolumeCopy {
     pub is_verifying: bool,
     pub used_bytes: u64,
     pub highest: Generation,
+    #[serde(default)]
+    pub detail: Since<19, Option<Box<CopyDetail>>>,
+}
+
+/// What shows whether copies that are not whole have everything between them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyDetail {
+    /// The voters as of the applied entry, and any that a later one names.
+    pub voters: Vec<(ReplicaId, NodeId)>,
+    /// The last such later entry, or 0.
+    pub voters_as_of: Index,
+    /// The last entry of each recent epoch in its log, oldest first.
+    pub epoch_ends: Vec<Stamp>,
+    /// All of its flaws, unless there are more than [`Self::LIST_MAX`].
+    pub flaws: Option<Vec<Want>>,
+    /// What it fills from, unless a later entry of its log ends that.
+    pub origin: Option<Origin>,
+}
+
+impl CopyDetail {
+    pub const LIST_MAX: usize = 256;
 }
 
 impl VolumeCopy {
@@ -44,17 +66,6 @@ impl VolumeCopy {
     /// of another that is less, unless an operator says so.
     pub fn is_whole(&self) -> bool {
         !self.is_part_built() && self.flawed_extents == 0 && !self.is_verifying
-    }
-
-    /// Whether a repair from that copy alone would make it whole.
-    pub fn can_be_made_whole_by(&self, other: &Self) -> bool {
-        // Of two logs that end in one epoch, the shorter is the beginning of the longer.
-        let agreed =
-            if other.last.epoch == self.last.epoch { other.last.index } else { other.applied };
-        let has_gaps_filled = self.gaps_end.is_some_and(|end| end <= agreed + 1);
-        let mended = Self { has_gaps: false, flawed_extents: 0, ..self.clone() };
-        let is_one_history = self.id.salvages() == other.id.salvages();
-        is_one_history && other.is_whole() && has_gaps_filled && mended.is_whole()
     }
 
     /// Whether it is no disk that there ever was, even with all of its blocks read.

@@ -49,7 +49,7 @@ pub struct Member {
 ///
 /// ```text
 ///  Learner ──▶ Incoming ──▶ Voter ──▶ Outgoing ──▶ Demoted
-///     └── to fill a vacancy ──▲
+///     └── to fill a vacancy ──▲◀──────────────────────┘
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MemberRole {
@@ -59,7 +59,8 @@ pub enum MemberRole {
     Voter,
     Outgoing,
     /// It counts toward no quorum, but may hold one of only two copies of a write that it once
-    /// acknowledged. So it is kept, and repairs draw on it, until the voters are whole.
+    /// acknowledged. So it is kept, and repairs draw on it, until the voters are whole. One
+    /// that was demoted for being away is still placed, and gets its vote back once it is current.
     Demoted,
 }
 
@@ -81,6 +82,67 @@ impl Member {
 /// Whether the members are in a joint configuration.
 pub fn is_joint(members: &[Member]) -> bool {
     members.iter().any(|member| member.is_old_voter() != member.is_new_voter())
+}
+
+/// One of a volume's only two voters is gone for good, and a member that it had demoted can take that
+/// one's vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Succession {
+    pub gone: Member,
+    pub heir: Member,
+}
+
+impl Succession {
+    pub fn find(
+        members: &[Member],
+        placement: &Placement,
+        is_gone: impl Fn(&Member) -> bool,
+        is_here: impl Fn(&Member) -> bool,
+    ) -> Option<Self> {
+        let mut voters = members.iter().filter(|it| it.is_new_voter());
+        let (gone, left) = match (voters.next()?, voters.next()?, voters.next()) {
+            (a, b, None) if is_gone(a) && !is_gone(b) => (a, b),
+            (a, b, None) if is_gone(b) && !is_gone(a) => (b, a),
+            _ => return None,
+        };
+        let role = if is_joint(members) { MemberRole::Outgoing } else { MemberRole::Demoted };
+        let heirs = || {
+            members
+                .iter()
+                .filter(|it| it.role == role && it.shard.node != left.shard.node && !is_gone(it))
+        };
+        // A move may have left another behind, in a voter's failure domain. That one is a last resort.
+        let is_apart =
+            |it: &Member| [gone, left].iter().all(|of| !placement.shares_failure_domain(it, of));
+        let is_any_apart = heirs().any(is_apart);
+        let heirs = heirs().filter(|it| is_here(it) && is_apart(it) == is_any_apart);
+        let heir = heirs.max_by_key(|it| placement.shards.contains(&it.shard))?;
+        Some(Self { gone: *gone, heir: *heir })
+    }
+
+    /// The same members, with a vote for the heir.
+    pub fn with_heir(&self, members: &[Member]) -> Vec<Member> {
+        with_role(members, self.heir.id, MemberRole::Voter)
+    }
+
+    /// The same members, with no vote for the one that is gone.
+    pub fn without_gone(&self, members: &[Member]) -> Vec<Member> {
+        with_role(members, self.gone.id, MemberRole::Demoted)
+    }
+}
+
+fn with_role(members: &[Member], id: ReplicaId, role: MemberRole) -> Vec<Member> {
+    members.iter().map(|&it| if it.id == id { Member { role, ..it } } else { it }).collect()
+}
+
+/// Whether the members that are left could ever commit an entry, counting one that is demoted.
+pub fn may_regain_quorum(
+    members: &[Member],
+    placement: &Placement,
+    is_left: impl Fn(&Member) -> bool,
+) -> bool {
+    is_quorum(members, &is_left)
+        || Succession::find(members, placement, |it| !is_left(it), &is_left).is_some()
 }
 
 /// Whether the members that `agree` can commit an entry or elect a target.

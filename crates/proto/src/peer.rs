@@ -204,6 +204,18 @@ pub enum Body {
     /// From the target, for a read that its own copy has failed to answer.
     Glean(Glean),
     Gleaned(Gleaned),
+    /// From the target, which would demote this voter: has the receiver long missed it too? Since
+    /// version 19.
+    Misses(ReplicaId),
+    /// It has, and it is out of doubt. Otherwise there is no answer.
+    MissesToo(ReplicaId),
+    /// From the target, to a replica that is full and behind: it may be dropped, and built anew. A whole
+    /// copy takes this much. Since version 19.
+    MayRenew {
+        footprint_bytes: u64,
+    },
+    /// It would gain by that. Otherwise there is no answer.
+    Renew,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -296,7 +308,7 @@ pub enum Round {
 pub type Gaps = Vec<Range<Index>>;
 
 /// What a replica lacks of one extent.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {
     pub extent: Extent,
     /// Send the blocks whose version lies in one of these, or past them all: such a write may have

@@ -40,6 +40,8 @@ pub enum Bug {
     TrimExposesOrigin,
     RebootIsTrusted,
     BookmarkIsIgnored,
+    DemotionNotJoint,
+    VoteReturnsUnasked,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

@@ -242,6 +242,12 @@ impl State {
         (index <= self.applied.index).then_some(first.epoch)
     }
 
+    /// The last applied entry of each epoch that is remembered, oldest first.
+    pub fn epoch_ends(&self) -> impl Iterator<Item = Stamp> {
+        let ended = self.epochs.windows(2).map(|it| Stamp { index: it[1].index - 1, ..it[0] });
+        ended.chain([self.applied])
+    }
+
     /// Whether enough epochs had ended before this entry to be worth a [`Record::ForgetEpochs`].
     pub fn has_epochs_to_forget(&self, before: Index) -> bool {
         self.epochs_to_forget(before) >= EPOCHS_KEPT

@@ -36,6 +36,8 @@ impl Version {
     pub const SKIPPING_FRAMES: Self = Self(19);
     /// A detach first lets the host finish the writes of clients that have disconnected.
     pub const ORDERLY_DETACH: Self = Self(19);
+    /// A voter that has long been away is demoted.
+    pub const DEMOTION: Self = Self(19);
 }
 
 thread_local! {

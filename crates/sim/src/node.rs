@@ -63,10 +63,18 @@ pub enum Approval {
 #[derive(Default)]
 pub struct Machine(Vec<Option<Bookmark>>);
 
+/// What each of a node's shards is told as it starts.
+#[derive(Clone, Copy, Default)]
+pub struct Settings {
+    pub demote_after: Option<std::time::Duration>,
+    pub trusts_flushes: bool,
+}
+
 /// Its methods name a shard by its index.
 pub struct Node {
     id: NodeId,
     memory: Memory,
+    settings: Settings,
     config: Config,
     shard_count: u16,
     /// For new drives.
@@ -145,6 +153,7 @@ impl Node {
             work: Work::default(),
             bookmarks: vec![None; shards],
             has_rebooted: false,
+            settings: Settings::default(),
             pool: None,
             shards: Vec::new(),
             damaged: BTreeSet::new(),
@@ -183,7 +192,16 @@ impl Node {
             self.shards.push(Shard::resume(id, store, bookmark, seed, local, self.memory));
             self.check(index)?;
         }
+        self.configure(|_| {});
         Ok(Some(gone_back))
+    }
+
+    pub fn configure(&mut self, change: impl FnOnce(&mut Settings)) {
+        change(&mut self.settings);
+        for shard in &mut self.shards {
+            shard.set_demote_after(self.settings.demote_after);
+            shard.set_trusts_flushes(self.settings.trusts_flushes);
+        }
     }
 
     fn open(
@@ -376,7 +394,10 @@ impl Node {
 
     /// What its stores have done, in all their runs.
     pub fn work(&self) -> Work {
-        self.shards.iter().fold(self.work, |sum, shard| sum + shard.store().inner.stats().into())
+        self.shards.iter().fold(self.work, |sum, shard| {
+            let baton_core::shard::Stats { demotions, reinstatements, .. } = *shard.stats();
+            sum + Work { demotions, reinstatements, ..shard.store().inner.stats().into() }
+        })
     }
 
     pub fn bookmark(&self, index: u16) -> Option<Bookmark> {

@@ -26,6 +26,8 @@ pub enum Kind {
     TakeOver,
     Confirm,
     Patch,
+    /// A survivor agrees to a demotion.
+    MissesToo,
     Other,
 }
 
@@ -67,6 +69,7 @@ impl Kind {
             Body::Dismiss => Self::Dismiss,
             Body::VoteRequest(_) => Self::VoteRequest,
             Body::VoteReply { .. } => Self::VoteReply,
+            Body::MissesToo(_) => Self::MissesToo,
             Body::TakeOver => Self::TakeOver,
             Body::Confirm { .. } => Self::Confirm,
             _ => Self::Other,

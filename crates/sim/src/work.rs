@@ -37,5 +37,6 @@ counts! {
         checkpoints, detours, rescues, sunk_blocks;
     of_nodes: torn_write_backs, lost_drives, write_offs, removed_drives,
         snapshots, reverts, clones, long_read_failures, rotten_fills,
-        yielded_moves, withdrawn_yields, stale_guests, stopped_copies, living_salvages
+        yielded_moves, withdrawn_yields, stale_guests, stopped_copies, living_salvages,
+        demotions, reinstatements
 }

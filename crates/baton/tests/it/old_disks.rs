@@ -16,21 +16,21 @@ use crate::control_edges::nodes_of;
 use crate::harness::{BATON, GIB, MIB, PATIENCE, TestCluster, noise, post, wait_until};
 
 /// P4's bound.
-const IN_TIME: Duration = Duration::from_secs(10);
+pub const IN_TIME: Duration = Duration::from_secs(10);
 
-fn attach(cluster: &TestCluster) -> String {
+pub fn attach(cluster: &TestCluster) -> String {
     let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
     write(&uri, 1);
     cluster.api.wait_healthy("disk");
     uri
 }
 
-fn write(uri: &str, byte: u8) {
+pub fn write(uri: &str, byte: u8) {
     Client::connect(uri).unwrap().write(0, &[byte; 4096]).unwrap();
 }
 
 /// The answer is the first byte.
-fn begin_read(uri: &str) -> Receiver<Option<u8>> {
+pub fn begin_read(uri: &str) -> Receiver<Option<u8>> {
     let ((answer, answered), uri) = (mpsc::channel(), uri.to_owned());
     thread::spawn(move || {
         answer.send(Client::connect(&uri).unwrap().read(0, 4096).ok().map(|it| it[0]))
@@ -38,7 +38,7 @@ fn begin_read(uri: &str) -> Receiver<Option<u8>> {
     answered
 }
 
-fn kill(cluster: &TestCluster, names: &[&str]) {
+pub fn kill(cluster: &TestCluster, names: &[&str]) {
     names.iter().for_each(|name| cluster.process(name).kill().unwrap());
 }
 

@@ -467,8 +467,34 @@ fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() 
     repeat(1, move || disk.read(0, 4096).is_err() && disk.read(FILLED, 4096).is_ok());
 }
 
+/// It then restarts, and so forgets that it never acknowledged that. The other two are left paused.
+fn log_a_write_on_n3_alone(cluster: &TestCluster, uri: &str) {
+    wait_until("n3 was the target", || match cluster.api.volume("disk").target {
+        Some(target) if target != "n3" => {
+            // The third has missed a write by then, and so can't win.
+            let third = if target == "n1" { "n2" } else { "n1" };
+            kill(cluster, &[third]);
+            write(uri, 1);
+            kill(cluster, &[&target]);
+            cluster.revive(third);
+            write(uri, 1);
+            cluster.revive(&target);
+            false
+        }
+        target => target.is_some(),
+    });
+    wait_until_level(&cluster.api, "disk");
+    let mut disk = Client::connect(uri).unwrap();
+    disk.write(4096, &[1; 4096]).unwrap();
+    ["n1", "n2"].iter().for_each(|it| cluster.process(it).pause().unwrap());
+    std::thread::spawn(move || disk.write(4096, &[2; 4096]));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    kill(cluster, &["n3"]);
+    cluster.revive("n3");
+}
+
 /// Two nodes die, `disk` is salvaged from n3, and they return rebooted. Returns the old export.
-fn salvage_before_two_reboots(cluster: &TestCluster, is_n3_in_doubt: bool) -> String {
+fn salvage_before_two_reboots(cluster: &TestCluster, is_n3_ahead: bool) -> String {
     let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
     write(&uri, 1);
     wait_until_level(&cluster.api, "disk");
@@ -476,11 +502,10 @@ fn salvage_before_two_reboots(cluster: &TestCluster, is_n3_in_doubt: bool) -> St
         cluster.forget_boot(node);
         cluster.revive(node);
     };
-    kill(cluster, &["n1", "n2"]);
-    if is_n3_in_doubt {
-        kill(cluster, &["n3"]);
-        reboot("n3");
+    if is_n3_ahead {
+        log_a_write_on_n3_alone(cluster, &uri);
     }
+    kill(cluster, &["n1", "n2"]);
     wait_until("it was unavailable", || {
         cluster.api.volume("disk").health == VolumeHealth::Unavailable
     });
@@ -500,7 +525,7 @@ fn the_old_volume_goes_on_when_its_two_nodes_return_rebooted() {
 }
 
 #[test]
-fn status_says_what_ends_the_wait_for_a_replica_that_was_frozen_in_doubt() {
+fn status_says_what_ends_the_wait_for_a_replica_that_was_frozen_ahead_of_the_others() {
     let cluster = TestCluster::start();
     let uri = salvage_before_two_reboots(&cluster, true);
     wait_until("status gave the cause, and no other", || {

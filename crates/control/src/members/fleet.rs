@@ -35,6 +35,8 @@ pub struct Fleet {
 struct Inner {
     roster: Arc<Roster>,
     sightings: HashMap<ShardId, Sighting>,
+    /// For each shard that has not been sighted: the longest that a peer has missed it, as of when.
+    missed: HashMap<ShardId, (Duration, Instant)>,
     placer: Placer,
     started: Instant,
     /// When a shard last came or went, or a target last failed.
@@ -72,6 +74,7 @@ impl Fleet {
         let inner = Inner {
             roster: Arc::default(),
             sightings: HashMap::new(),
+            missed: HashMap::new(),
             placer: Placer::new(&[], 0),
             started: Instant::now(),
             unsettled: Instant::now(),
@@ -119,6 +122,13 @@ impl Fleet {
         let (since, smoothed) =
             last.map_or((now, 0.0), |last| (last.since, last.smoothed_requests));
         let smoothed_requests = smoothed + (report.activity.requests as f64 - smoothed) / SMOOTHING;
+        for &(absent, seconds) in &report.missed.0 {
+            if !inner.sightings.contains_key(&absent) {
+                let said = (Duration::from_secs(seconds), now);
+                let known = inner.missed.entry(absent).or_insert(said);
+                *known = said.max((known.0.saturating_add(now - known.1), now));
+            }
+        }
         // A failover is a sign of a fault, even one that this controller can't see.
         let is_planned = |cause| matches!(cause, Cause::Founded | Cause::HandedOver);
         let has_failed_over = report.takeovers.iter().any(|takeover| !is_planned(takeover.cause));
@@ -312,8 +322,15 @@ impl Inner {
     fn away_for(&self, shard: ShardId) -> Option<Duration> {
         match self.sightings.get(&shard) {
             Some(sighting) => (!sighting.up).then(|| sighting.at.elapsed()),
-            None => Some(self.started.elapsed()),
+            None => Some(self.started.elapsed().max(self.missed_by_peers(shard))),
         }
+    }
+
+    /// An absence may have begun before this controller did. That counts once the shard has had its
+    /// time to report, since a peer may miss one that is up.
+    fn missed_by_peers(&self, shard: ShardId) -> Duration {
+        let said = self.missed.get(&shard).filter(|_| is_overdue(self.started));
+        said.map_or(Duration::ZERO, |(span, at)| span.saturating_add(at.elapsed()))
     }
 
     fn node_state(&self, node: &Node) -> NodeState {

@@ -25,6 +25,12 @@ pub struct Service {
     pub unavailable: Tally,
 }
 
+impl From<BTreeSet<VolumeId>> for Tally {
+    fn from(listed: BTreeSet<VolumeId>) -> Self {
+        Self { listed, unlisted: 0 }
+    }
+}
+
 impl Tally {
     pub fn count(&self) -> u64 {
         self.listed.len() as u64 + self.unlisted

@@ -2,6 +2,7 @@
 //! of work under way, so it reads no more of the catalog however many volumes there are.
 
 pub mod gauges;
+pub mod holdups;
 pub mod nodes;
 pub mod volumes;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use baton_api::{self as api, CatalogState, Problem, Severity};
 use futures_util::future::join_all;
 
+use self::holdups::Holdups;
 use self::nodes::NodeProblems;
 use self::volumes::VolumeProblems;
 use crate::attachments::holds::MigrationHolds;
@@ -47,6 +49,7 @@ part! {
         unheld: Arc<Unheld>,
         reconciler: Arc<Reconciler>,
         doubts: Arc<Doubts>,
+        holdups: Arc<Holdups>,
         node_problems: Arc<NodeProblems>,
     }
 }
@@ -80,14 +83,14 @@ impl Status {
             )
         };
         // All at once, so that the waits for a catalog which is down don't add up.
-        let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, doubts, last_copies) = tokio::join!(
+        let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, held, last_copies) = tokio::join!(
             join_all(shown.collect::<Vec<_>>()),
             volumes,
             or_else(async { self.volume_problems.rebuilding().await.ok() }, || None),
             or_else(async { self.migrations.under_way().await.ok() }, || None),
             or_else(async { self.volume_problems.rebuild_left_s().await.ok()? }, || None),
             or_else(self.catalog_problem(), || None),
-            self.doubts.problems(),
+            async { tokio::join!(self.doubts.problems(), self.holdups.problems()) },
             self.volume_problems.of_last_copies(&reports),
         );
         let (((stranded, remedies), degraded), unavailable, unreadable, set_aside, waits) = volumes;
@@ -118,7 +121,7 @@ impl Status {
             latency: self.waits.summary(),
             versions: self.versions.show(),
         };
-        let mut problems = Vec::from_iter(catalog.into_iter().chain(doubts));
+        let mut problems = Vec::from_iter(catalog.into_iter().chain(held.0).chain(held.1));
         if is_partial && status.catalog == CatalogState::Current {
             problems.push(warning(
                 "the catalog did not answer, so migrations and moves under way are not listed"

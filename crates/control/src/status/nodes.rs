@@ -53,17 +53,6 @@ impl NodeProblems {
                 problems.push(warning(format!("node {name} is drained"), advice));
             }
         }
-        for wanted in self.write_offs.all() {
-            let (name, what) = (roster.node_name(wanted.from), wanted.write_off.what);
-            problems.push(warning(
-                format!("node {name} waits to write off {what}, which may hold the last copy of something"),
-                format!(
-                    "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
-                     If it has a copy from before a salvage, it needs its drives or your word. \
-                     To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
-                ),
-            ));
-        }
         for node in in_use.iter().filter(|node| node.up) {
             let (name, more_room) = (&node.name, "Add drives or nodes, or delete or trim volumes.");
             if cramped.contains(name) {

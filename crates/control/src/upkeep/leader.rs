@@ -19,6 +19,7 @@ use crate::upkeep::moves::Mover;
 use crate::upkeep::removals::Removals;
 use crate::upkeep::unconfirmed::Confirmations;
 use crate::upkeep::v18::Absentees;
+use crate::upkeep::votes::Votes;
 use crate::upkeep::write_offs::Approvals;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -38,6 +39,7 @@ part! {
         lost_disks: Arc<LostDisks>,
         removals: Arc<Removals>,
         approvals: Arc<Approvals>,
+        votes: Arc<Votes>,
         confirmations: Arc<Confirmations>,
         absentees: Arc<Absentees>,
     }
@@ -57,6 +59,7 @@ impl Leadership {
             self.room.watch(&self.metrics),
             self.drains.run(),
             self.approvals.run(),
+            self.votes.run(),
         );
     }
 

@@ -15,4 +15,5 @@ pub mod removals;
 pub mod unconfirmed;
 pub mod unheld;
 pub mod v18;
+pub mod votes;
 pub mod write_offs;

@@ -1,24 +1,26 @@
-//! Approving the write-offs that lose nothing. `baton_plan::write_off` says why that is so.
+//! Approving the write-offs that lose nothing. `baton_plan::release` says why that is so.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_plan::write_off::Bar;
+use baton_plan::release::{AtStake, Others, Wait, may_release};
 use baton_proto::NodeId;
 use baton_proto::admin::Held;
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Node, Rebuilt, RemnantOn, Volume};
-use crate::failure::Result;
+use crate::catalog::rows::{Node, Rebuilt, RemnantOn};
+use crate::failure::{Result, known};
 use crate::members::{Fleet, Links, Targets, Wanted, WriteOffs};
 use crate::nodes::drives::Drives;
 use crate::nodes::stakes::{Stake, Stakes};
 use crate::part::part;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A volume that has a target answers well within this.
+const TARGET_TIME: Duration = Duration::from_secs(5);
 const VOLUMES_AT_ONCE: usize = 32;
 
 part! {
@@ -51,20 +53,8 @@ impl Approvals {
         if rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
             return Ok(());
         }
-        let (stakes, held) = (self.stakes.of(node).await?, wanted.write_off.held.as_deref());
-        let sharing: BTreeSet<_> =
-            stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
-        let others =
-            roster.nodes.values().filter(|it| sharing.contains(&it.id()) && it.id() != node.id());
-        let if_sound =
-            async |other: &Node| self.drives.do_all_work(other).await.then(|| other.id());
-        let sound = join_all(others.map(if_sound).collect::<Vec<_>>()).await;
-        let sound: BTreeSet<_> = sound.into_iter().flatten().collect();
-        for some in stakes.chunks(VOLUMES_AT_ONCE) {
-            let checks = some.iter().map(|it| self.is_whole_elsewhere(it, node.id(), held, &sound));
-            if join_all(checks.collect::<Vec<_>>()).await.iter().any(|whole| *whole != Ok(true)) {
-                return Ok(());
-            }
+        if !self.obstacles(&wanted, TARGET_TIME).await?.is_empty() {
+            return Ok(());
         }
         // This comes last, since a salvage may just have frozen a copy.
         if self.may_hold_remnant(node).await? {
@@ -84,46 +74,63 @@ impl Approvals {
         Ok(!self.catalog.all::<RemnantOn>(&format!("{}/", node.id())).await?.is_empty())
     }
 
-    async fn is_whole_elsewhere(
+    /// The first few volumes that keep a node from its write-off, by name. Each has `patience` for
+    /// its target to answer.
+    pub async fn obstacles(
+        &self,
+        wanted: &Wanted,
+        patience: Duration,
+    ) -> Result<Vec<(Wait, String)>> {
+        let roster = self.fleet.roster();
+        let node =
+            known(roster.nodes.get(&wanted.from.node), "node", &roster.node_name(wanted.from))?;
+        let (stakes, held) = (self.stakes.of(node).await?, wanted.write_off.held.as_deref());
+        // A clone's origin may be on any node.
+        let others = roster.nodes_in_use().filter(|it| it.id() != node.id());
+        let if_sound =
+            async |other: &Node| self.drives.do_all_work(other).await.then(|| other.id());
+        let sound = join_all(others.map(if_sound).collect::<Vec<_>>()).await;
+        let sound: BTreeSet<_> = sound.into_iter().flatten().collect();
+        for some in stakes.chunks(VOLUMES_AT_ONCE) {
+            let verdicts = some.iter().map(|it| self.judge(it, node.id(), held, &sound, patience));
+            let verdicts = join_all(verdicts.collect::<Vec<_>>()).await.into_iter().zip(some);
+            let waits =
+                Vec::from_iter(verdicts.filter_map(|(it, of)| Some((it.err()?, of.name.clone()))));
+            if !waits.is_empty() {
+                return Ok(waits);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    async fn judge(
         &self,
         stake: &Stake,
         node: NodeId,
         held: Option<&[Held]>,
         sound: &BTreeSet<NodeId>,
-    ) -> Result<bool> {
+        patience: Duration,
+    ) -> Result<(), Wait> {
         let on_node = stake.shards.iter().filter(|shard| shard.node == node);
         let own: Vec<_> = on_node.map(|&shard| self.links.copies_on(shard, stake.id)).collect();
         let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();
-        // A node that runs has listed its replica by answering that it has none.
-        let has_none = own.as_ref().is_some_and(|own| own.iter().all(Vec::is_empty));
-        if let Some(held) = held.or(has_none.then_some(&[])) {
-            let mut others = Vec::new();
-            for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
-                let copies = self.links.copies_on(shard, stake.id).await;
-                others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
+        let copy = AtStake::new(node, stake.id, own.map(|it| it.concat()).as_deref(), held);
+
+        let (mut others, mut next) = (Others::default(), Some((stake.id, stake.shards.clone())));
+        while let Some((volume, shards)) = next {
+            let mut found = Vec::new();
+            for shard in shards.into_iter().filter(|shard| sound.contains(&shard.node)) {
+                let copies = self.links.copies_on(shard, volume).await;
+                found.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
             }
-            if let Some(bar) = Bar::of_doubted(stake.id, held, &others) {
-                return Ok(bar.is_met_between(&others));
-            }
+            next = others.add(found);
         }
-        let bar = match own.iter().flatten().flatten().map(Bar::of_copy).max() {
-            Some(bar) => bar,
-            None => {
-                let volume = self.catalog.get::<Volume>(&stake.name).await?;
-                let Some(volume) = volume.filter(|volume| volume.id == stake.id) else {
-                    return Ok(false);
-                };
-                Bar::of_served(&self.targets.describe(&volume).await?.description.state)
-            }
-        };
-        let mut others = Vec::new();
-        for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
-            let copies = self.links.copies_on(shard, stake.id).await;
-            others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
-            if bar.is_met_between(&others) {
-                return Ok(true);
-            }
+        if may_release(copy, &others) == Err(Wait::Unknown)
+            && let Ok(Some(volume)) = self.catalog.volume(stake.id).await
+            && let Ok(Ok(described)) = timeout(patience, self.targets.describe(&volume)).await
+        {
+            others.add_served(&described.description.state);
         }
-        Ok(false)
+        may_release(copy, &others)
     }
 }

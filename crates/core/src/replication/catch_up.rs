@@ -34,7 +34,9 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
     };
     let applied = cx.store.state(volume).map_or(0, |state| state.applied.index);
     let CatchUp { state, since, changed, footprint_bytes } = match &envelope.body {
-        Body::Append { .. } | Body::Snapshot(_) if me <= cx.store.tombstone(volume) => {
+        Body::Append { .. } | Body::Snapshot(_) | Body::VoteRequest(_)
+            if me <= cx.store.tombstone(volume) =>
+        {
             return answer(cx, Body::Gone);
         }
         Body::Append { .. } => return answer(cx, Body::Absent { applied }),

@@ -21,13 +21,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
 use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
-use baton_proto::{ReplicaId, VolumeId, is_quorum};
+use baton_proto::{ReplicaId, Succession, VolumeId, is_quorum};
 
 use super::group::Group;
 use crate::context::Context;
 use crate::peers::Touch;
 use crate::store::Vote;
-use crate::tuning::{ANSWER_TIME, backoff};
+use crate::tuning::{ANSWER_TIME, STUCK_AFTER, backoff};
 
 /// How far an operator's word moves the epoch on: past any that the disk may have forgotten.
 const EPOCH_LEAP: u64 = 10_000;
@@ -176,15 +176,16 @@ impl Doubt {
         let own = group.remembered(cx);
         let survey = self.survey(&own);
         let is_here = |it: &Member| self.is_here(cx, group, it);
+        let takes_part = |it: &Member| is_here(it) && !is_stuck(cx, it);
         let is_sure = |it: &Member| {
-            is_here(it) && self.copy_of_voter(it).is_some_and(|copy| !copy.is_in_doubt)
+            takes_part(it) && self.copy_of_voter(it).is_some_and(|copy| !copy.is_in_doubt)
         };
         // One whose promotion is in the log would hold the volume up as soon as the others went on.
         let mut roles = survey.members.iter().chain(&survey.pending);
-        is_quorum(survey.members, is_here)
+        is_quorum(&self.electorate(cx, group, survey.members), is_here)
             && !is_quorum(survey.members, is_sure)
             && roles.any(|it| it.id == group.me && it.is_voter())
-            && (!self.is_informed() || !survey.members.iter().all(is_here))
+            && (!self.is_informed() || !survey.members.iter().all(takes_part))
     }
 
     /// Whether the members that it waits for have all been frozen or erased, and so will never return.
@@ -204,6 +205,11 @@ impl Doubt {
             group.abstain(cx, Epoch(self.survey(&own).epoch.0 + EPOCH_LEAP));
         }
         self.inform(cx, group, &own);
+    }
+
+    /// As far as any answer has applied them.
+    pub fn latest_members(&self, cx: &Context, group: &Group) -> Vec<Member> {
+        self.survey(&group.remembered(cx)).members.to_vec()
     }
 
     /// The target, if it has answered.
@@ -243,7 +249,9 @@ impl Doubt {
     fn have_voters_answered(&self, cx: &Context, group: &Group, survey: &Survey) -> bool {
         let voters = || survey.members.iter().chain(&survey.pending).filter(|it| it.is_voter());
         let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
-        if !is_quorum(survey.members, has_spoken) || voters().all(|it| it.id == group.me) {
+        if !is_quorum(&self.electorate(cx, group, survey.members), has_spoken)
+            || voters().all(|it| it.id == group.me)
+        {
             return false;
         }
         if voters().all(|it| it.id != group.me) && survey.target.is_some() {
@@ -256,6 +264,16 @@ impl Doubt {
         let has_lost_disk =
             |it: &Member| self.answers.get(&it.shard).is_some_and(|answer| answer.disk != it.disk);
         voters().all(|it| has_spoken(it) || (is_witnessed && has_lost_disk(it)))
+    }
+
+    /// The members, with a vote for a demoted one that would inherit it once this doubt is over.
+    fn electorate(&self, cx: &Context, group: &Group, members: &[Member]) -> Vec<Member> {
+        let is_gone = |it: &Member| {
+            self.has_ended(it) || cx.peers.has_lost_disk(it) || cx.absences.is_expelled(it.disk)
+        };
+        let is_here = |it: &Member| self.is_here(cx, group, it);
+        Succession::find(members, &group.state(cx).placement, is_gone, is_here)
+            .map_or_else(|| members.to_vec(), |it| it.with_heir(members))
     }
 
     /// A founder that has yet to be set up has nothing to tell. A member that has been erased knew
@@ -281,6 +299,13 @@ impl Doubt {
         let copy = self.answers.get(&member.shard)?.copy.as_ref()?;
         (member.is_voter() && copy.id == member.id).then_some(copy)
     }
+}
+
+/// Whether the member's shard runs, and has long been unable to flush a vote or an entry. Its answer
+/// still counts, even against an operator's word: its drive may be only slow.
+pub fn is_stuck(cx: &Context, member: &Member) -> bool {
+    let flush = |us: u32| std::time::Duration::from_micros(us.into());
+    cx.peers.reach(member).is_some_and(|peer| flush(peer.health().flush_us) >= STUCK_AFTER)
 }
 
 /// Whether the member has been frozen or erased, on a disk that is still there.

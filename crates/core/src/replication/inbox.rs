@@ -6,7 +6,7 @@ use baton_proto::{Index, Member, MemberRole, ReplicaId, ShardId, Stamp};
 
 use super::doubt::{self, Doubt};
 use super::group::Group;
-use super::{Fate, Replica, catch_up};
+use super::{Fate, Replica, catch_up, demotion, renewal};
 use crate::context::Context;
 
 impl Replica {
@@ -90,6 +90,9 @@ impl Replica {
     fn dispatch(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
         let Self { group, election, target, .. } = self;
         let (from, epoch) = (envelope.from, envelope.epoch);
+        if matches!(envelope.body, Body::Gone) {
+            self.reinstatement.handle_ended(cx, group, from);
+        }
         match (envelope.body, target) {
             (Body::Trimmed { snapshots_changed_at, .. }, _)
                 if snapshots_changed_at > group.applied => {}
@@ -104,6 +107,10 @@ impl Replica {
             (Body::Diverged, None) if epoch == group.epoch() => group.fate = Fate::Diverged,
             (Body::Gone, None) => election.lose(from),
             (Body::Resigned, None) => election.hear_resignation(from, epoch),
+            (Body::Misses(absent), None) => demotion::second(cx, group, from, absent),
+            (Body::MayRenew { footprint_bytes }, None) => {
+                renewal::consider(cx, group, from, footprint_bytes)
+            }
             (Body::Absent { .. }, None) => catch_up::introduce(cx, group, from),
 
             // A deposed target learns of the later epoch from any answer.

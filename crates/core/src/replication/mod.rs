@@ -10,12 +10,14 @@
 //! ```
 
 mod catch_up;
+mod demotion;
 mod doubt;
 mod election;
 mod group;
 mod inbox;
 mod intake;
 mod reconfiguration;
+mod renewal;
 mod repair;
 mod target;
 
@@ -24,6 +26,7 @@ use baton_proto::peer::{Appended, Body, PeerMessage, Remembered};
 use baton_proto::{DiskId, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
+use self::demotion::Reinstatement;
 use self::doubt::Doubt;
 pub use self::doubt::answer_without_replica;
 use self::election::Election;
@@ -54,6 +57,7 @@ pub struct Replica {
     group: Group,
     election: Election,
     intake: Intake,
+    reinstatement: Reinstatement,
     repair: Repair,
     target: Option<Box<Target>>,
     /// It has heard enough of the others since the start. Until then it neither votes nor answers.
@@ -95,6 +99,7 @@ impl Replica {
             reported: group.applied,
             group,
             intake: Intake::default(),
+            reinstatement: Reinstatement::default(),
             repair: Repair::default(),
             target: None,
             vouched_for: false,
@@ -198,6 +203,9 @@ impl Replica {
             doubt.handle_alarm(cx, &mut self.group);
         }
         if self.is_active() {
+            if self.reinstatement.handle_alarm(cx, &mut self.group) {
+                return self.settle(cx);
+            }
             match &mut self.target {
                 Some(target) => target.handle_alarm(cx, &mut self.group),
                 None => self.election.handle_alarm(cx, &mut self.group),
@@ -251,11 +259,17 @@ impl Replica {
         self.doubt.as_ref().is_some_and(|doubt| doubt.holds_up_volume(cx, &self.group))
     }
 
-    /// What it would tell a replica in doubt from now on, if it never took another step. There is
-    /// nothing if it may have forgotten something itself.
+    /// What it would tell a replica in doubt from now on, if it never took another step. A target
+    /// leaves out what it has logged and not committed, since it never will acknowledge that.
     pub fn final_answer(&self, cx: &Context) -> Option<Remembered> {
-        let answer = Remembered { leads: false, ..self.group.remembered(cx) };
-        (!answer.is_in_doubt && !self.halted).then_some(answer)
+        let (group, mut answer) = (&self.group, self.group.remembered(cx));
+        while answer.leads
+            && answer.last.epoch == answer.epoch
+            && answer.last.index > group.committed()
+        {
+            answer.last = group.log().stamp(answer.last.index - 1)?;
+        }
+        (!self.halted).then_some(Remembered { leads: false, ..answer })
     }
 
     /// On an operator's word, it goes on without the members that are away.
@@ -395,6 +409,8 @@ impl Replica {
             // One that is catching up has skipped most of them.
             writes: if group.repaired { applied.try_into().unwrap_or(u32::MAX) } else { 0 },
         });
+        let members = self.doubt.as_ref().map(|doubt| doubt.latest_members(cx, group));
+        self.reinstatement.watch(cx, group, members.as_deref(), report);
         // Every creation and target transfer leaves a moment with no target, which is no cause for alarm.
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
         let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);
@@ -409,6 +425,8 @@ impl Replica {
         let waits = self.waits_in_doubt(cx);
         if std::mem::replace(&mut self.waited_in_doubt, waits) && waits {
             report.in_doubt.add(self.group.volume);
+            let stuck = self.group.other_voters().filter(|it| doubt::is_stuck(cx, it));
+            report.stuck_peers.0.extend(stuck.map(|it| it.shard));
             if self.doubt.as_ref().is_some_and(|it| it.waits_for_good(cx, &self.group)) {
                 report.in_doubt_for_good.0.add(self.group.volume);
             }

@@ -4,6 +4,7 @@
 //! side of a change, and a learner never becomes a voter beside another in its failure domain: it
 //! takes that one's place instead, by joint consensus. So every quorum spans two nodes, and two
 //! racks if the volume is placed in three, and the loss of any one domain leaves a quorum.
+//! With a voter demoted for being away, the two that are left are still in two domains.
 
 use baton_proto::MemberRole::{Demoted, Incoming, Learner, Outgoing, Voter};
 use baton_proto::limits::REPLICAS;
@@ -14,23 +15,28 @@ use baton_proto::{Condition, DiskId, Member, Placement, ReplicaId, ShardId, is_j
 pub enum Change {
     Add(Member),
     Promote(ReplicaId),
-    EnterJoint { incoming: ReplicaId, outgoing: ReplicaId },
+    EnterJoint {
+        incoming: ReplicaId,
+        outgoing: ReplicaId,
+    },
+    /// Enters a joint configuration in which this voter is outgoing, and none is incoming.
+    Demote(ReplicaId),
     LeaveJoint,
     Remove(ReplicaId),
 }
 
 /// A volume's members as its target sees them.
-pub struct Configuration<'a> {
-    placement: &'a Placement,
+pub struct Configuration {
+    placement: Placement,
     members: Vec<Member>,
     conditions: Vec<Condition>,
     /// Those that are current, and whose copies may stand in for one that is erased.
     whole: Vec<ReplicaId>,
 }
 
-impl<'a> Configuration<'a> {
+impl Configuration {
     pub fn new(
-        placement: &'a Placement,
+        placement: Placement,
         seen: impl Iterator<Item = (Member, Condition)>,
         whole: Vec<ReplicaId>,
     ) -> Self {
@@ -59,15 +65,37 @@ impl<'a> Configuration<'a> {
             .or_else(|| self.retirement())
     }
 
+    /// The voter that is out of reach, if the other two are whole and the target is one of them.
+    pub fn may_do_without(&self, target: ReplicaId) -> Option<Member> {
+        let absent = self.voters().find(|it| self.condition(it) == Condition::Unreachable)?;
+        self.has_two_whole_voters(target).then_some(*absent)
+    }
+
+    /// Likewise, a member that is placed and in reach, and is behind.
+    pub fn spare_laggard(&self, target: ReplicaId) -> Option<Member> {
+        let mut placed = self.members.iter().filter(|it| self.is_placed(it));
+        let laggard = placed.find(|it| self.condition(it) == Condition::CatchingUp)?;
+        self.has_two_whole_voters(target).then_some(*laggard)
+    }
+
+    fn has_two_whole_voters(&self, target: ReplicaId) -> bool {
+        let whole = || self.voters().filter(|it| self.is_whole(it));
+        whole().count() >= REPLICAS - 1 && whole().any(|it| it.id == target)
+    }
+
     pub fn into_members_after(self, change: Change) -> Vec<Member> {
+        if change == Change::LeaveJoint {
+            return after_joint(&self.members);
+        }
         let mut members = self.members;
         for member in &mut members {
             member.role = match (change, member.role) {
                 (Change::Promote(id), _) if id == member.id => Voter,
                 (Change::EnterJoint { incoming, .. }, _) if incoming == member.id => Incoming,
                 (Change::EnterJoint { outgoing, .. }, _) if outgoing == member.id => Outgoing,
-                (Change::LeaveJoint, Incoming) => Voter,
-                (Change::LeaveJoint, Outgoing) => Demoted,
+                (Change::Demote(id), _) if id == member.id => {
+                    if Bug::DemotionNotJoint.is_planted() { Demoted } else { Outgoing }
+                }
                 (_, role) => role,
             };
         }
@@ -165,6 +193,16 @@ impl<'a> Configuration<'a> {
     }
 }
 
+/// The members once they have left a joint configuration.
+pub fn after_joint(members: &[Member]) -> Vec<Member> {
+    let after = |&member: &Member| match member.role {
+        Incoming => Member { role: Voter, ..member },
+        Outgoing => Member { role: Demoted, ..member },
+        _ => member,
+    };
+    members.iter().map(after).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use baton_proto::{NodeId, RackId, State, is_quorum};
@@ -192,7 +230,7 @@ mod tests {
     fn step(state: &mut State, conditions: impl Iterator<Item = Condition>) -> bool {
         let seen: Vec<_> = state.members.iter().copied().zip(conditions).collect();
         let whole = seen.iter().filter(|it| it.1 == Condition::Current).map(|it| it.0.id).collect();
-        let configuration = Configuration::new(&state.placement, seen.into_iter(), whole);
+        let configuration = Configuration::new(state.placement.clone(), seen.into_iter(), whole);
         state.last_member.0 += 1;
         let Some(change) = configuration.next_change(state.last_member, |_| Some(DiskId(0))) else {
             return false;
@@ -210,7 +248,7 @@ mod tests {
             for count in 0..=3 {
                 let seen = state.members.iter().map(|member| (*member, Condition::Current));
                 let whole = (1..=count).map(ReplicaId).collect();
-                let change = Configuration::new(&state.placement, seen, whole)
+                let change = Configuration::new(state.placement.clone(), seen, whole)
                     .next_change(ReplicaId(5), |_| None);
                 assert_eq!(change, (count >= needed).then_some(Change::Remove(id)), "{role:?}");
             }

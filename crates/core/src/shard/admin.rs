@@ -104,12 +104,13 @@ impl<S: Store + 'static> Shard<S> {
                 let until = self.cx.now + AWAY_FOR_GOOD;
                 return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, until)));
             }
+            Command::Expelled { disk } => self.cx.absences.note_expelled(disk),
             question => return self.inventory(&question).ok_or(CommandError::Unsupported),
         }
         Ok(Done::Ok)
     }
 
-    fn trust_disk(&mut self) -> Vec<VolumeId> {
+    pub(super) fn trust_disk(&mut self) -> Vec<VolumeId> {
         let waiting = self.replicas.iter().filter(|(_, replica)| replica.waits_in_doubt(&self.cx));
         let volumes = BTreeSet::from_iter(waiting.map(|(&volume, _)| volume));
         for &volume in &volumes {

@@ -10,6 +10,7 @@ use baton_proto::{Message, Party, Time, VolumeId};
 use super::Shard;
 use crate::context::Context;
 use crate::identity::Witness;
+use crate::peers::Touch;
 use crate::store::Store;
 use crate::tuning::REPLICAS_PER_TURN;
 use crate::tuning::on_the_heartbeat;
@@ -27,6 +28,11 @@ impl<S: Store + 'static> Shard<S> {
             self.census = None;
         } else if self.census.is_none() && cx.now >= self.next_report {
             self.next_report = on_the_heartbeat(cx.now + REPORT_INTERVAL);
+            let lost = cx.peers.shards().into_iter().filter_map(|shard| {
+                let peer = cx.peers.get(shard).filter(|peer| peer.touch() == Touch::Lost)?;
+                Some((shard, peer.found_at()))
+            });
+            cx.absences.count(cx.now, lost);
             let uncounted = self.replicas.keys().copied().collect();
             self.census =
                 Some(Box::new(Census { began: cx.now, uncounted, draft: Report::default() }));
@@ -69,6 +75,7 @@ impl<S: Store + 'static> Shard<S> {
             last_volume: held.fold(draft.last_volume, Ord::max),
             last_generation: cx.last_generation(),
             repairs_per_s: cx.repairs_mut().take_pace() / REPORT_INTERVAL.as_secs() as u32,
+            missed: baton_proto::Since(cx.absences.seconds()),
             ..draft
         };
         let room = report.room.0.get_or_insert_default();
@@ -83,5 +90,8 @@ impl<S: Store + 'static> Shard<S> {
             cx.send(Party::Control(control), Message::Admin(message));
         }
         self.report = report;
+        if self.trusts_flushes && self.report.in_doubt.count > 0 {
+            self.trust_disk();
+        }
     }
 }

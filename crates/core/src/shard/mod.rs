@@ -64,6 +64,7 @@ pub struct Shard<S> {
     next_report: Time,
     waits_for_witnesses_until: Time,
     cx: Context<Poisonable<S>>,
+    trusts_flushes: bool,
 }
 
 impl<S: Store + 'static> Shard<S> {
@@ -98,6 +99,7 @@ impl<S: Store + 'static> Shard<S> {
             next_heartbeat: now,
             next_report: now,
             waits_for_witnesses_until: now + STUCK_AFTER,
+            trusts_flushes: false,
             cx,
         };
         if shard.cx.store.has_lost_writes() || shard.cx.identity.is_behind_bookmark {
@@ -105,6 +107,16 @@ impl<S: Store + 'static> Shard<S> {
         }
         shard.load_all();
         shard
+    }
+
+    /// Gives the operator's word for good: a volume that waits in doubt for an absent member goes on.
+    pub fn set_trusts_flushes(&mut self, trusts_flushes: bool) {
+        self.trusts_flushes = trusts_flushes;
+    }
+
+    /// For simulations, whose faults are over long before a voter would be demoted. `None` is the default.
+    pub fn set_demote_after(&mut self, span: Option<Duration>) {
+        self.cx.absences.set_demote_after(span);
     }
 
     pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {

@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_proto::admin::{CommandError, Done, Moment};
 use baton_proto::peer::{Body, Envelope};
 use baton_proto::planted::Bug;
+use baton_proto::{CopyDetail, Member, Since, State, VolumeCopy, VolumeId};
 use baton_proto::{Extents, Outcome, Pin, Reader, Record, Remnant, ReplicaId};
-use baton_proto::{VolumeCopy, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
@@ -64,6 +64,35 @@ fn apply_all(store: &mut dyn Store, slot: VolumeId) {
     }
 }
 
+fn detail(store: &dyn Store, id: VolumeId, state: &State) -> CopyDetail {
+    let voters = |members: &[Member]| {
+        Vec::from_iter(members.iter().filter(|it| it.is_voter()).map(|it| (it.id, it.shard.node)))
+    };
+    let flaws =
+        std::iter::successors(store.next_flaw(id, 0), |it| store.next_flaw(id, it.extent + 1));
+    let mut detail = CopyDetail {
+        voters: voters(&state.members),
+        voters_as_of: 0,
+        epoch_ends: state.epoch_ends().collect(),
+        flaws: (store.flawed_extents(id) <= CopyDetail::LIST_MAX as u64).then(|| flaws.collect()),
+        origin: state.snapshots.origin().cloned(),
+    };
+    for entry in store.unapplied(id) {
+        detail.epoch_ends.pop_if(|end| end.epoch == entry.stamp.epoch);
+        detail.epoch_ends.push(entry.stamp);
+        match entry.record {
+            Record::Members(members) => {
+                detail.voters.extend(voters(&members));
+                detail.voters_as_of = entry.stamp.index;
+            }
+            Record::Filled { .. } | Record::WriteOffOrigin { .. } => detail.origin = None,
+            _ => {}
+        }
+    }
+    detail.epoch_ends.drain(..detail.epoch_ends.len().saturating_sub(CopyDetail::LIST_MAX));
+    detail
+}
+
 impl<S: Store + 'static> Shard<S> {
     /// All that the shard holds of the volume.
     pub fn copies(&self, volume: VolumeId) -> Vec<VolumeCopy> {
@@ -101,6 +130,7 @@ impl<S: Store + 'static> Shard<S> {
             ahead_extents: store.extents_ahead_of(id, last.index.max(origin)),
             used_bytes: store.used_bytes(id),
             highest: state.ownership.highest,
+            detail: Since(Some(Box::new(detail(store, id, state)))),
             ..store.outline(id)
         })
     }
@@ -208,6 +238,7 @@ impl<S: Store + 'static> Shard<S> {
 
     /// For a volume that has been deleted.
     pub(super) fn discard_all(&mut self, volume: VolumeId) {
+        self.cx.identity.forget_final_answer(volume);
         Vec::from_iter(self.remnants.of(volume)).into_iter().for_each(|it| self.erase_remnant(it));
     }
 
@@ -216,9 +247,6 @@ impl<S: Store + 'static> Shard<S> {
         self.fetcher.forget(slot);
         self.cx.store.remove(slot, ReplicaId::default());
         self.remnants.free_slot(slot);
-        if self.remnants.of(slot.volume()).next().is_none() {
-            self.cx.identity.forget_final_answer(slot.volume());
-        }
     }
 
     fn slot_of(&self, volume: VolumeId, copy: ReplicaId) -> Option<VolumeId> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::LoggedCopy;
-use baton_proto::{Member, NodeId, ReplicaId, ShardId, Stamp, State, is_quorum};
+use baton_proto::{Member, NodeId, ReplicaId, ShardId, Stamp, State, is_quorum, may_regain_quorum};
 
 use super::Attendance;
 
@@ -99,7 +99,10 @@ impl Copies {
         };
         if self.described.is_some() {
             Standing::Served
-        } else if !configurations.iter().any(|members| is_quorum(members, is_left)) {
+        } else if !configurations
+            .iter()
+            .any(|it| may_regain_quorum(it, &latest.state.placement, is_left))
+        {
             Standing::Ended
         } else if !configurations.iter().all(|members| is_quorum(members, has_shown_log)) {
             Standing::Stranded

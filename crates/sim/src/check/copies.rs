@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Index, Member, Stamp, State, VolumeId};
+use baton_proto::{Index, Member, MemberRole, Stamp, State, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::{Verdict, require};
@@ -27,6 +27,8 @@ pub struct Copies {
 struct Step {
     /// The old voters and the new, which differ only in a joint configuration.
     sides: [Vec<Pid>; 2],
+    /// The members that have lost their votes, or are about to, and are kept.
+    demoted: Vec<Pid>,
     /// The voters have been in three racks, and every placement since was in three.
     is_spread: bool,
     placement_version: u64,
@@ -55,6 +57,7 @@ impl Copies {
             is_spread: self.racks(&placed) == REPLICAS
                 && (are_spread || before.is_some_and(|it| it.is_spread)),
             placement_version: state.placement.version,
+            demoted: side(|it| matches!(it.role, MemberRole::Outgoing | MemberRole::Demoted)),
             sides,
         };
         self.steps.entry(volume).or_default().entry(index).or_insert(step);
@@ -81,7 +84,8 @@ impl Copies {
     }
 
     /// Judges every step that a volume took. It may drop a voter and be left with fewer than three
-    /// only after the loss of that one's disk, which `has_forgotten` tells of.
+    /// only after the loss of that one's disk, which `has_forgotten` tells of; or if that one stays a
+    /// member, and the other two are in two failure domains.
     ///
     /// This waits for the end of a run, or it would hide every write that such a step puts at risk.
     pub fn conclude(&self, volumes: &[VolumeId], has_forgotten: impl Fn(Pid) -> bool) -> Verdict {
@@ -95,7 +99,9 @@ impl Copies {
                 }
                 let voters = &step.sides[1];
                 let mut dropped = before.iter().filter(|voter| !voters.contains(voter));
-                let is_excused = dropped.all(|&voter| has_forgotten(voter));
+                let domains = if step.is_spread { self.racks(voters) } else { self.nodes(voters) };
+                let is_excused = dropped
+                    .all(|it| has_forgotten(*it) || (step.demoted.contains(it) && domains == 2));
                 require!(
                     SpareDomain,
                     voters.len() >= REPLICAS || is_excused,

@@ -4,6 +4,7 @@
 
 mod acts;
 mod catalogs;
+mod demotions;
 mod drives;
 mod holds;
 mod last_copies;
@@ -25,6 +26,7 @@ use strum::VariantArray;
 
 use self::acts::Act;
 use self::catalogs::CatalogActs;
+use self::demotions::DemotionActs;
 use self::drives::DriveActs;
 use self::last_copies::LastCopyActs;
 use self::lasting::LastingFaults;
@@ -122,6 +124,7 @@ struct Swarm {
     load: Load,
     acts: Vec<Act>,
     catalog_acts: CatalogActs,
+    demotion_acts: Option<DemotionActs>,
     drive_acts: DriveActs,
     snapshot_acts: SnapshotActs,
     last_copy_acts: LastCopyActs,
@@ -170,6 +173,8 @@ impl Swarm {
         if !is_flat && dice.percent(60) {
             world.keep_up(Some(choose_upkeep(&mut dice)));
         }
+        let demotion_acts = DemotionActs::new(seed, if clusters == Clusters::Any { 30 } else { 0 });
+        world.demote_after(demotion_acts.as_ref().map(|it| it.after));
         Ok(Self {
             is_flat,
             is_calm: clusters == Clusters::Calm,
@@ -179,6 +184,7 @@ impl Swarm {
             load,
             acts,
             catalog_acts: CatalogActs::new(seed, clusters == Clusters::Any),
+            demotion_acts,
             drive_acts,
             snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
             last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
@@ -223,6 +229,9 @@ impl Swarm {
             self.catalog_acts.maybe_act(&mut self.world, self.longest)?;
             self.drive_acts.maybe_act(&mut self.world, self.longest)?;
             self.old_disk_acts.maybe_act(&mut self.world, self.longest)?;
+            if let Some(acts) = &mut self.demotion_acts {
+                acts.maybe_act(&mut self.world, self.longest)?;
+            }
             self.snapshot_acts.maybe_act(&mut self.world, self.load)?;
             self.world.run_for(self.dice.span(us(100), gap / 4))?;
             if self.world.vacated().is_some() {
@@ -250,6 +259,7 @@ impl Swarm {
             world = world.finish()?;
         } else if let Some(faults) = self.lasting_faults.take() {
             world.restart_after_unheard_flaws()?;
+            world.demote_after(None);
             faults.drill(&mut world, self.load)?;
             world = world.finish()?;
         } else if !self.is_flat && !world.volumes().is_empty() && self.dice.percent(50) {
@@ -260,6 +270,10 @@ impl Swarm {
         } else if let Some(room) = self.tight_room {
             world.restart_after_unheard_flaws()?;
             room.drill(&mut world)?;
+            world = world.finish()?;
+        }
+        if let Some(acts) = self.demotion_acts.take_if(|it| it.wants_drill(&world)) {
+            acts.drill(&mut world, self.load)?;
             world = world.finish()?;
         }
         let traffic = world.take_traffic();

@@ -72,7 +72,7 @@ impl OldDiskActs {
     }
 }
 
-fn take_away(world: &mut World, dice: &mut Dice, node: Pid, span: Duration) {
+pub fn take_away(world: &mut World, dice: &mut Dice, node: Pid, span: Duration) {
     match dice.below(4) {
         0 if world.may_crash(node) => world.inflict(Fault::Kill(node), span),
         1 if world.may_crash(node) => world.inflict(Fault::PowerOff(node), span),

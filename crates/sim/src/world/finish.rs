@@ -27,16 +27,23 @@ impl World {
     pub fn finish(mut self) -> Verdict<Self> {
         self.breach.clone()?;
         self.heal()?;
-        match self.demand_progress_after_write_offs() {
-            Err(Violation { promise: Promise::Progress, .. })
-                if (self.may_a_last_copy_be_away() || self.may_a_dead_drive_have_a_last_copy())
-                    && self.is_waiting_after_a_reboot() =>
-            {
-                self.trust_disks();
-                self.demand_progress()?;
-            }
-            verdict => verdict?,
+        let mut verdict = self.demand_progress_after_write_offs();
+        if is_stall(&verdict)
+            && self.keeper_of_a_last_copy().is_some()
+            && self.is_waiting_after_a_reboot()
+        {
+            self.trust_disks();
+            verdict = self.demand_progress();
         }
+        // That word is about nodes that are away. It gives up neither a running node's log, nor a vote.
+        if is_stall(&verdict)
+            && let Some(node) = self.keeper_of_a_last_copy()
+            && self.is_waiting_for_the_write_off_of(node)
+        {
+            self.write_off(node);
+            verdict = self.demand_progress();
+        }
+        verdict?;
         self.set_load(Load::IDLE);
         self.demand_repair()?;
         // The last checks need replicas that stay where they are.
@@ -89,7 +96,8 @@ impl World {
     /// refused, but none held.
     ///
     /// A node that has just rebooted may have had no time to hear from that one. Then it must say so,
-    /// and all must go on once that node is back, or at an operator's word.
+    /// and all must go on once that node is back, or at an operator's word. So it is if a volume has had
+    /// no time to give a demoted member its vote back.
     pub fn demand_progress_without(&mut self, node: Pid, filled: Option<Pid>) -> Verdict {
         let are_created = self.controller.catalog().volumes.values().all(|v| v.is_created);
         if !are_created || self.nodes.iter().any(|node| node.has_forgotten) {
@@ -100,19 +108,27 @@ impl World {
             self.fill_up(filled)?;
         }
         let lost = if self.are_volumes_spread() { self.layout.rack(node) } else { vec![node] };
-        lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 3 * PROGRESS));
-        match self.demand_progress() {
-            Err(Violation { promise: Promise::Progress, .. })
-                if self.is_waiting_after_a_reboot() =>
-            {
-                match self.dice.percent(70) {
-                    true => self.trust_disks(),
-                    false => self.heal()?,
-                }
-                self.demand_progress()
+        lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 6 * PROGRESS));
+        let (mut verdict, mut has_word) = (self.demand_progress(), false);
+        if is_stall(&verdict) && self.is_waiting_after_a_reboot() {
+            has_word = self.dice.percent(70);
+            if has_word {
+                self.trust_disks()
+            } else {
+                self.heal()?
             }
-            verdict => verdict,
+            verdict = self.demand_progress();
         }
+        if is_stall(&verdict) && self.is_waiting_for_a_survivor() {
+            if lost.len() == 1 && (has_word || self.dice.percent(70)) {
+                self.expel(node, 3 * PROGRESS)?;
+                self.trust_disks();
+            } else {
+                self.heal()?;
+            }
+            verdict = self.demand_progress();
+        }
+        verdict
     }
 
     /// Judges P4's bound for each VM whose volumes could all be served. Returns whether one waits.
@@ -129,21 +145,37 @@ impl World {
         Ok(true)
     }
 
+    fn keeper_of_a_last_copy(&self) -> Option<Pid> {
+        self.away_with_a_last_copy().or_else(|| self.running_with_a_last_copy())
+    }
+
+    fn is_waiting_for_the_write_off_of(&self, node: Pid) -> bool {
+        match self.shard(node) {
+            Some(_) => self.are_waits_explained(self.write_off_obstacles(node)),
+            None => self.waiting_in_doubt().is_empty() && self.is_waiting_for_a_survivor(),
+        }
+    }
+
     /// A node stays down, and so is away, since what it can't read may be the last copy of something:
     /// the end of a log, an entry that no other has, or data of a volume whose other voter with the longest log
-    /// lacks blocks that the third is not known to have.
-    fn may_a_last_copy_be_away(&self) -> bool {
-        let lacks_a_stand_in = |volume| {
+    /// lacks blocks that the third is not known to have. What a clone has yet to fill counts only if its origin lacks it so.
+    fn away_with_a_last_copy(&self) -> Option<Pid> {
+        let voters = |volume| {
             let copies = self.copies_of(volume).into_iter().map(|(_, copy)| copy);
-            let voters = Vec::from_iter(copies.filter(|it| it.is_member && it.was_voter));
-            let best = voters.iter().max_by_key(|it| (it.last, it.is_whole()));
-            let is_lacking = |best: &VolumeCopy| {
-                !best.is_whole() && !voters.iter().any(|it| best.can_be_made_whole_by(it))
-            };
-            voters.iter().any(|it| it.is_in_doubt) && best.is_some_and(is_lacking)
+            let filled = copies.map(|copy| VolumeCopy { unfilled_extents: 0, ..copy });
+            Vec::from_iter(filled.filter(|it| it.is_member && it.was_voter))
+        };
+        let is_lacking = |voters: Vec<VolumeCopy>| {
+            voters.iter().max_by_key(|it| (it.last, it.is_whole())).is_some_and(|best| {
+                !best.is_whole() && !voters.iter().any(|it| has_all_that_is_lacked(it, best))
+            })
+        };
+        let lacks_a_stand_in = |volume| {
+            self.lineage(volume).flat_map(voters).any(|it| it.is_in_doubt)
+                && self.lineage(volume).map(voters).any(is_lacking)
         };
         let mut down = self.node_pids().filter(|&pid| self.shard(pid).is_none());
-        down.any(|pid| {
+        down.find(|&pid| {
             let is_there = |it: &VolumeId| {
                 self.placement(*it).iter().any(|&it| self.layout.machine_of(it) == pid)
             };
@@ -159,7 +191,7 @@ impl World {
 
     /// A running node wants to write off a dead drive, and has entries that no other has, of a volume
     /// that waits for it.
-    fn may_a_dead_drive_have_a_last_copy(&self) -> bool {
+    fn running_with_a_last_copy(&self) -> Option<Pid> {
         let is_ahead = |node: Pid, volume| {
             let is_own = |shard| self.layout.machine_of(self.layout.pid_of(shard)) == node;
             let (own, others): (Vec<_>, Vec<_>) =
@@ -167,15 +199,14 @@ impl World {
             others.iter().any(|(_, it)| it.is_in_doubt)
                 && own.iter().any(|(_, own)| others.iter().all(|(_, it)| it.last < own.last))
         };
-        self.node_pids().any(|node| {
+        self.node_pids().find(|&node| {
             self.node(node).wants_write_off()
-                && self.is_away_for_a_dead_drive(node)
                 && self.volumes().into_iter().any(|volume| is_ahead(node, volume))
         })
     }
 
     /// It runs, but has yet to write off a dead drive, and so one of its shards can't flush the answer
-    /// that a replica on another node is waiting for after a reboot.
+    /// that a replica on another node is waiting for after a reboot, or as the only other voter.
     pub(super) fn is_away_for_a_dead_drive(&self, node: Pid) -> bool {
         let is_dead = |bay| {
             self.drive_state(node, bay).is_some_and(|it| it != DriveState::Failed)
@@ -191,9 +222,10 @@ impl World {
             self.shard(pid).is_some_and(|it| is_stuck(it.report()))
                 && named.any(|&it| self.placement(it).contains(&pid))
         };
+        let is_one_of_two = self.awaited_voters().iter().any(|&(_, awaited)| awaited == node);
         self.bays(node).into_iter().any(is_dead)
-            && self.layout.siblings(node).any(is_awaited)
-            && self.is_waiting_after_a_reboot()
+            && (is_one_of_two || self.layout.siblings(node).any(is_awaited))
+            && self.are_waits_explained(Vec::new())
     }
 
     /// A node that is away for a dead drive is back once it has written that off. The bound counts from then.
@@ -213,25 +245,40 @@ impl World {
         }
     }
 
-    /// One volume's wait excuses no other VM's, but for a clone that still fills from it.
     fn is_waiting_after_a_reboot(&self) -> bool {
+        !self.waiting_in_doubt().is_empty() && self.are_waits_explained(Vec::new())
+    }
+
+    fn is_waiting_for_a_survivor(&self) -> bool {
+        !self.awaited_voters().is_empty() && self.are_waits_explained(Vec::new())
+    }
+
+    /// Whether only these volumes wait, and those that are in doubt or lack one of their two voters.
+    /// One volume's wait excuses no other
+    /// VM's, but for a clone that still fills from it.
+    fn are_waits_explained(&self, mut named: Vec<VolumeId>) -> bool {
         let waiting = self.waiting_in_doubt();
         let reports = waiting.iter().filter_map(|&pid| Some(self.shard(pid)?.report()));
-        let named = Vec::from_iter(reports.flat_map(|it| it.in_doubt.first.iter().copied()));
-        let source = |it: &VolumeId| Some(self.state(*it)?.snapshots.origin()?.source.as_ref()?.0);
-        let waits = |it| std::iter::successors(Some(it), source).any(|it| named.contains(&it));
+        named.extend(reports.flat_map(|it| it.in_doubt.first.iter().copied()));
+        named.extend(self.awaited_voters().into_iter().map(|(volume, _)| volume));
+        let waits = |it| self.lineage(it).any(|it| named.contains(&it));
         let is_explained = |volumes: &[VolumeId]| volumes.iter().copied().any(waits);
         let is_long = |since| self.now - since > PROGRESS / 2;
         let mut guests = self.hosts.iter().flat_map(|host| host.guests.values());
         let catalog = self.controller.catalog();
         let mut vms = catalog.vms.iter().enumerate();
-        !waiting.is_empty()
-            && waiting.iter().all(|&pid| self.node(pid).has_rebooted)
+        waiting.iter().all(|&pid| self.node(pid).has_rebooted)
             && guests
                 .all(|it| !it.waiting_since().is_some_and(is_long) || is_explained(&it.volumes))
             && vms.all(|(vm, it)| {
                 it.volumes.is_empty() || self.owner(vm).is_some() || is_explained(&it.volumes)
             })
+    }
+
+    /// The volume, the one that it fills from, and so on.
+    fn lineage(&self, volume: VolumeId) -> impl Iterator<Item = VolumeId> {
+        let source = |it: &VolumeId| Some(self.state(*it)?.snapshots.origin()?.source.as_ref()?.0);
+        std::iter::successors(Some(volume), source)
     }
 
     /// A pool needs data before it takes a stock of slabs, and a moment to do so.
@@ -247,8 +294,16 @@ impl World {
         Ok(())
     }
 
+    pub fn demand_demotion_of(&mut self, node: Pid) -> Verdict {
+        self.demand(PROGRESS, "a node that is away still votes", |world| {
+            world.volumes().into_iter().all(|volume| !world.has_voter_on(volume, node))
+        })?;
+        // Until the survivors have flushed that, a power cut takes them back to where they need it.
+        self.run_for(ms(1000))
+    }
+
     /// Every move ends, every request is answered, and each volume takes a new write.
-    fn demand_progress(&mut self) -> Verdict {
+    pub fn demand_progress(&mut self) -> Verdict {
         self.demand_progress_since(self.now)
     }
 
@@ -431,6 +486,27 @@ impl World {
             }
         }
     }
+}
+
+fn is_stall(verdict: &Verdict) -> bool {
+    matches!(verdict, Err(Violation { promise: Promise::Progress, .. }))
+}
+
+/// The plainest case in which one copy can mend another. It shares no code with the leader's rule.
+fn has_all_that_is_lacked(source: &VolumeCopy, copy: &VolumeCopy) -> bool {
+    let Some(needed) = copy.gaps_end.map(|end| end.saturating_sub(1)) else {
+        return source.is_whole()
+            && source.last == copy.last
+            && !copy.is_part_built()
+            && !copy.is_verifying;
+    };
+    let epoch_at = |it: &VolumeCopy| {
+        Some(it.detail.0.as_ref()?.epoch_ends.iter().find(|end| end.index >= needed)?.epoch)
+    };
+    let mended = VolumeCopy { has_gaps: false, flawed_extents: 0, ..copy.clone() };
+    source.is_whole()
+        && mended.is_whole()
+        && (needed <= source.applied || epoch_at(source) == epoch_at(copy))
 }
 
 fn sectors(blocks: Blocks) -> std::ops::Range<u64> {

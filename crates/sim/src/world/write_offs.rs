@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_plan::write_off::Bar;
+use baton_plan::release::{AtStake, Others, Wait, may_release};
 use baton_proto::admin::Held;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Member, State, Time, VolumeCopy, VolumeId};
@@ -17,7 +17,9 @@ impl World {
     pub(super) fn start_node(&mut self, node: Pid, local: Time) -> Verdict<bool> {
         // Otherwise whatever it lacks is gone already, and the write-off does no further harm.
         let is_unplugged = self.nodes[node].drives().any(|drive| drive.is_unplugged());
-        let may = if is_unplugged && !self.is_write_off_within_envelope(node) {
+        let may = if self.losses.approved.take_if(|it| *it == node).is_some() {
+            Approval::Given
+        } else if is_unplugged && !self.is_write_off_within_envelope(node) {
             Approval::Refused
         } else if self.is_whole_without(node, None) {
             Approval::Given
@@ -58,8 +60,7 @@ impl World {
             if self.shard(pid).is_some() && !node.wants_write_off() {
                 continue;
             }
-            let mut volumes = self.volumes();
-            volumes.retain(|&it| !self.is_whole_elsewhere(pid, it, node.held()));
+            let volumes = self.write_off_obstacles(pid);
             let copies = Vec::from_iter(volumes.into_iter().map(|it| (it, self.copies_of(it))));
             let (is_up, held) = (self.shard(pid).is_some(), node.held());
             let what = format!("node {pid} (up: {is_up}) lists {held:?}, and waits for {copies:?}");
@@ -90,28 +91,50 @@ impl World {
 
     fn is_whole_elsewhere(&self, node: Pid, volume: VolumeId, held: Option<&[Held]>) -> bool {
         let placement = self.placement(volume);
-        let copies_on = |pid: Pid| {
+        let copies_on = |pid: Pid, volume| {
             let shard = self.shard(pid).filter(|_| self.network.presence(pid) == Presence::Running);
-            shard.map(|shard| shard.copies(volume)).unwrap_or_default()
+            shard.map(|shard| shard.copies(volume))
         };
         let is_own = |pid: &Pid| self.layout.machine_of(*pid) == node;
         let Some(own) = placement.into_iter().find(is_own) else { return true };
-        // A node that runs has listed its replica by answering that it has none.
-        let has_none = self.shard(own).is_some() && copies_on(own).is_empty();
-        let held = held.or(has_none.then_some(&[]));
-        let own = copies_on(own).iter().find(|copy| !copy.is_remnant).map(Bar::of_copy);
+        let id = self.layout.shard_of(node).node;
+        let copy = AtStake::new(id, volume, copies_on(own, volume).as_deref(), held);
         // A leader looks at both ends of a move.
         let members = self.state(volume).into_iter().flat_map(|state| &state.members);
-        let shards = members.map(|it| self.layout.pid_of(it.shard)).chain(placement);
-        let sound = BTreeSet::from_iter(shards)
-            .into_iter()
-            .filter(|it| !is_own(it) && !self.node(*it).has_failing_drive());
-        let found = |pid| copies_on(pid).into_iter().map(move |it| (self.layout.shard_of(pid), it));
-        let others = Vec::from_iter(sound.flat_map(found));
-        if let Some(bar) = held.and_then(|held| Bar::of_doubted(volume, held, &others)) {
-            return bar.is_met_between(&others);
+        let shards = members.map(|it| it.shard).chain(placement.map(|it| self.layout.shard_of(it)));
+        let (mut others, mut next) =
+            (Others::default(), Some((volume, BTreeSet::from_iter(shards))));
+        while let Some((volume, shards)) = next {
+            let pids = shards.into_iter().map(|it| self.layout.pid_of(it));
+            let sound = pids.filter(|it| !is_own(it) && !self.node(*it).has_failing_drive());
+            let found = sound.flat_map(|pid| {
+                let copies = copies_on(pid, volume).into_iter().flatten();
+                copies.map(move |it| (self.layout.shard_of(pid), it))
+            });
+            next = others.add(found.collect());
         }
-        let bar = own.or_else(|| self.served_state(volume).map(Bar::of_served));
-        bar.is_some_and(|bar| bar.is_met_between(&others))
+        if may_release(copy, &others) == Err(Wait::Unknown) {
+            self.served_state(volume).inspect(|state| others.add_served(state));
+        }
+        may_release(copy, &others).is_ok()
+    }
+
+    /// The volumes that a status names as keeping this node from its write-off.
+    pub fn write_off_obstacles(&self, node: Pid) -> Vec<VolumeId> {
+        let is_wanted = self.shard(node).is_none() || self.node(node).wants_write_off();
+        let mut volumes = self.volumes();
+        volumes
+            .retain(|&it| is_wanted && !self.is_whole_elsewhere(node, it, self.node(node).held()));
+        volumes
+    }
+
+    /// An operator approves the write-off that the node waits for.
+    pub fn write_off(&mut self, node: Pid) {
+        if self.node(node).wants_write_off() {
+            self.nodes[node].write_off();
+        } else {
+            self.losses.approved = Some(node);
+        }
+        self.note_write_off(node);
     }
 }

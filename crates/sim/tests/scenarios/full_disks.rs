@@ -304,7 +304,6 @@ fn a_full_replica_gains_room_once_a_snapshot_that_it_holds_is_deleted() {
 
 #[test]
 fn a_full_replica_gains_room_by_trims_that_came_while_it_was_down() {
-    baton_known_bug::known_bug!("H63" fails with "it has room");
     tell(|world| {
         overfill_a_small_disk(world)?;
         world.inflict(Fault::Kill(2), ms(3000));

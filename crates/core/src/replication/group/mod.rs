@@ -401,6 +401,14 @@ impl Group {
         cx.hold(self.logged_at, Held::Logged(self.volume, last));
     }
 
+    /// Leaves a joint configuration for these voters, with no entry to say so. It lasts until the
+    /// next change is applied, or the replica is loaded again.
+    pub fn count_votes_as(&mut self, cx: &mut Context, members: Vec<Member>) {
+        self.follow_nobody(cx, self.epoch());
+        self.change_members(cx, super::reconfiguration::after_joint(&self.members));
+        self.change_members(cx, members);
+    }
+
     fn change_members(&mut self, cx: &mut Context, members: Vec<Member>) {
         // A removed member erases itself once we say that we have applied this. If a restart then
         // took us back, we would wait for its vote for ever.

@@ -26,6 +26,7 @@ impl Group {
             | Body::VoteReply { round: Round::Vote, .. }
             | Body::Append { .. }
             | Body::Recalled(_)
+            | Body::Introduce(_)
             | Body::Snapshot(_) => self.voted_at,
             _ => Position(0),
         };

@@ -5,14 +5,16 @@
 
 use baton_proto::Time;
 use baton_proto::peer::{Body, Recall};
-use baton_proto::{Index, Member, Position, Record, ReplicaId};
+use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joint};
 
 use super::{Target, announce};
 use crate::context::{Context, Held};
 use crate::peers::Touch;
 use crate::replication::Fate;
+use crate::replication::demotion::Demoter;
 use crate::replication::group::Group;
-use crate::replication::reconfiguration::{Change, Configuration};
+use crate::replication::reconfiguration::{Change, Configuration, after_joint};
+use crate::replication::renewal::Renewal;
 use crate::tuning::ELECTION_TIME;
 
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct Reshaping {
     applied_at: Position,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
     removed: Vec<Member>,
+    demoter: Demoter,
+    renewal: Renewal,
 }
 
 impl Target {
@@ -59,6 +63,25 @@ impl Target {
     /// Our own copy has become whole, or ceased to be.
     pub fn handle_own_condition(&mut self) {
         self.reshaping.due = true;
+    }
+
+    /// The other survivor has long missed this voter too.
+    pub(super) fn handle_seconded(&mut self, absent: ReplicaId) {
+        self.reshaping.demoter.handle_seconded(absent);
+        self.reshaping.due = true;
+    }
+
+    pub(super) fn handle_renew(&mut self, group: &Group, from: ReplicaId) {
+        self.reshaping.renewal.handle_agreed(group, from);
+        self.reshaping.due = true;
+    }
+
+    /// Called each second while the volume is busy or degraded.
+    pub(super) fn watch_members(&self, cx: &mut Context, group: &mut Group) {
+        let Reshaping { demoter, renewal, .. } = &self.reshaping;
+        if self.working && (demoter.is_due(cx, group) || renewal.is_due(cx, group)) {
+            group.wake_now(cx);
+        }
     }
 
     /// A replica in doubt has said where its log ends.
@@ -106,8 +129,10 @@ impl Target {
         }
         self.press_transfer(cx, group);
         if !self.reshaping.removed.is_empty() && self.may_dismiss(cx, group) {
-            let removed = self.reshaping.removed.drain(..);
-            for member in removed.filter(|it| !group.placed.contains(&it.shard)) {
+            let Reshaping { removed, renewal, due, .. } = &mut self.reshaping;
+            let goes = |it: &Member| renewal.erases(it.id) || !group.placed.contains(&it.shard);
+            for member in removed.drain(..).filter(goes) {
+                *due |= renewal.erases(member.id);
                 cx.send_farewell(member.shard, group.envelope(member.id, Body::Dismiss));
             }
         }
@@ -118,12 +143,20 @@ impl Target {
         }
         (self.reshaping.due, self.reshaping.weighed_at) = (false, cx.now);
         let state = group.state(cx);
+        // The log's word counts here, whichever votes the group is counting.
+        if is_joint(&state.members) {
+            let members = after_joint(&state.members);
+            return self.propose_members(cx, group, members);
+        }
         let whole = match state.are_leftovers_written_off() {
             true => self.followers.current(cx, group).map(|member| member.id).collect(),
             false => self.followers.whole(cx, group).map(|member| member.id).collect(),
         };
-        let configuration =
-            Configuration::new(&state.placement, self.followers.conditions(cx, group), whole);
+        let configuration = Configuration::new(
+            state.placement.clone(),
+            self.followers.conditions(cx, group),
+            whole,
+        );
         let disk_of = |shard| {
             cx.peers
                 .life(shard)
@@ -133,7 +166,22 @@ impl Target {
         let change = configuration.next_change(ReplicaId(state.last_member.0 + 1), disk_of);
         // A target that is kept for its data alone hands over as if it were to be removed.
         let own_removal = configuration.is_kept(group.me).then_some(Change::Remove(group.me));
-        let members = match change.or(own_removal) {
+        let Reshaping { demoter, renewal, removed, .. } = &mut self.reshaping;
+        let planned = (change.or(own_removal), removed.is_empty());
+        let change = renewal.next_change(cx, group, &configuration, planned);
+        let demotion = || {
+            let absent = configuration.may_do_without(group.me)?;
+            demoter.may_demote(cx, group, &absent).then_some(Change::Demote(absent.id))
+        };
+        let change = change.or_else(demotion);
+        if let Some(Change::Promote(id)) = change
+            && group.member(id).is_some_and(|it| it.role == MemberRole::Demoted)
+            && !demoter.has_turn(cx, group)
+        {
+            return;
+        }
+        cx.stats.demotions += u64::from(matches!(change, Some(Change::Demote(_))));
+        let members = match change {
             None => return self.forget_epochs(cx, group),
             Some(Change::Remove(id)) if id == group.me => {
                 self.begin_transfer(cx, group, None, |_, _| true);
@@ -141,6 +189,10 @@ impl Target {
             }
             Some(change) => configuration.into_members_after(change),
         };
+        self.propose_members(cx, group, members);
+    }
+
+    fn propose_members(&mut self, cx: &mut Context, group: &mut Group, members: Vec<Member>) {
         self.reshaping.last = group.propose(cx, Record::Members(members));
         self.mark_dirty(cx, group);
     }

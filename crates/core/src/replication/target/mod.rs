@@ -207,6 +207,8 @@ impl Target {
     pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
+            Body::MissesToo(absent) => self.handle_seconded(absent),
+            Body::Renew => self.handle_renew(group, envelope.from),
             _ => {
                 if self.followers.handle_answer(cx, group, envelope) {
                     self.reshaping.due = true;

@@ -18,6 +18,7 @@ impl Target {
             self.awaited = has_entries.then_some((group.applied + 1, cx.now));
         }
         self.charge(cx, group);
+        self.watch_members(cx, group);
         if !cx.budget().can_spare(0) {
             self.queries.drop_stale(cx);
         }

@@ -1,0 +1,91 @@
+//! A node that stays away, and reboots beside it.
+
+use std::time::{Duration, Instant};
+
+use baton_api::Status;
+use baton_local::Shape;
+
+use crate::drives::configure;
+use crate::harness::{TestCluster, fetch, wait_until};
+use crate::old_disks::{IN_TIME, attach, begin_read, kill, write};
+
+fn reboot(cluster: &TestCluster, nodes: &[&str]) {
+    kill(cluster, nodes);
+    for node in nodes {
+        cluster.forget_boot(node);
+        cluster.process(node).start().unwrap();
+    }
+}
+
+/// It is one story, since a demotion takes 30 s.
+#[test]
+fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_is_expelled() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    kill(&cluster, &["n3", "c1"]);
+    wait_until("n3 was demoted", || {
+        let metrics = ["n1", "n2"].map(|it| fetch(&cluster.process(it).url("/metrics")));
+        let mut lines = metrics.iter().flatten().flat_map(|it| it.lines());
+        lines.any(|it| it.contains("demotions") && it.ends_with(" 1"))
+    });
+    (2..5).for_each(|byte| write(&uri, byte));
+    for nodes in [&["n1"][..], &["n1", "n2"]] {
+        reboot(&cluster, nodes);
+        assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)), "after {nodes:?}");
+    }
+
+    write(&uri, 5);
+    cluster.revive("c1");
+    wait_until("n2 had reported", || cluster.api.get("nodes/n2").body["up"] == true);
+    cluster.baton("node expel n2").failed(4, "is up");
+    kill(&cluster, &["n2"]);
+    cluster.forget_boot("n3");
+    cluster.revive("n3");
+    let read = begin_read(&uri);
+    wait_until("the status named the wait", || {
+        cluster
+            .api
+            .get("status")
+            .ok::<Status>()
+            .problems
+            .iter()
+            .any(|it| it.message.ends_with(": disk") && it.advice.contains("`baton node expel n2`"))
+    });
+    assert!(read.try_recv().is_err());
+    cluster.baton("node expel n2").ok();
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(5)));
+    write(&uri, 6);
+}
+
+#[test]
+fn nodes_that_trust_their_flushes_go_on_after_a_power_cut_that_kills_one() {
+    let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
+        ["n1", "n2"].iter().for_each(|it| configure(cluster, it, |it| it.trust_flushes = true));
+    });
+    let uri = attach(&cluster);
+    kill(&cluster, &["n3", "c1"]);
+    reboot(&cluster, &["n1", "n2"]);
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(1)));
+}
+
+#[test]
+fn a_controller_that_keeps_restarting_puts_off_no_rebuild() {
+    let cluster = TestCluster::with(Shape {
+        nodes: 4,
+        racks: 4,
+        repair_grace_s: Some(9),
+        ..Shape::default()
+    });
+    attach(&cluster);
+    let absent = cluster.api.volume("disk").replicas[0].node.clone();
+    kill(&cluster, &[&absent]);
+    let mut started = Instant::now();
+    wait_until("its replica was rebuilt", || {
+        if started.elapsed() > Duration::from_secs(7) {
+            kill(&cluster, &["c1"]);
+            started = Instant::now();
+            cluster.revive("c1");
+        }
+        cluster.api.volume("disk").replicas.iter().filter(|it| it.node != absent).count() == 3
+    });
+}

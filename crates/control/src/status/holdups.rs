@@ -1,0 +1,94 @@
+//! The nodes that others wait for, since they may have the last copy of a write, or a vote that is needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use baton_api::{self as api, Problem};
+use baton_plan::release::Wait;
+use futures_util::future::join_all;
+
+use crate::catalog::Catalog;
+use crate::members::{Fleet, Tally, Wanted, WriteOffs};
+use crate::part::part;
+use crate::problems::{critical, list, named, or_else, warning};
+use crate::upkeep::write_offs::Approvals;
+
+part! {
+    pub struct Holdups {
+        catalog: Catalog,
+        fleet: Arc<Fleet>,
+        write_offs: Arc<WriteOffs>,
+        approvals: Arc<Approvals>,
+    }
+}
+
+impl Holdups {
+    pub async fn problems(&self) -> Vec<Problem> {
+        let (roster, mut stuck) = (self.fleet.roster(), BTreeSet::new());
+        let mut voters = BTreeMap::<_, BTreeSet<_>>::new();
+        for (_, sighting) in self.fleet.sightings() {
+            stuck.extend(sighting.report.stuck_peers.0.iter().map(|&it| roster.node_name(it)));
+            for it in &sighting.report.awaited_voters.0 {
+                voters.entry(roster.node_name(it.shard)).or_default().extend(&it.volumes.first);
+            }
+        }
+        let voters = voters.into_iter().map(|(name, volumes)| self.of_voter(name, volumes.into()));
+        let write_offs = self.write_offs.all().into_iter().map(|it| self.of_write_off(it));
+        let (voters, write_offs) =
+            tokio::join!(join_all(Vec::from_iter(voters)), join_all(Vec::from_iter(write_offs)));
+        stuck.into_iter().map(of_stuck_node).chain(voters).chain(write_offs).collect()
+    }
+
+    async fn of_voter(&self, name: String, volumes: Tally) -> Problem {
+        let api::Sample { count, first } = named(&self.catalog, &volumes).await;
+        critical(
+            format!(
+                "{count} volumes wait for node {name}, with their I/O held, since their third replica \
+                 lost its vote while it was away: {}",
+                list(&first)
+            ),
+            format!(
+                "Bring back {name}, and they go on by themselves. If it is gone for good, \
+                 `baton node expel {name}` gives that vote back, and loses no write."
+            ),
+        )
+    }
+
+    async fn of_write_off(&self, wanted: Wanted) -> Problem {
+        let obstacles = self.approvals.obstacles(&wanted, baton_proto::limits::SILENCE);
+        let waits = or_else(async { obstacles.await.ok() }, || None).await;
+        let reasons =
+            [(&[Wait::Unknown, Wait::Writes][..], "writes to"), (&[Wait::Blocks], "blocks of")];
+        let at_stake = reasons.into_iter().filter_map(|(kinds, what)| {
+            let waits = waits.iter().flatten().filter(|(wait, _)| kinds.contains(wait));
+            let names = Vec::from_iter(waits.map(|(_, name)| name.clone()));
+            (!names.is_empty()).then(|| format!("{what} {}", list(&names)))
+        });
+        let at_stake =
+            at_stake.reduce(|a, b| format!("{a}, and of {b}")).unwrap_or("something".into());
+        let (name, what) = (self.fleet.roster().node_name(wanted.from), wanted.write_off.what);
+        warning(
+            format!(
+                "node {name} waits to write off {what}, which may hold the last copy of {at_stake}"
+            ),
+            format!(
+                "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
+                 If it has a copy from before a salvage, it needs its drives or your word. \
+                 To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
+            ),
+        )
+    }
+}
+
+fn of_stuck_node(name: String) -> Problem {
+    critical(
+        format!(
+            "volumes wait after a reboot for node {name}, which can't flush, and may have the only copy \
+             of their last writes"
+        ),
+        format!(
+            "Mend its drives, and they go on by themselves. To go on without those writes, stop {name}, \
+             and then run `baton node trust-disks`."
+        ),
+    )
+}

@@ -1,0 +1,112 @@
+//! How long each peer has been away, and the pace at which votes are taken and given back for that.
+//!
+//! It is kept for each shard, so that no volume needs a timer for an absent member.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::{DiskId, ShardId, Time};
+
+use crate::tuning::AWAY_FOR_GOOD;
+
+/// The time between two demotions or promotions that begin on one shard. Each costs a few small
+/// commits, and ten thousand take 20 s.
+const CHANGE_INTERVAL: Duration = Duration::from_millis(2);
+
+pub struct Absences {
+    /// How long a voter must have been away to lose its vote.
+    demote_after: Duration,
+    missed: BTreeMap<ShardId, Duration>,
+    counted_at: Time,
+    next_change: Time,
+    /// The disks of nodes that an operator has expelled. A controller tells each run anew.
+    expelled: BTreeSet<DiskId>,
+}
+
+impl Absences {
+    pub fn new(now: Time) -> Self {
+        let (missed, expelled) = Default::default();
+        Self { demote_after: AWAY_FOR_GOOD, missed, counted_at: now, next_change: now, expelled }
+    }
+
+    pub fn demote_after(&self) -> Duration {
+        self.demote_after
+    }
+
+    pub fn set_demote_after(&mut self, span: Option<Duration>) {
+        self.demote_after = span.unwrap_or(AWAY_FOR_GOOD);
+    }
+
+    /// Takes in the peers that are lost now, each with when it was last found. A stall of our own, or
+    /// a jump of the clock, counts for little.
+    pub fn count(&mut self, now: Time, lost: impl Iterator<Item = (ShardId, Time)>) {
+        let before = std::mem::replace(&mut self.counted_at, now);
+        let step = (now - before).min(2 * REPORT_INTERVAL);
+        let missed = lost.map(|(shard, found_at)| {
+            let so_far = self.missed.get(&shard).filter(|_| found_at <= before);
+            (shard, so_far.map_or(Duration::ZERO, |so_far| *so_far + step))
+        });
+        self.missed = missed.collect();
+    }
+
+    /// How long a peer that is lost has been away without a break.
+    pub fn missed_for(&self, shard: ShardId, found_at: Time) -> Duration {
+        self.missed.get(&shard).filter(|_| found_at <= self.counted_at).copied().unwrap_or_default()
+    }
+
+    /// The peers that have been away for a second or more, with how many.
+    pub fn seconds(&self) -> Vec<(ShardId, u64)> {
+        let seconds = self.missed.iter().map(|(&shard, span)| (shard, span.as_secs()));
+        seconds.filter(|&(_, seconds)| seconds > 0).collect()
+    }
+
+    /// Books the next free moment for a demotion or a promotion.
+    pub fn book_change(&mut self, now: Time) -> Time {
+        let at = self.next_change.max(now);
+        self.next_change = at + CHANGE_INTERVAL;
+        at
+    }
+
+    pub fn note_expelled(&mut self, disk: DiskId) {
+        self.expelled.insert(disk);
+    }
+
+    pub fn is_expelled(&self, disk: DiskId) -> bool {
+        self.expelled.contains(&disk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::NodeId;
+
+    use super::*;
+
+    const PEER: ShardId = ShardId { node: NodeId(1), index: 0 };
+
+    fn at(seconds: u64) -> Time {
+        Time(0) + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn an_absence_begins_anew_once_the_peer_has_been_heard_and_grows_little_in_a_stall() {
+        let mut absences = Absences::new(at(0));
+        (1..=11).for_each(|second| absences.count(at(second), [(PEER, at(0))].into_iter()));
+        assert_eq!(absences.seconds(), [(PEER, 10)]);
+        absences.count(at(100), [(PEER, at(0))].into_iter());
+        assert_eq!(absences.seconds(), [(PEER, 12)]);
+        assert_eq!(absences.missed_for(PEER, at(101)), Duration::ZERO);
+        absences.count(at(102), [(PEER, at(101))].into_iter());
+        assert_eq!(absences.seconds(), []);
+    }
+
+    #[test]
+    fn the_changes_for_a_whole_rack_are_spread_over_less_than_half_a_minute() {
+        let mut absences = Absences::new(at(0));
+        let booked = Vec::from_iter((0..12_000).map(|_| absences.book_change(at(30))));
+        assert!(
+            booked[0] == at(30) && booked.is_sorted_by(|a, b| a < b) && booked[11_999] < at(58)
+        );
+    }
+}

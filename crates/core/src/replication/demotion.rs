@@ -1,0 +1,202 @@
+//! A volume stops counting a voter that has long been away.
+//!
+//! ```text
+//!            both others have missed it            the change is committed
+//!  Voter ──────────────────────────────▶ Outgoing ─────────────────────────▶ Demoted
+//!    ▲                                                                          │
+//!    └─── it is back and current; or it is back, and a survivor is gone for good ┘
+//! ```
+//!
+//! Every write then goes to the two survivors, so one that reboots needs only the other's word
+//! (`doubt`). The change is joint, so both have logged it before either acts on it. In one step, a
+//! survivor could commit writes with the absent member, forget them, and be cleared by the other.
+//!
+//! The price is that no quorum is left when a survivor goes down. Its vote passes to the demoted
+//! member only if it can never return: one that returned could clear an old disk which had forgotten
+//! that. `journal/demotion.md` has both arguments.
+
+use std::time::Duration;
+
+use baton_proto::admin::Report;
+use baton_proto::peer::Body;
+use baton_proto::planted::Bug;
+use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, Succession, Time};
+use baton_proto::{Version, is_joint};
+
+use super::Fate;
+use super::doubt::is_stuck;
+use super::group::Group;
+use crate::context::Context;
+use crate::peers::Touch;
+use crate::store::Vote;
+use crate::tuning::STUCK_AFTER;
+
+/// A target's way to the next demotion or promotion.
+#[derive(Default)]
+pub struct Demoter {
+    /// The moment that it has booked with its shard.
+    turn: Option<Time>,
+    /// When it may next ask the other survivor.
+    ask_at: Time,
+    /// The voter that the other survivor has just said it misses too.
+    seconded: Option<ReplicaId>,
+}
+
+impl Demoter {
+    /// Whether a voter has been away for so long that the target should look at the members again.
+    pub fn is_due(&self, cx: &Context, group: &Group) -> bool {
+        cx.now >= self.ask_at && group.other_voters().any(|voter| is_overdue(cx, voter))
+    }
+
+    /// Whether to demote this voter now. The other survivor must miss it too, or one broken link
+    /// would cost the volume a voter.
+    pub fn may_demote(&mut self, cx: &mut Context, group: &mut Group, absent: &Member) -> bool {
+        let is_seconded = self.seconded.take() == Some(absent.id);
+        if !is_overdue(cx, absent) {
+            return false;
+        }
+        if !is_seconded && cx.now >= self.ask_at && self.has_turn(cx, group) {
+            self.ask_at = cx.now + STUCK_AFTER.min(cx.absences.demote_after());
+            for survivor in group.other_voters().filter(|it| it.id != absent.id) {
+                group.tell(cx, survivor.id, Body::Misses(absent.id));
+            }
+        }
+        is_seconded
+    }
+
+    pub fn handle_seconded(&mut self, absent: ReplicaId) {
+        self.seconded = Some(absent);
+    }
+
+    /// Paces the changes of a shard's volumes. If it is not yet this one's turn, it is woken for that.
+    pub fn has_turn(&mut self, cx: &mut Context, group: &mut Group) -> bool {
+        let turn = *self.turn.get_or_insert_with(|| cx.absences.book_change(cx.now));
+        if turn > cx.now {
+            group.wake_by(cx, turn);
+        }
+        self.turn.take_if(|turn| *turn <= cx.now).is_some()
+    }
+}
+
+fn is_overdue(cx: &Context, voter: &Member) -> bool {
+    missed_for(cx, voter) >= Some(cx.absences.demote_after())
+        && cx.store.version() >= Version::DEMOTION
+}
+
+/// A follower's answer to the target's question. It needs less time, since it may have restarted.
+pub fn second(cx: &mut Context, group: &Group, target: ReplicaId, absent: ReplicaId) {
+    let missed_for = group.member(absent).and_then(|member| missed_for(cx, member));
+    if missed_for >= Some(cx.absences.demote_after() / 2) && !cx.identity.doubts(group.volume) {
+        group.tell(cx, target, Body::MissesToo(absent));
+    }
+}
+
+fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
+    let peer = cx.peers.get(member.shard).filter(|peer| peer.touch() == Touch::Lost)?;
+    Some(cx.absences.missed_for(member.shard, peer.found_at()))
+}
+
+/// Passes the vote of a survivor that is gone for good to the demoted member. No quorum is left to
+/// commit that, so this is the one change of members that is made without one.
+#[derive(Default)]
+pub struct Reinstatement {
+    /// The last voter whose shard has said that it is frozen or erased.
+    ended: Option<ReplicaId>,
+}
+
+impl Reinstatement {
+    pub fn handle_ended(&mut self, cx: &mut Context, group: &mut Group, id: ReplicaId) {
+        if group.member(id).is_some_and(Member::is_voter) && self.ended.replace(id) != Some(id) {
+            group.wake_now(cx);
+        }
+    }
+
+    /// Called each second. It names the survivor that the volume waits for, if the demoted member is
+    /// back and could take its place. A replica in doubt may have heard of later members, `latest`.
+    pub fn watch(
+        &self,
+        cx: &mut Context,
+        group: &mut Group,
+        latest: Option<&[Member]>,
+        report: &mut Report,
+    ) {
+        let is_down = |it: &Member| cx.peers.reach(it).is_none() || is_stuck(cx, it);
+        let members = latest.unwrap_or(&group.members);
+        if succession(cx, group, members, |it| self.is_gone(cx, it)).is_some() {
+            group.wake_now(cx);
+        } else if let Some(Succession { gone, .. }) = succession(cx, group, members, is_down) {
+            report.add_awaited_voter(&gone, group.volume);
+        }
+    }
+
+    /// Returns whether it has changed the members.
+    pub fn handle_alarm(&self, cx: &mut Context, group: &mut Group) -> bool {
+        let Some(succession) = succession(cx, group, &group.members, |it| self.is_gone(cx, it))
+        else {
+            return false;
+        };
+        if is_joint(&group.members) {
+            // The outgoing member may have committed writes that we lack. So the two of us end the
+            // joint configuration by the old side's majority, which meets every quorum that could be.
+            group.count_votes_as(cx, succession.with_heir(&group.members));
+            group.wake_now(cx);
+        } else if !cx.identity.doubts(group.volume) && group.is_flushed() {
+            commit_alone(cx, group, succession);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn is_gone(&self, cx: &Context, member: &Member) -> bool {
+        self.ended == Some(member.id)
+            || cx.peers.has_lost_disk(member)
+            || cx.absences.is_expelled(member.disk)
+            || (Bug::VoteReturnsUnasked.is_planted() && cx.peers.reach(member).is_none())
+    }
+}
+
+/// `None` unless this replica has a vote, and the heir is in reach.
+fn succession(
+    cx: &Context,
+    group: &Group,
+    members: &[Member],
+    is_gone: impl Fn(&Member) -> bool,
+) -> Option<Succession> {
+    let votes = members.iter().any(|it| it.id == group.me && it.is_voter());
+    if !votes || members.iter().all(Member::is_new_voter) {
+        return None;
+    }
+    Succession::find(
+        members,
+        &group.state(cx).placement,
+        |it| it.id != group.me && is_gone(it),
+        |it| it.id == group.me || cx.peers.reach(it).is_some(),
+    )
+}
+
+/// One of two voters is in every quorum. So its log has all that is committed, and no target can have
+/// dropped any of the rest. That holds up to the next change of members, after which it looks again.
+fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
+    let (volume, me) = (group.volume, group.me);
+    group.fate = Fate::Reload;
+    for entry in cx.store.unapplied(volume) {
+        cx.store.apply(volume);
+        if matches!(entry.record, Record::Members(_)) {
+            return;
+        }
+    }
+    tracing::warn!(%volume, ?succession, "a voter is gone for good; a demoted member takes its vote");
+    cx.stats.reinstatements += 1;
+    // Nobody can have led in this epoch without our vote.
+    let epoch = Epoch(group.epoch().0 + 1);
+    cx.store.save_vote(volume, Vote { me, epoch, voted_for: Some(me) });
+    // Each entry changes one vote, so the log is an ordinary one wherever a crash cuts it.
+    let three = succession.with_heir(&group.members);
+    let two = succession.without_gone(&three);
+    for (index, members) in (group.log().last().index + 1..).zip([three, two]) {
+        let entry = Entry { stamp: Stamp { epoch, index }, record: Record::Members(members) };
+        cx.store.append(volume, entry);
+        cx.store.apply(volume);
+    }
+}

@@ -1,0 +1,240 @@
+//! The one rule for letting a copy go: [`may_release`].
+//!
+//! A copy may go if another has every entry that it may have helped to commit, and can get every block
+//! without it. The others are asked after the request was made, and only on nodes whose drives all work.
+//! So of nodes that want to give up copies at once, none passes for another's stand-in, and the last one
+//! with the data keeps it.
+
+use std::collections::BTreeSet;
+
+use baton_proto::admin::Held;
+use baton_proto::limits::REPLICAS;
+use baton_proto::peer::Want;
+use baton_proto::{Index, NodeId, Origin, ShardId, Stamp, State, VolumeCopy, VolumeId};
+
+use crate::salvage::Found;
+
+/// How far another copy must have come to hold all that the released one may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Bar {
+    salvages: u16,
+    entry: Stamp,
+}
+
+/// The copy that is to go.
+#[derive(Clone, Copy, Debug)]
+pub struct AtStake {
+    node: NodeId,
+    /// The end of its log, if its node runs and has described it.
+    described: Option<Bar>,
+    /// The last entry that its node may lose, if that has listed its copies or described them.
+    listed: Option<Bar>,
+}
+
+/// All that is known of a volume's other copies.
+#[derive(Debug, Default)]
+pub struct Others {
+    /// The volume's own, then those of the volume that it fills from, and so on.
+    lineage: Vec<Vec<Found>>,
+    /// What its target has applied, which is all that has been acknowledged.
+    served: Option<Bar>,
+}
+
+/// Why a copy must stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    /// Nothing shows how far it has come. A target could tell.
+    Unknown,
+    /// It may have the only copy of a write.
+    Writes,
+    /// The others have its entries, and lack some of its blocks.
+    Blocks,
+}
+
+pub fn may_release(copy: AtStake, others: &Others) -> Result<(), Wait> {
+    let found = others.lineage.first().map_or(&[][..], Vec::as_slice);
+    // Each of these is at or past every write that was acknowledged with its help.
+    let bars = [copy.described, others.served, bar_of_partners(copy, found)];
+    let bar = bars.into_iter().flatten().min().ok_or(Wait::Unknown)?;
+    let far_enough = || replicas(found).filter(|it| Bar::of_copy(it) >= bar);
+    // A repair or a fill may yet meet rot, so any that can run is waited for.
+    let is_stalled = others.lineage.iter().any(|found| members(found).any(|it| it.is_in_doubt));
+    if far_enough().any(|it| it.is_whole() || (is_stalled && can_become_whole(it, &others.lineage)))
+    {
+        return Ok(());
+    }
+    Err(if far_enough().next().is_some() { Wait::Blocks } else { Wait::Writes })
+}
+
+impl Bar {
+    fn of_copy(copy: &VolumeCopy) -> Self {
+        Self { salvages: copy.id.salvages(), entry: copy.last }
+    }
+}
+
+impl AtStake {
+    /// `own` are the node's copies of the volume if it runs, and `held` is its list if it can't start.
+    pub fn new(
+        node: NodeId,
+        volume: VolumeId,
+        own: Option<&[VolumeCopy]>,
+        held: Option<&[Held]>,
+    ) -> Self {
+        let described =
+            own.into_iter().flatten().filter(|it| !it.is_remnant).map(Bar::of_copy).max();
+        let listed = held.into_iter().flatten().filter(|it| it.volume == volume);
+        let listed = listed.map(|it| Bar { salvages: it.salvages, entry: it.at_stake }).max();
+        let is_known = own.is_some() || held.is_some();
+        Self {
+            node,
+            described,
+            listed: is_known.then(|| described.max(listed).unwrap_or_default()),
+        }
+    }
+}
+
+impl Others {
+    /// Takes in the volume's copies, and then those of each volume that this returns, with the shards to
+    /// ask. Only a stalled volume's origin matters, but it may be the origin that is stalled.
+    pub fn add(&mut self, found: Vec<Found>) -> Option<(VolumeId, BTreeSet<ShardId>)> {
+        let unfilled = replicas(&found).filter(|it| it.unfilled_extents > 0);
+        let source = unfilled.filter_map(origin).find_map(|it| it.source.clone());
+        self.lineage.push(found);
+        source.map(|(volume, placement)| (volume, placement.shards.into()))
+    }
+
+    pub fn add_served(&mut self, state: &State) {
+        self.served = Some(Bar { salvages: state.salvages(), entry: state.applied });
+    }
+}
+
+/// Every quorum has a voter on another node. So those have every acknowledged write between them, unless
+/// one may have forgotten some in a reboot. Then the copy's own word is needed too.
+fn bar_of_partners(copy: AtStake, found: &[Found]) -> Option<Bar> {
+    let latest = members(found).max_by_key(|it| (it.id.salvages(), it.applied))?;
+    let Some(partners) = partners(copy.node, latest, found) else {
+        return v18::bar_of_partners(copy, latest, found);
+    };
+    let partners = partners.into_iter().map(|id| members(found).find(|it| it.id == id));
+    let partners: Vec<_> = partners.collect::<Option<_>>()?;
+    // The volume must be able to go on, whatever becomes of the copy. A demoted member will do for that.
+    let nodes = BTreeSet::from_iter(found.iter().filter(|it| it.1.is_member).map(|it| it.0.node));
+    let longest =
+        partners.iter().copied().map(Bar::of_copy).max().filter(|_| nodes.len() >= REPLICAS - 1)?;
+    match partners.iter().any(|it| it.is_in_doubt) {
+        true => copy.listed.map(|listed| listed.max(longest)),
+        false => Some(longest),
+    }
+}
+
+/// The voters on other nodes, and those that a change under way would add.
+fn partners(
+    node: NodeId,
+    latest: &VolumeCopy,
+    found: &[Found],
+) -> Option<BTreeSet<baton_proto::ReplicaId>> {
+    let mut voters = latest.detail.0.as_ref()?.voters.clone();
+    for detail in members(found).filter_map(|it| it.detail.0.as_ref()) {
+        voters.extend(detail.voters.iter().filter(|_| detail.voters_as_of > latest.applied));
+    }
+    Some(voters.into_iter().filter(|&(_, on)| on != node).map(|(id, _)| id).collect())
+}
+
+/// Whether repair from one other member, and a fill from the origin, would leave it lacking nothing.
+fn can_become_whole(copy: &VolumeCopy, lineage: &[Vec<Found>]) -> bool {
+    let Some((found, sources)) = lineage.split_first() else { return false };
+    let can_fill = |it: &VolumeCopy| {
+        let is_ours = |its: &&Origin| origin(copy).is_some_and(|ours| ours.version == its.version);
+        it.unfilled_extents == 0
+            || origin(it).filter(is_ours).is_some_and(|it| is_kept(it, sources))
+    };
+    let is_usable =
+        |it: &VolumeCopy| it.is_member && !it.is_verifying && it.ahead_extents == 0 && can_fill(it);
+    is_usable(copy)
+        && (copy.flawed_extents == 0
+            || members(found).any(|it| is_usable(it) && can_mend(it, copy)))
+}
+
+/// A reverted volume's origin is among its own layers.
+fn is_kept(origin: &Origin, lineage: &[Vec<Found>]) -> bool {
+    let Some((_, placement)) = &origin.source else { return true };
+    let Some(found) = lineage.first() else { return false };
+    if placement.remnant().is_some() {
+        let remnants = found.iter().map(|(_, it)| it).filter(|it| it.is_remnant);
+        return remnants.map(VolumeCopy::is_whole).min() == Some(true);
+    }
+    // After a power cut, no member may know that the snapshot's entry is committed.
+    let longest =
+        members(found).map(|it| it.last).max().filter(|_| members(found).count() >= REPLICAS - 1);
+    let has_snapshot = |it: &VolumeCopy| {
+        it.applied >= origin.index || (Some(it.last) == longest && it.last.index >= origin.index)
+    };
+    members(found).any(|it| has_snapshot(it) && can_become_whole(it, lineage))
+}
+
+/// Whether `source` has all that the flaws of `copy` stand for.
+fn can_mend(source: &VolumeCopy, copy: &VolumeCopy) -> bool {
+    let needed = copy.gaps_end.map_or(copy.last.index, |end| end.saturating_sub(1));
+    let are_flaws_apart = flaws(source).zip(flaws(copy)).is_some_and(|(theirs, ours)| {
+        !ours.iter().any(|ours| theirs.iter().any(|theirs| may_overlap(ours, theirs)))
+    });
+    source.id.salvages() == copy.id.salvages()
+        && needed <= agreed_up_to(source, copy)
+        && (source.flawed_extents == 0 || are_flaws_apart)
+}
+
+/// A gap may stand for any block, and a damaged block may be of any version.
+fn may_overlap(a: &Want, b: &Want) -> bool {
+    let hides = |a: &Want, b: &Want| !a.gaps.is_empty() && !b.damaged.is_empty();
+    a.extent == b.extent
+        && (hides(a, b)
+            || hides(b, a)
+            || a.damaged.iter().any(|block| b.damaged.contains(block))
+            || a.gaps.iter().any(|x| b.gaps.iter().any(|y| x.start < y.end && y.start < x.end)))
+}
+
+/// The last entry of `source` that is committed, or is in the other's log too. Two logs with an entry of
+/// the same index and epoch are the same up to there.
+fn agreed_up_to(source: &VolumeCopy, copy: &VolumeCopy) -> Index {
+    let ends =
+        |it: &VolumeCopy| it.detail.0.as_ref().map_or(vec![it.last], |it| it.epoch_ends.clone());
+    let (theirs, ours) = (ends(source), ends(copy));
+    let shared = theirs
+        .iter()
+        .filter_map(|end| Some(ours.iter().find(|it| it.epoch == end.epoch)?.index.min(end.index)));
+    shared.fold(source.applied, Index::max)
+}
+
+fn replicas(found: &[Found]) -> impl Iterator<Item = &VolumeCopy> {
+    found.iter().map(|(_, copy)| copy).filter(|it| !it.is_remnant)
+}
+
+fn members(found: &[Found]) -> impl Iterator<Item = &VolumeCopy> {
+    replicas(found).filter(|it| it.is_member)
+}
+
+fn origin(copy: &VolumeCopy) -> Option<&Origin> {
+    copy.detail.0.as_ref()?.origin.as_ref()
+}
+
+fn flaws(copy: &VolumeCopy) -> Option<&[Want]> {
+    copy.detail.0.as_ref()?.flaws.as_deref()
+}
+
+/// Version 18 does not say where the voters are, but has never fewer than three while all have disks.
+mod v18 {
+    use super::*;
+
+    pub fn bar_of_partners(copy: AtStake, latest: &VolumeCopy, found: &[Found]) -> Option<Bar> {
+        // One that is behind may have yet to hear that it is promoted.
+        let votes =
+            |it: &VolumeCopy| it.is_member && (it.was_voter || latest.voters.contains(&it.id));
+        let voters = || found.iter().filter(|(_, it)| votes(it));
+        let nodes = BTreeSet::from_iter(voters().map(|(shard, _)| shard.node));
+        let listed = copy.listed.filter(|_| nodes.len() >= REPLICAS - 1)?;
+        Some(voters().map(|(_, it)| Bar::of_copy(it)).fold(listed, Bar::max))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,65 @@
+//! Voters that are demoted for being away, and the one wait that this may cost.
+
+use std::time::Duration;
+
+use baton_proto::admin::{AdminMessage, Command};
+use baton_proto::{MemberRole, Message, VolumeId};
+
+use super::World;
+use crate::check::Verdict;
+use crate::dice::ms;
+use crate::network::Pid;
+
+impl World {
+    /// `None` is the time that real nodes have, which few faults here outlast.
+    pub fn demote_after(&mut self, span: Option<Duration>) {
+        self.trace.note(self.now, format_args!("ACT demote after {span:?}"));
+        self.nodes.iter_mut().for_each(|node| node.configure(|it| it.demote_after = span));
+    }
+
+    pub fn trust_flushes(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.configure(|it| it.trusts_flushes = true));
+    }
+
+    /// Whether the volume has a voter on this node.
+    pub fn has_voter_on(&self, volume: VolumeId, node: Pid) -> bool {
+        let mut members = self.state(volume).into_iter().flat_map(|state| &state.members);
+        members.any(|it| it.is_voter() && it.shard.node == self.layout.shard_of(node).node)
+    }
+
+    /// The volumes that are said to wait for one of their only two voters, each with that one's node. It
+    /// leaves out any of which that is not true.
+    pub fn awaited_voters(&self) -> Vec<(VolumeId, Pid)> {
+        let reports = self.shard_pids().filter_map(|pid| Some(self.shard(pid)?.report()));
+        let said = reports.flat_map(|it| &it.awaited_voters.0).flat_map(|awaited| {
+            awaited.volumes.first.iter().map(|&volume| (volume, awaited.shard.node.0 as Pid))
+        });
+        let is_true = |&(volume, node): &(VolumeId, Pid)| {
+            let roles =
+                || self.state(volume).into_iter().flat_map(|it| &it.members).map(|it| it.role);
+            (self.shard(node).is_none() || self.node(node).has_failing_drive())
+                && self.has_voter_on(volume, node)
+                && roles().filter(|it| *it == MemberRole::Voter).count() == 2
+                && roles().any(|it| matches!(it, MemberRole::Outgoing | MemberRole::Demoted))
+        };
+        said.filter(is_true).collect()
+    }
+
+    /// An operator gives the node up, and the leader tells the shards that wait for it. After `span`, an
+    /// empty node joins in its place.
+    pub fn expel(&mut self, node: Pid, span: Duration) -> Verdict {
+        self.wipe(node, span);
+        self.losses.expelled = Some(node);
+        // By then a doubt that is left has been reported.
+        self.run_for(ms(4500))
+    }
+
+    pub(super) fn tell_of_expulsion(&mut self, shard: Pid, message: &Message) {
+        let Message::Admin(AdminMessage::Report(report)) = message else { return };
+        for awaited in &report.awaited_voters.0 {
+            if self.losses.expelled == Some(awaited.shard.node.0 as Pid) {
+                self.tell(shard, Command::Expelled { disk: awaited.disk });
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! A voter that stays away is demoted, so that a reboot of another needs no operator. These stories
+//! take the 30 s that real nodes do, unless they say otherwise.
+
+use baton_core::store::prelude::*;
+use baton_proto::planted::Bug;
+use baton_proto::{MemberRole, Record};
+use baton_sim::{Fault, Kind, Verb, shard_of};
+
+use super::*;
+
+const SURVIVOR: Pid = 1;
+const ABSENT: Pid = 2;
+/// No other write goes there.
+const BLOCK: std::ops::Range<u64> = 800..808;
+
+fn tell_of_one(story: impl Fn(&mut World) -> Verdict) {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, story);
+}
+
+/// A node's role, as the one `on` has applied it.
+fn role(world: &World, on: Pid, of: Pid) -> Option<MemberRole> {
+    let members = &world.store(on)?.state(LEAD)?.members;
+    members.iter().find(|it| it.shard == shard_of(of)).map(|it| it.role)
+}
+
+/// With no controller. The survivors then take a write.
+fn demote(world: &mut World, absence: Duration) -> Verdict {
+    rest(world)?;
+    world.inflict(Fault::Kill(CONTROLLER), ms(35_000));
+    world.inflict(Fault::PowerOff(ABSENT), absence);
+    world.run_for(ms(33_000))?;
+    assert!(world.volumes().into_iter().all(|it| !world.has_voter_on(it, ABSENT)));
+    ask(world, Verb::Write, ms(100))
+}
+
+fn ask(world: &mut World, verb: Verb, limit: Duration) -> Verdict {
+    world.request(verb, LEAD, BLOCK);
+    world.run_for(ms(1))?;
+    drain(world, limit)
+}
+
+fn reinstatements(world: &World) -> u64 {
+    world.work().reinstatements
+}
+
+#[test]
+fn absences_of_under_twenty_seconds_change_no_members_however_many_there_are() {
+    tell(|world| {
+        rest(world)?;
+        for _ in 0..3 {
+            world.inflict(Fault::PowerOff(ABSENT), ms(19_900));
+            world.run_for(ms(20_300))?;
+        }
+        assert_eq!(world.take_traffic().messages(Kind::Members), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn one_broken_link_costs_no_vote() {
+    tell_of_one(|world| {
+        rest(world)?;
+        world.partition(&[TARGET], &[ABSENT], FOREVER);
+        world.run_for(ms(45_000))?;
+        assert_eq!(world.take_traffic().messages(Kind::Members), 0);
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        ask(world, Verb::Write, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_volume_with_a_demoted_member_is_as_quiet_as_any() {
+    tell_of_one(|world| {
+        demote(world, FOREVER)?;
+        world.run_for(ms(5000))?;
+        world.take_traffic();
+        world.run_for(ms(10_000))?;
+        let traffic = world.take_traffic();
+        let chatter = traffic.messages(Kind::Heartbeat) + traffic.messages(Kind::Admin);
+        assert_eq!(traffic.all_messages(), chatter);
+        Ok(())
+    });
+}
+
+#[test]
+fn survivors_reboot_with_no_operator_and_the_absent_one_may_return_with_any_disk() {
+    for (rebooted, disk) in [(&[TARGET][..], "old"), (&[SURVIVOR], "empty"), (&[0, 1], "same")] {
+        tell(|world| {
+            let backup = world.back_up(ABSENT).expect("it has reported");
+            world.run_for(ms(500))?;
+            demote(world, FOREVER)?;
+            world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+            rebooted.iter().for_each(|&it| world.inflict(Fault::PowerOff(it), ms(500)));
+            ask(world, Verb::Read, ms(3000))?;
+            match disk {
+                "old" => world.go_back(&backup, true, ms(1)),
+                "empty" => world.wipe(ABSENT, ms(1)),
+                _ => {}
+            }
+            world.heal()?;
+            wait(world, ms(5000), "it has its votes back", is_current)?;
+            let is_new = world.state(LEAD).is_some_and(|it| it.last_member.0 > 3);
+            assert_eq!(is_new, disk != "same");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_survivor_with_an_old_disk_is_not_cleared_by_the_demoted_member() {
+    tell_of_one(|world| {
+        demote(world, ms(36_000))?;
+        world.run_for(ms(2500))?;
+        let backup = world.back_up(SURVIVOR).expect("it has reported");
+        ask(world, Verb::Write, ms(100))?;
+        world.inflict(Fault::PowerOff(TARGET), ms(8000));
+        world.inflict(Fault::Kill(SOURCE), ms(10));
+        world.go_back(&backup, true, ms(100));
+        world.run_for(ms(100))?;
+        ask(world, Verb::Read, ms(13_000))
+    });
+}
+
+#[test]
+fn a_volume_waits_for_a_survivor_that_is_down_until_an_operator_expels_it() {
+    for lost in [TARGET, SURVIVOR] {
+        tell_of_one(|world| {
+            demote(world, ms(34_000))?;
+            world.inflict(Fault::PowerOff(lost), FOREVER);
+            world.request(Verb::Read, LEAD, BLOCK);
+            world.run_for(ms(40_000))?;
+            assert!(world.waiting_since().is_some());
+            assert_eq!(world.awaited_voters(), [(LEAD, lost)]);
+            world.expel(lost, FOREVER)?;
+            assert_eq!((world.waiting_since(), reinstatements(world)), (None, 1));
+            ask(world, Verb::Write, ms(100))
+        });
+    }
+}
+
+/// Only the expelled node could tell whether this disk has kept its writes.
+#[test]
+fn an_expulsion_is_no_word_for_a_survivor_that_has_rebooted() {
+    tell_of_one(|world| {
+        demote(world, ms(34_000))?;
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        world.inflict(Fault::PowerOff(SURVIVOR), ms(100));
+        world.request(Verb::Read, LEAD, BLOCK);
+        world.run_for(ms(5000))?;
+        world.expel(TARGET, FOREVER)?;
+        wait_in_doubt(world)?;
+        world.trust_disks();
+        drain(world, ms(5000))
+    });
+}
+
+#[test]
+fn a_survivor_that_loses_its_disk_at_any_step_of_a_demotion_needs_no_operator() {
+    for (lost, step) in [TARGET, SURVIVOR].into_iter().flat_map(|it| (0..6).map(move |n| (it, n))) {
+        tell_of_one(|world| {
+            world.demote_after(Some(ms(0)));
+            world.inflict(Fault::PowerOff(ABSENT), ms(1000));
+            for _ in 0..=step / 2 {
+                assert!(world.run_until_sent(ms(3000), Kind::Members)?.is_some());
+            }
+            if step % 2 == 1 {
+                world.run_until_sent(ms(1000), Kind::Appended)?;
+            }
+            world.demote_after(None);
+            world.wipe(lost, ms(100));
+            ask(world, Verb::Write, ms(6000))
+        });
+    }
+}
+
+#[test]
+fn nodes_that_trust_their_flushes_go_on_after_a_power_cut_that_kills_one() {
+    tell(|world| {
+        world.trust_flushes();
+        ask(world, Verb::Write, ms(100))?;
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+        [1, 2].into_iter().for_each(|it| world.inflict(Fault::PowerOff(it), ms(100)));
+        ask(world, Verb::Read, ms(6000))
+    });
+}
+
+/// The absent member returns just in time to commit the first step, which the survivor misses. Those
+/// two then go on without the target, and the survivor forgets that. Returns whether the target can
+/// then commit other entries in the place of theirs.
+fn forks_after_a_half_known_demotion(world: &mut World) -> Verdict<bool> {
+    let has_logged = |world: &World, on| {
+        let entries = world.store(on).map(|it| it.unapplied(LEAD)).unwrap_or_default();
+        entries.iter().any(|it| matches!(it.record, Record::Members(_)))
+    };
+    rest(world)?;
+    world.inflict(Fault::Kill(ABSENT), FOREVER);
+    assert!(world.run_until_sent(ms(35_000), Kind::MissesToo)?.is_some());
+    world.heal()?;
+    world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+    world.cut(&[TARGET], &[SURVIVOR], ms(4000));
+    assert!(world.run_until(ms(100), |it| has_logged(it, TARGET))?);
+    world.cut(&[SURVIVOR], &[TARGET], ms(4000));
+    let backup = world.back_up(SURVIVOR).expect("it has reported");
+    assert!(world.run_until(ms(1500), |it| has_logged(it, ABSENT))?);
+    world.cut(&[TARGET], &[ABSENT], FOREVER);
+    world.run_for(ms(50))?;
+    world.cut(&[ABSENT], &[TARGET], FOREVER);
+    assert!(world.run_until(ms(2500), |it| role(it, ABSENT, ABSENT) != Some(MemberRole::Voter))?);
+    world.inflict(Fault::Pause(ABSENT), FOREVER);
+    world.go_back(&backup, true, ms(100));
+    world.run_for(ms(6000))?;
+    world.request(Verb::Write, LEAD, BLOCK);
+    world.run_for(ms(3000))?;
+    world.heal()?;
+    world.run_for(ms(2000))?;
+    let [ours, theirs] = [TARGET, ABSENT].map(|it| world.store(it).and_then(|it| it.state(LEAD)));
+    Ok(theirs.zip(ours).is_some_and(|(theirs, ours)| theirs.has_diverged_from(ours)))
+}
+
+#[test]
+fn a_demotion_that_a_survivor_has_forgotten_forks_no_log() {
+    tell_of_one(|world| forks_after_a_half_known_demotion(world).map(|it| assert!(!it)));
+}
+
+#[test]
+#[should_panic = "the log has forked"]
+fn a_demotion_in_one_step_is_caught() {
+    Bug::plant_in_thread(Some(Bug::DemotionNotJoint));
+    tell_of_one(|world| {
+        forks_after_a_half_known_demotion(world).map(|it| assert!(!it, "the log has forked"))
+    });
+}
+
+/// The demoted member is back while a survivor is down. Then they change places, and the other survivor
+/// forgets all that happened meanwhile.
+fn forget_the_demoted_members_return(world: &mut World) -> Verdict {
+    demote(world, ms(37_000))?;
+    world.run_for(ms(3500))?;
+    world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+    world.inflict(Fault::Kill(SURVIVOR), ms(5100));
+    let backup = world.back_up(TARGET).expect("it has reported");
+    world.request(Verb::Write, LEAD, BLOCK);
+    world.run_for(ms(5000))?;
+    world.inflict(Fault::Kill(ABSENT), FOREVER);
+    world.inflict(Fault::Kill(SOURCE), ms(10));
+    world.go_back(&backup, true, ms(10));
+    world.run_for(ms(100))?;
+    ask(world, Verb::Read, ms(6000))
+}
+
+#[test]
+fn a_survivor_that_returns_can_still_vouch_for_the_other() {
+    tell_of_one(forget_the_demoted_members_return);
+}
+
+#[test]
+#[should_panic = "OneTarget"]
+fn a_vote_that_is_given_back_while_a_survivor_may_return_is_caught() {
+    Bug::plant_in_thread(Some(Bug::VoteReturnsUnasked));
+    tell_of_one(forget_the_demoted_members_return);
+}

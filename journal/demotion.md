@@ -1,0 +1,46 @@
+# Stop counting a replica that is away
+
+## Status
+
+Current. It needs version 19.
+
+## Problem
+
+A rebooted replica [waits for both others](bug-L1-old-disks.md). With a hundred nodes one is often away, so an ordinary reboot held their shared VMs until an operator spoke.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Trust the drives' flushes, as etcd and Ceph do | Loses a write with one old disk. Kept as a setting, off by default. |
+| Demote the absent voter in one step | An exhaustive model of three replicas lost a write in ten moves. It is the planted bug `demotion-not-joint`. |
+| **Demote it by joint consensus** | Chosen. Changes of members, and the doubt's rule for a silent demoted member, were there already. |
+| Put an empty voter in its place | It would serve during the reboot too, but takes twice the changes, and its model lost writes. |
+| Give the vote back whenever a survivor is down | The survivor returns, and clears an old disk that has forgotten the change. It is the planted bug `vote-returns-unasked`. |
+
+## Decision
+
+**A shard counts how long each peer has been lost.** Its census already visits each degraded volume, so no volume has a timer for that. After 30 s the target asks the other survivor, which agrees if it has missed
+the member for 15 s and is out of doubt. Without that question, one broken link would cost a volume its spare. Both must be whole. Demotions and promotions book turns 2 ms apart on their shard.
+
+**A survivor that is gone for good passes its vote to the demoted member.** No quorum is left to commit that, and there are two cases.
+
+- *The demotion is complete.* The other survivor is in every quorum. So its log has all that is committed, and every target since has had all of that log. It applies its log up to any change of members, and looks again.
+  If there is none, it writes two entries in the next epoch, in which nobody can have led: one promotes the heir, and one demotes the survivor that is gone.
+- *The configuration is still joint.* The outgoing member may have committed writes with the lost one. So the two that are left count votes by the old side alone, which meets every quorum that could be, and leave the joint configuration. The first case follows.
+
+Gone for good means that an operator has expelled its node, or that the node itself answers from another disk, or says that the replica is frozen or erased. **The last two need no operator,** which goes beyond the design.
+Otherwise a survivor whose old disk is found out would stop its volumes with every node up. That member can return only if its disk goes back in time, and a loss then needs the other survivor's to go back too.
+
+An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`.
+
+**`trust_flushes` gives that word in advance.** The replica still asks first, so an old disk is found out whenever the others are up. It costs the 2 s in which a wait is confirmed.
+
+**A controller that has just started takes an absence from the shards' reports,** after 4 s. So its restart no longer begins the grace time anew, and the catalog needs no clock.
+
+## What went wrong
+
+- The first rule wanted the heir in another rack than the survivor. A volume that was being spread over racks then passed for ended. Now an heir that is apart is only preferred.
+- A replica in doubt that had yet to apply the joint configuration never said whom it waited for, so it never heard of the expulsion (seed 213).
+- A write-off waited for a target, which two voters can't have without the node. See [the rule that replaced it](letting-a-copy-go.md).
+- The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.
