@@ -85,6 +85,7 @@ impl Exports {
         !self.unconfirmed.is_empty()
     }
 
+    #[cold]
     pub fn handle_command(
         &mut self,
         now: Time,
@@ -161,6 +162,7 @@ impl Exports {
         self.answers.extend(self.marking.remove(&order).map(|caller| (caller, Ok(Done::Ok))));
     }
 
+    #[cold]
     pub fn take_in_news(&mut self, frontend: &mut Frontend) -> io::Result<()> {
         while let Some(news) = self.archive.poll_news() {
             match news {
@@ -180,6 +182,13 @@ impl Exports {
 
     /// Answers the commands that need wait no longer.
     pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
+        if !(self.untried.is_empty() && self.waiting.is_empty() && self.finishing.is_empty()) {
+            self.review_waiting(agent, frontend);
+        }
+    }
+
+    #[cold]
+    fn review_waiting(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
         for (generation, mut untried) in std::mem::take(&mut self.untried) {
             if agent.standings(generation).all(|it| it == Standing::Fenced) {
                 self.remove(generation, agent, frontend);

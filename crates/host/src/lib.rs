@@ -11,6 +11,7 @@ mod config;
 mod devices;
 mod exports;
 mod frontend;
+mod histogram;
 mod latency;
 mod libvirt;
 mod metrics;

@@ -7,9 +7,9 @@ use baton_core::agent::Stats;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::histogram::Histogram;
 use crate::nbd::{Command, Errno, Request};
 
 type Label = [(&'static str, &'static str); 1];
@@ -38,7 +38,8 @@ pub struct Metrics {
     writes: Series,
     zeros: Series,
     errors: Family<Label, Counter>,
-    tallies: [Counter; TALLIES.len()],
+    /// Each with its value, so that one that has not changed is not touched.
+    tallies: [(Counter, u64); TALLIES.len()],
     window_bytes: Gauge,
     attachments: Gauge,
     clients: Gauge,
@@ -48,9 +49,7 @@ pub struct Metrics {
 impl Metrics {
     pub fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("baton_host");
-        let seconds = Family::<Label, Histogram, fn() -> Histogram>::new_with_constructor(|| {
-            Histogram::new(exponential_buckets(62.5e-6, 2.0, 19))
-        });
+        let seconds = Family::<Label, Histogram>::default();
         let bytes = Family::<Label, Counter>::default();
         let [reads, writes, zeros] = ["read", "write", "zero"].map(|op| Series {
             seconds: seconds.get_or_create_owned(&[("op", op)]),
@@ -68,7 +67,7 @@ impl Metrics {
         let tallies = TALLIES.map(|(name, help, _)| {
             let counter = Counter::default();
             registry.register(name, help, counter.clone());
-            counter
+            (counter, 0)
         });
         let [window_bytes, attachments, clients, libvirt_connected] = [
             ("window_bytes", "What is held for requests that have no answer yet"),
@@ -105,13 +104,15 @@ impl Metrics {
             Command::Trim | Command::WriteZeroes => &self.zeros,
             _ => return,
         };
-        series.seconds.observe(latency.as_secs_f64());
+        series.seconds.observe(latency);
         series.bytes.inc_by(request.length.into());
     }
 
-    pub fn set_stats(&self, stats: &Stats) {
-        for (counter, (_, _, value)) in self.tallies.iter().zip(TALLIES) {
-            counter.inner().store(value(stats), Ordering::Relaxed);
+    pub fn set_stats(&mut self, stats: &Stats) {
+        for ((counter, shown), (_, _, value)) in self.tallies.iter_mut().zip(TALLIES) {
+            if std::mem::replace(shown, value(stats)) != *shown {
+                counter.inner().store(*shown, Ordering::Relaxed);
+            }
         }
         self.window_bytes.set(stats.window_bytes as i64);
     }

@@ -126,17 +126,24 @@ impl Server {
     }
 
     pub fn turn(&mut self) -> io::Result<()> {
-        self.wait()?;
+        let is_woken = self.wait()?;
         self.endpoint.receive(baton_net::now());
         // Read after the answers, and before the requests, so that `/targets` errs on the safe
         // side.
         let now = baton_net::now();
         while let Some(event) = self.endpoint.poll_event() {
-            self.handle_network(now, event);
+            match event {
+                baton_net::Event::Message(shard @ Party::Shard(_), message) => {
+                    self.agent.handle_message(now, shard, message)
+                }
+                event => self.handle_network(now, event),
+            }
         }
-        self.frontend.receive(now, &mut self.agent);
+        self.frontend.receive(now, &mut self.agent, self.endpoint.scratch());
         self.agent.set_version(self.version.spoken());
-        self.hear_libvirt(now);
+        if is_woken || now >= self.libvirt.poll_timeout() {
+            self.hear_libvirt(now);
+        }
         self.agent.set_informed(self.endpoint.is_informed());
         if self.agent.is_searching() && self.census_at <= now {
             self.census_at = now + CENSUS_INTERVAL;
@@ -146,22 +153,7 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
-                agent::Event::HoldLifted(generation) => {
-                    self.frontend.release(now, generation, &mut self.agent)
-                }
-                agent::Event::AskHypervisor { generation, question } => {
-                    self.libvirt.ask(Asker::Agent(question), generation)
-                }
-                agent::Event::HeldLong(generation) => warn!(
-                    %generation,
-                    attachment = self.agent.exported(generation).map(|it| it.attachment),
-                    "writes are held, since the source has not let go: if the guest is to run here, \
-                     use `baton migration switch` or `finish`, and otherwise `abort`"
-                ),
-                agent::Event::Marked { id } => self.exports.note_marked(id),
-                agent::Event::ExportChanged(generation) => {
-                    self.exports.note_changed(generation, &self.agent)
-                }
+                event => self.hear_agent(now, event),
             }
         }
         self.send(now);
@@ -170,6 +162,31 @@ impl Server {
         Ok(())
     }
 
+    /// All but the ends of requests.
+    #[cold]
+    fn hear_agent(&mut self, now: Time, event: agent::Event) {
+        match event {
+            agent::Event::Done { .. } => {}
+            agent::Event::HoldLifted(generation) => {
+                self.frontend.release(now, generation, &mut self.agent)
+            }
+            agent::Event::AskHypervisor { generation, question } => {
+                self.libvirt.ask(Asker::Agent(question), generation)
+            }
+            agent::Event::HeldLong(generation) => warn!(
+                %generation,
+                attachment = self.agent.exported(generation).map(|it| it.attachment),
+                "writes are held, since the source has not let go: if the guest is to run here, \
+                 use `baton migration switch` or `finish`, and otherwise `abort`"
+            ),
+            agent::Event::Marked { id } => self.exports.note_marked(id),
+            agent::Event::ExportChanged(generation) => {
+                self.exports.note_changed(generation, &self.agent)
+            }
+        }
+    }
+
+    #[cold]
     fn hear_libvirt(&mut self, now: Time) {
         while let Some(news) = self.libvirt.poll_news(now, |it| self.frontend.written_at(it)) {
             match news {
@@ -186,7 +203,8 @@ impl Server {
         }
     }
 
-    fn wait(&mut self) -> io::Result<()> {
+    /// Says whether another thread has woken it.
+    fn wait(&mut self) -> io::Result<bool> {
         let deadline = match self.frontend.can_receive(&self.agent) {
             true => Time(0),
             false => self.endpoint.poll_timeout().min(self.agent.poll_timeout().unwrap_or(NEVER)),
@@ -194,17 +212,21 @@ impl Server {
         let deadline = deadline.min(self.frontend.poll_timeout()).min(self.libvirt.poll_timeout());
         // After a pause, news of clients that have gone must come before their input is read.
         self.poll.wait(&mut self.events, deadline)?;
+        let mut is_woken = false;
         for event in &self.events {
             if event.token() == WAKER {
+                is_woken = true;
                 self.exports.take_in_news(&mut self.frontend)?;
                 self.monitor.answer_questions(&self.agent);
             } else if !self.endpoint.handle_ready(event) {
                 self.frontend.handle_ready(event);
             }
         }
-        Ok(())
+        Ok(is_woken)
     }
 
+    /// All but messages from shards.
+    #[cold]
     fn handle_network(&mut self, now: Time, event: baton_net::Event) {
         use baton_net::Event;
         match event {
@@ -217,7 +239,6 @@ impl Server {
             }
             Event::Link(controller @ Party::Control(_), _) => self.exports.forget(controller),
             Event::Link(party, link) => self.agent.handle_link(now, party, link),
-            Event::Sample(..) => {}
             Event::Message(controller @ Party::Control(_), message) => match message {
                 Message::Admin(AdminMessage::Command {
                     tag,
@@ -233,7 +254,7 @@ impl Server {
                 Message::Ping => self.endpoint.send(controller, Message::Pong),
                 _ => {}
             },
-            Event::Message(party, message) => self.agent.handle_message(now, party, message),
+            Event::Sample(..) | Event::Message(..) => {}
         }
     }
 

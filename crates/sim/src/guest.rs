@@ -252,7 +252,7 @@ impl Guest {
             migration.note_acknowledged(self.author.generation, id)?;
         }
         match result {
-            Ok(Completion::Data(data)) => logbook.history.end_read(id, &data)?,
+            Ok(Completion::Data(data)) => logbook.history.end_read(id, &data.concat())?,
             Ok(Completion::Allocated(runs)) => logbook.history.end_status(id, &runs)?,
             _ if is_change => logbook.history.end_change(id, operation.volume, fate)?,
             _ => {}

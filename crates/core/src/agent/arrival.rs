@@ -60,6 +60,7 @@ impl Arrival {
     }
 
     /// Says when to call again. `is_claimed` is a controller's word, or that of the agent's last run.
+    #[cold]
     pub fn advance(
         &mut self,
         cx: &mut Context,

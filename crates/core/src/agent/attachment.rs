@@ -24,10 +24,11 @@
 
 use baton_proto::admin::{CommandError, Export, ExportedSnapshot};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
-use baton_proto::{Grant, Time, VolumeId};
+use baton_proto::{Grant, Time};
 
 use super::arrival::Arrival;
 use super::disk::{Claim, Disk};
+use super::disks::Disks;
 use super::{Context, Event, Standing, earliest};
 use crate::tuning::STUCK_AFTER;
 
@@ -42,8 +43,7 @@ pub struct Attachment {
     settled: bool,
     /// When the disks were last asked whether the migration was finished.
     asked_at: Time,
-    /// The first is the lead volume.
-    pub disks: Vec<Disk>,
+    pub disks: Disks,
 }
 
 impl Attachment {
@@ -79,7 +79,7 @@ impl Attachment {
             arrival: Arrival::new(export.grant.generation),
             settled: false,
             asked_at: Time(0),
-            disks: Vec::new(),
+            disks: Disks::default(),
         }
     }
 
@@ -89,7 +89,7 @@ impl Attachment {
             self.arrival.hold_by_export();
         }
         self.settled = false;
-        let mut former = std::mem::take(&mut self.disks);
+        let mut former = self.disks.take();
         for volume in export.volumes {
             let mut disk = match former.iter().position(|disk| disk.volume() == volume.id) {
                 Some(index) => former.swap_remove(index),
@@ -129,26 +129,20 @@ impl Attachment {
         self.disks.iter().map(Disk::standing)
     }
 
-    pub fn disk_mut(&mut self, volume: VolumeId) -> Option<&mut Disk> {
-        self.disks.iter_mut().find(|disk| disk.volume() == volume)
-    }
-
     /// Does all that can be done now, and says when to try again.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Time> {
-        let throttled = self.disks.iter_mut().filter_map(|disk| disk.admit(cx)).min();
+        self.disks.awake_mut().for_each(|disk| disk.admit(cx));
         let mut asks_at = None;
         if !self.settled {
             asks_at = self.arrival.advance(cx, self.claimed, &mut self.disks);
             self.advance_switch(cx);
         }
-        earliest(
-            earliest(throttled, asks_at),
-            self.disks.iter_mut().filter_map(|disk| disk.advance(cx)).min(),
-        )
+        earliest(asks_at, self.disks.advance(|disk| earliest(disk.admits_at(), disk.advance(cx))))
     }
 
+    #[cold]
     fn advance_switch(&mut self, cx: &mut Context) {
-        let (disks, is_held) = (&mut self.disks, self.arrival.is_held());
+        let (disks, is_held) = (&mut *self.disks, self.arrival.is_held());
         disks.iter_mut().for_each(|disk| disk.is_held = is_held);
         let wants_to_write = disks.iter().any(Disk::wants_to_write);
         if disks.iter().any(|disk| disk.has_finished) {

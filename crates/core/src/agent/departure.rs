@@ -67,7 +67,12 @@ impl Departures {
         Some(departure.disks[0].generation)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Advances those that have a disk among the `touched` generations, and adds their others to it.
+    #[cold]
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -86,7 +91,7 @@ impl Departures {
             let generations = keys.iter().map(|key| key.generation);
             let span = generations.clone().min().zip(generations.max());
             let its = span.map(|(first, last)| attachments.range_mut(first..=last));
-            let disks = its.into_iter().flatten().flat_map(|(_, it)| &mut it.disks);
+            let disks = its.into_iter().flatten().flat_map(|(_, it)| it.disks.iter_mut());
             let mut disks: Vec<_> = disks.filter(|disk| keys.contains(&disk.key())).collect();
             departure.advance(cx, &mut disks)
         });

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use baton_proto::{Generation, VolumeId};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 /// One volume, as one generation's VM sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,7 +48,8 @@ pub enum Io {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Completion {
     Ok,
-    Data(Bytes),
+    /// In the pieces in which it arrived, in order.
+    Data(SmallVec<[Bytes; 1]>),
     /// The runs of bytes that may hold data: in order, apart, and within the range asked about.
     Allocated(Vec<Range<u64>>),
     /// The same, and likewise the runs that were written or trimmed.

@@ -4,14 +4,15 @@
 mod tests;
 
 use std::cell::Cell;
-use std::io::{self, Read};
+use std::io;
 use std::rc::Rc;
 
 use baton_core::agent::{Completion, IO_BYTES_MAX};
-use baton_proto::{Generation, VolumeId};
+use baton_proto::{Generation, Time, VolumeId};
 use bytes::{Buf, Bytes};
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
+use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 
@@ -23,9 +24,15 @@ const UNSENT_BYTES_MAX: usize = 2 * 1024 * 1024;
 /// While one attachment's clients hold this much between them, none begins another request.
 const HELD_BYTES_MAX: usize = 2 * IO_BYTES_MAX as usize;
 
-/// What an attachment's clients hold outside the agent's window: writes that are still arriving,
-/// and replies that have not been read.
-pub type Held = Rc<Cell<usize>>;
+/// What an attachment's clients have in common.
+#[derive(Default)]
+pub struct Shared {
+    /// What they hold outside the agent's window: writes that are still arriving, and replies that
+    /// have not been read.
+    held_bytes: Cell<usize>,
+    /// When one of them last sent a write or a trim.
+    pub written_at: Cell<Time>,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -50,6 +57,8 @@ enum Phase {
 pub struct Client {
     pub generation: Generation,
     pub is_device: bool,
+    /// It has chosen its disk, and no other client has had that one open since.
+    pub is_alone: bool,
     stream: UnixStream,
     phase: Phase,
     /// Read from the socket, but not yet taken: part of a message, or requests that lack room.
@@ -69,8 +78,8 @@ pub struct Client {
     unanswered: usize,
     outbox: Outbox,
     awaits_writable: bool,
-    /// Its attachment's, and its own part of that.
-    held: Held,
+    pub shared: Rc<Shared>,
+    /// Its own part of what the attachment's clients hold.
     held_bytes: usize,
     /// How often it has been found holding memory since it last moved a byte.
     idle_reviews: u32,
@@ -78,7 +87,7 @@ pub struct Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.held.set(self.held.get() - self.held_bytes);
+        self.shared.held_bytes.update(|all| all - self.held_bytes);
     }
 }
 
@@ -94,8 +103,9 @@ impl Client {
         Ok(Self {
             generation,
             is_device: false,
+            is_alone: false,
             stream,
-            phase: Phase::Handshake(Handshake::greet(&mut outbox.tail)),
+            phase: Phase::Handshake(Handshake::greet(&mut outbox.headers)),
             unread: Vec::new(),
             is_held_up: false,
             receiving: None,
@@ -106,20 +116,20 @@ impl Client {
             unanswered: 0,
             outbox,
             awaits_writable: false,
-            held: Held::default(),
+            shared: Rc::default(),
             held_bytes: 0,
             idle_reviews: 0,
         })
     }
 
     /// For a new client.
-    pub fn sharing(mut self, held: &Held) -> Self {
-        self.held = held.clone();
+    pub fn sharing(mut self, shared: &Rc<Shared>) -> Self {
+        self.shared = shared.clone();
         self
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.held.get() >= HELD_BYTES_MAX
+        self.shared.held_bytes.get() >= HELD_BYTES_MAX
     }
 
     /// Whether its next request waits for memory, and not for it to read its own replies.
@@ -138,7 +148,7 @@ impl Client {
     fn recount(&mut self) {
         let arriving = self.receiving.as_ref().map_or(0, |(_, data)| data.capacity());
         let before = std::mem::replace(&mut self.held_bytes, arriving + self.outbox.len());
-        self.held.set(self.held.get() - before + self.held_bytes);
+        self.shared.held_bytes.update(|all| all - before + self.held_bytes);
     }
 
     pub fn terms_mut(&mut self) -> Option<&mut Terms> {
@@ -243,7 +253,7 @@ impl Client {
         let mut length = unread.len();
         scratch[..length].copy_from_slice(&unread);
         if !self.is_held_up {
-            let result = self.stream.read(&mut scratch[length..]);
+            let result = recv(&self.stream, &mut scratch[length..], RecvFlags::empty());
             length += self.note_read(result, scratch.len() - length)?;
         }
         let mut input = &scratch[..length];
@@ -275,7 +285,7 @@ impl Client {
     /// client reads would wake us.
     pub fn send(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         let unsent = self.outbox.len();
-        self.outbox.write_to(&mut self.stream)?;
+        self.outbox.write_to(&self.stream)?;
         if self.outbox.len() < unsent {
             self.idle_reviews = 0;
         }
@@ -297,7 +307,7 @@ impl Client {
         intake: &mut impl Intake,
     ) -> Result<bool, ProtocolError> {
         if let Phase::Handshake(handshake) = &mut self.phase {
-            match handshake.step(input, disks, &mut self.outbox.tail)? {
+            match handshake.step(input, disks, &mut self.outbox.headers)? {
                 None => return Ok(false),
                 Some(Step::Continue) => {}
                 Some(Step::Transmit(terms)) => self.phase = Phase::Transmission(terms),
@@ -322,8 +332,8 @@ impl Client {
         if let Some((request, mut data)) = self.receiving.take() {
             let wanted = request.payload_bytes() - data.len();
             assert_eq!(data.capacity(), request.payload_bytes(), "it would take the next request");
-            let result = rustix::io::read(&self.stream, rustix::buffer::spare_capacity(&mut data));
-            self.note_read(result.map_err(io::Error::from), wanted)?;
+            let result = recv(&self.stream, spare_capacity(&mut data), RecvFlags::empty());
+            self.note_read(result, wanted)?;
             self.take_once_whole(request, data, intake);
         }
         Ok(())
@@ -342,14 +352,18 @@ impl Client {
     }
 
     /// A short read has emptied the socket, which spares the call that would say so.
-    fn note_read(&mut self, result: io::Result<usize>, wanted: usize) -> io::Result<usize> {
+    fn note_read(
+        &mut self,
+        result: rustix::io::Result<(usize, usize)>,
+        wanted: usize,
+    ) -> io::Result<usize> {
         let length = match result {
-            Ok(0) => {
+            Ok((0, _)) => {
                 self.is_leaving = true;
                 0
             }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            other => other?,
+            Err(rustix::io::Errno::AGAIN) => 0,
+            other => other?.0,
         };
         if length > 0 {
             self.idle_reviews = 0;

@@ -1,6 +1,6 @@
 //! A connection over a real socket pair, with this test as both the client and the agent.
 
-use std::io::Write;
+use std::io::{Read, Write};
 
 use baton_core::agent::Io;
 use baton_proto::admin::ExportedSnapshot;
@@ -186,7 +186,7 @@ fn a_client_that_leaves_its_replies_unread_is_not_read_from() {
     let mut pair = Pair::transmitting();
     let data = Bytes::from_iter((0..4 << 20).map(|i| (i / 511) as u8));
     pair.say(&request(READ, 0, 4 << 20)).unwrap();
-    pair.answer_last(Ok(Completion::Data(data.clone())));
+    pair.answer_last(Ok(Completion::Data([data.clone()].into())));
     pair.server.send(pair.poll.registry(), Token(1)).unwrap();
     pair.say(&request(READ, 0, 512)).unwrap();
     assert_eq!(pair.ios().len(), 0);

@@ -7,6 +7,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use baton_core::agent::{Agent, Completion, DiskKey, IoError};
@@ -17,21 +18,25 @@ use bytes::Bytes;
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
-use rustix::net::sockopt::socket_peercred;
+use rustix::net::sockopt::{set_socket_send_buffer_size, socket_peercred};
 use rustix::process::getpid;
 use tracing::{debug, warn};
 
 use self::rivals::Rivals;
-use crate::client::{Client, ClientError, Held, Intake};
+use crate::client::{Client, ClientError, Intake, Shared};
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
 use crate::sockets::Sockets;
 
 /// One read takes a batch of small requests. It must hold any of the handshake's options.
-const SCRATCH_BYTES: usize = 64 * 1024;
+const READ_BYTES: usize = 64 * 1024;
 /// So that one VM can't use up the descriptors of all.
 const CLIENTS_PER_GENERATION_MAX: usize = 256;
+/// A socket's default buffer takes a long reply in many turns. So many of a VM's connections get this
+/// one, if `net.core.wmem_max` allows it.
+const WIDE_CLIENTS_MAX: usize = 16;
+const WIDE_BUFFER_BYTES: usize = 1 << 20;
 /// A client that keeps another waiting for memory, and moves no byte in so many reviews, is closed.
 const IDLE_REVIEWS_MAX: u32 = 30;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,9 +51,7 @@ struct Door {
     disks: Vec<Offered>,
     /// Its clients, and some that have been closed since the last one came.
     clients: Vec<Token>,
-    held: Held,
-    /// When a client last sent a write or a trim.
-    written_at: Time,
+    shared: Rc<Shared>,
 }
 
 /// A request that the agent has yet to answer.
@@ -92,7 +95,6 @@ pub struct Frontend {
     /// The clients that have input, and those that may have replies to send.
     with_input: Vec<Token>,
     with_output: Vec<Token>,
-    scratch: Box<[u8]>,
     /// Set while a client waits for memory that others hold.
     review_at: Option<Time>,
     /// When to look at every door again, after a failed `accept`. No event tells of who still waits.
@@ -114,7 +116,6 @@ impl Frontend {
             requests: Requests::default(),
             with_input: Vec::new(),
             with_output: Vec::new(),
-            scratch: vec![0; SCRATCH_BYTES].into(),
             review_at: None,
             accept_again_at: None,
         }
@@ -139,11 +140,8 @@ impl Frontend {
             door.disks = disks;
         } else {
             let token = self.next_token();
-            let (clients, held, written_at) = Default::default();
-            self.doors.insert(
-                generation,
-                Door { token, listener: None, disks, clients, held, written_at },
-            );
+            let (clients, shared) = Default::default();
+            self.doors.insert(generation, Door { token, listener: None, disks, clients, shared });
         }
     }
 
@@ -183,15 +181,38 @@ impl Frontend {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.review_at
-            .into_iter()
-            .chain(self.accept_again_at)
-            .chain(self.requests.retry_at)
-            .fold(self.latencies.poll_timeout(), Time::min)
+        self.timers_at().min(self.latencies.poll_timeout())
     }
 
     /// Gives each client that has input one turn.
-    pub fn receive(&mut self, now: Time, agent: &mut Agent) {
+    pub fn receive(&mut self, now: Time, agent: &mut Agent, scratch: &mut [u8]) {
+        if now >= self.timers_at() {
+            self.handle_timers(now, agent);
+        }
+        let (mut with_input, scratch) =
+            (std::mem::take(&mut self.with_input), &mut scratch[..READ_BYTES]);
+        // Whoever comes first gets the room that there is.
+        if with_input.len() > 1 {
+            with_input.rotate_left(1);
+        }
+        with_input.retain(|&token| self.receive_from(token, now, agent, scratch));
+        self.with_input = with_input;
+        self.watch_crowds(now);
+        if !self.requests.unreleased.is_empty() {
+            self.cancel_orphans(now, agent);
+        }
+        for (id, errno) in std::mem::take(&mut self.requests.refused) {
+            self.reply(now, id, Err(errno));
+        }
+    }
+
+    fn timers_at(&self) -> Time {
+        let timers = [self.review_at, self.accept_again_at, self.requests.retry_at];
+        timers.into_iter().flatten().fold(baton_net::NEVER, Time::min)
+    }
+
+    #[cold]
+    fn handle_timers(&mut self, now: Time, agent: &mut Agent) {
         if self.review_at.take_if(|at| *at <= now).is_some() {
             let waiting = self.clients.iter().filter(|(_, it)| it.waits_for_memory());
             let waiting: Vec<_> = waiting.map(|(token, it)| (*token, it.generation)).collect();
@@ -213,17 +234,6 @@ impl Frontend {
             std::mem::take(&mut self.requests.held)
                 .into_iter()
                 .for_each(|id| self.retry(now, id, agent));
-        }
-        let mut with_input = std::mem::take(&mut self.with_input);
-        // Whoever comes first gets the room that there is.
-        let shift = with_input.len().min(1);
-        with_input.rotate_left(shift);
-        with_input.retain(|&token| self.receive_from(token, now, agent));
-        self.with_input = with_input;
-        self.watch_crowds(now);
-        self.cancel_orphans(now, agent);
-        for (id, errno) in std::mem::take(&mut self.requests.refused) {
-            self.reply(now, id, Err(errno));
         }
     }
 
@@ -249,9 +259,10 @@ impl Frontend {
     }
 
     pub fn written_at(&self, generation: Generation) -> Time {
-        self.doors.get(&generation).map_or(Time(0), |door| door.written_at)
+        self.doors.get(&generation).map_or(Time(0), |door| door.shared.written_at.get())
     }
 
+    #[cold]
     fn cancel_orphans(&mut self, now: Time, agent: &mut Agent) {
         for id in std::mem::take(&mut self.requests.unreleased) {
             let pending = self.requests.pending.get(&id);
@@ -328,40 +339,72 @@ impl Frontend {
     }
 
     /// Says whether the client still has input.
-    fn receive_from(&mut self, token: Token, now: Time, agent: &mut Agent) -> bool {
+    fn receive_from(
+        &mut self,
+        token: Token,
+        now: Time,
+        agent: &mut Agent,
+        scratch: &mut [u8],
+    ) -> bool {
         if !self.may_proceed(token, agent) {
             return self.clients.contains_key(&token);
         }
-        let mut client = self.clients.remove(&token).expect("it may proceed");
-        let (generation, is_device, is_gone) =
-            (client.generation, client.is_device, client.is_gone());
-        let door = self.doors.get_mut(&generation).expect("a door's clients go with it");
-        let rivals = Rivals::of(token, is_gone, &door.clients, &self.clients);
-        let (requests, written_at) = (&mut self.requests, &mut door.written_at);
-        let mut intake =
-            ToAgent { agent, requests, rivals, written_at, now, generation, token, is_device };
-        match client.receive(&mut self.scratch, &door.disks, &mut intake) {
-            Ok(()) => {
+        let client = self.clients.get_mut(&token).expect("it may proceed");
+        let generation = client.generation;
+        let result = match client.is_alone {
+            true => ToAgent::new(agent, &mut self.requests, now, token, client).read(
+                client,
+                scratch,
+                &[],
+            ),
+            false => self.read_among_rivals(token, now, agent, scratch),
+        };
+        match result {
+            Ok(has_input) => {
                 self.with_output.push(token);
-                return self.clients.entry(token).or_insert(client).has_input();
+                return has_input;
             }
             Err(ClientError::Protocol(error)) => warn!(%generation, %error, "closing a client"),
             Err(ClientError::Io(error)) => debug!(%generation, %error, "lost a client"),
         }
+        self.clients.remove(&token);
         false
+    }
+
+    /// For a client that shares its disk, or has yet to choose one.
+    #[inline(never)]
+    fn read_among_rivals(
+        &mut self,
+        token: Token,
+        now: Time,
+        agent: &mut Agent,
+        scratch: &mut [u8],
+    ) -> Result<bool, ClientError> {
+        let mut client = self.clients.remove(&token).expect("it may proceed");
+        let door = &self.doors[&client.generation];
+        let mut intake = ToAgent::new(agent, &mut self.requests, now, token, &client);
+        intake.rivals = Some(Rivals::of(token, client.is_gone(), &door.clients, &self.clients));
+        let result = intake.read(&mut client, scratch, &door.disks);
+        if let Some(volume) = client.volume() {
+            client.is_alone = !rivals::tell_of_company(volume, &door.clients, &mut self.clients);
+        }
+        self.clients.insert(token, client);
+        result
     }
 
     fn may_proceed(&self, token: Token, agent: &Agent) -> bool {
         let Some(client) = self.clients.get(&token) else { return false };
         let generation = client.generation;
         let rivals =
-            Rivals::of(token, client.is_gone(), &self.doors[&generation].clients, &self.clients);
+            || Rivals::of(token, client.is_gone(), &self.doors[&generation].clients, &self.clients);
         client.may_proceed(|volume| {
-            agent.accepts(DiskKey { volume, generation }) && !rivals.is_known_to_go_first(volume)
+            agent.accepts(DiskKey { volume, generation })
+                && (client.is_alone || !rivals().is_known_to_go_first(volume))
         })
     }
 
     /// Unless it has disconnected in order, what it left unread stays so.
+    #[cold]
     fn handle_hang_up(&mut self, token: Token) {
         let Some(client) = self.clients.get_mut(&token) else { return };
         let had_input = client.has_input();
@@ -388,6 +431,7 @@ impl Frontend {
         }
     }
 
+    #[cold]
     fn accept(&mut self, token: Token) {
         let door = self.doors.iter().find(|(_, door)| door.token == token);
         let Some((&generation, _)) = door else { return };
@@ -410,12 +454,15 @@ impl Frontend {
         if door.clients.len() >= CLIENTS_PER_GENERATION_MAX {
             return warn!(%generation, "turning away a client: the attachment has too many");
         }
+        if door.clients.len() < WIDE_CLIENTS_MAX {
+            let _ = set_socket_send_buffer_size(&stream, WIDE_BUFFER_BYTES);
+        }
         let is_device =
             self.has_devices && socket_peercred(&stream).is_ok_and(|it| it.pid == getpid());
         match Client::new(generation, stream, &self.registry, token) {
             Ok(mut client) => {
                 client.is_device = is_device;
-                self.clients.insert(token, client.sharing(&door.held));
+                self.clients.insert(token, client.sharing(&door.shared));
                 door.clients.push(token);
                 self.with_output.push(token);
             }
@@ -448,18 +495,54 @@ impl Frontend {
 struct ToAgent<'a> {
     agent: &'a mut Agent,
     requests: &'a mut Requests,
-    rivals: Rivals<'a>,
-    written_at: &'a mut Time,
+    rivals: Option<Rivals<'a>>,
+    has_written: bool,
     now: Time,
     generation: Generation,
     token: Token,
     is_device: bool,
 }
 
+impl<'a> ToAgent<'a> {
+    fn new(
+        agent: &'a mut Agent,
+        requests: &'a mut Requests,
+        now: Time,
+        token: Token,
+        client: &Client,
+    ) -> Self {
+        let Client { generation, is_device, .. } = *client;
+        Self {
+            agent,
+            requests,
+            rivals: None,
+            has_written: false,
+            now,
+            generation,
+            token,
+            is_device,
+        }
+    }
+
+    /// Says whether the client still has input.
+    fn read(
+        mut self,
+        client: &mut Client,
+        scratch: &mut [u8],
+        disks: &[Offered],
+    ) -> Result<bool, ClientError> {
+        let result = client.receive(scratch, disks, &mut self);
+        if self.has_written {
+            client.shared.written_at.set(self.now);
+        }
+        result.map(|()| client.has_input())
+    }
+}
+
 impl Intake for ToAgent<'_> {
     fn has_room(&self, volume: VolumeId) -> bool {
         self.agent.accepts(DiskKey { volume, generation: self.generation })
-            && !self.rivals.goes_first(volume)
+            && !self.rivals.as_ref().is_some_and(|rivals| rivals.goes_first(volume))
     }
 
     fn take(&mut self, terms: &Terms, request: Request, data: Bytes) {
@@ -471,7 +554,7 @@ impl Intake for ToAgent<'_> {
         let pending = Pending { client: self.token, key, request, received_at, is_from_vm, again };
         self.requests.pending.insert(id, pending);
         if request.command.changes_data() {
-            *self.written_at = self.now;
+            self.has_written = true;
             self.requests.unreleased.extend(self.agent.is_held(self.generation).then_some(id));
         }
         match terms.io(&request, data) {

@@ -11,6 +11,21 @@ use rustc_hash::FxHashMap;
 
 use crate::client::Client;
 
+/// Tells those of these clients that have the volume that they are not alone. Says whether there are any.
+pub fn tell_of_company(
+    volume: VolumeId,
+    tokens: &[Token],
+    clients: &mut FxHashMap<Token, Client>,
+) -> bool {
+    let mut is_any = false;
+    for token in tokens {
+        if let Some(client) = clients.get_mut(token).filter(|it| it.volume() == Some(volume)) {
+            (client.is_alone, is_any) = (false, true);
+        }
+    }
+    is_any
+}
+
 /// A generation's other clients, as one of them sees them during one read of its socket.
 pub struct Rivals<'a> {
     token: Token,

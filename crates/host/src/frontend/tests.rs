@@ -67,7 +67,7 @@ impl Host {
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         events.iter().for_each(|event| self.frontend.handle_ready(event));
         in_a_stall();
-        self.frontend.receive(Time(0), &mut self.agent);
+        self.frontend.receive(Time(0), &mut self.agent, &mut [0; READ_BYTES]);
         self.frontend.send();
     }
 
@@ -163,13 +163,13 @@ fn only_a_devices_write_waits_for_room_and_only_while_its_connection_lasts() {
         host.frontend.finish(Time(0), 1, Err(IoError::NoSpace));
         assert_eq!(host.frontend.requests.pending.contains_key(&1), is_device);
 
-        host.frontend.receive(Time(0) + ROOM_RETRY, &mut host.agent);
+        host.frontend.receive(Time(0) + ROOM_RETRY, &mut host.agent, &mut [0; READ_BYTES]);
         assert!(host.frontend.requests.held.is_empty());
         assert_eq!(host.frontend.requests.pending.contains_key(&1), is_device);
 
         host.frontend.finish(Time(0) + ROOM_RETRY, 1, Err(IoError::NoSpace));
         drop(client);
-        host.frontend.receive(Time(0) + 2 * ROOM_RETRY, &mut host.agent);
+        host.frontend.receive(Time(0) + 2 * ROOM_RETRY, &mut host.agent, &mut [0; READ_BYTES]);
         assert!(host.frontend.requests.pending.is_empty());
     }
 }

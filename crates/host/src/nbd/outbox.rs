@@ -1,25 +1,31 @@
 //! Replies that wait for a client's socket.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 
 use bytes::{Buf, Bytes, BytesMut};
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendFlags, send, sendmsg};
+use smallvec::SmallVec;
 
-/// The most pieces that one system call takes.
-const SLICES_MAX: usize = 64;
+/// The most pieces of data that one system call takes.
+const CHUNKS_MAX: usize = 128;
 
 /// Headers are gathered in one buffer, and a read's data is sent from where it lies.
 #[derive(Default)]
 pub struct Outbox {
-    chunks: VecDeque<Bytes>,
+    pub headers: BytesMut,
+    /// Each with how many bytes of headers lie between it and the one before.
+    chunks: VecDeque<(usize, Bytes)>,
     chunk_bytes: usize,
-    /// What follows the chunks.
-    pub tail: BytesMut,
+    /// The headers that go before the last chunk.
+    placed_bytes: usize,
 }
 
 impl Outbox {
     pub fn len(&self) -> usize {
-        self.chunk_bytes + self.tail.len()
+        self.chunk_bytes + self.headers.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -27,38 +33,93 @@ impl Outbox {
     }
 
     pub fn push(&mut self, data: Bytes) {
-        self.chunk_bytes += self.tail.len() + data.len();
-        self.chunks.extend([self.tail.split().freeze(), data]);
+        self.chunk_bytes += data.len();
+        self.chunks.push_back((self.headers.len() - self.placed_bytes, data));
+        self.placed_bytes = self.headers.len();
     }
 
-    /// Writes until it is empty, or the socket is full.
-    pub fn write_to(&mut self, socket: &mut impl Write) -> io::Result<()> {
+    /// Writes until it is empty, or a short write shows that the socket is full.
+    pub fn write_to(&mut self, socket: impl AsFd) -> io::Result<()> {
         while !self.is_empty() {
-            let mut slices = [IoSlice::new(&[]); SLICES_MAX];
-            let parts = self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]);
-            let count =
-                slices.iter_mut().zip(parts).map(|(s, part)| *s = IoSlice::new(part)).count();
-            match socket.write_vectored(&slices[..count]) {
-                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => self.advance(written),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
+            let (offered, result) = match self.chunks.is_empty() {
+                true => (self.headers.len(), send(&socket, &self.headers, SendFlags::NOSIGNAL)),
+                false => {
+                    let (slices, control) = (self.slices(), &mut SendAncillaryBuffer::default());
+                    let offered = slices.iter().map(|slice| slice.len()).sum();
+                    (offered, sendmsg(&socket, &slices, control, SendFlags::NOSIGNAL))
+                }
+            };
+            let written = if result == Err(Errno::AGAIN) { 0 } else { result? };
+            self.advance(written);
+            if written < offered {
+                break;
             }
         }
         Ok(())
     }
 
-    fn advance(&mut self, mut written: usize) {
-        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= written) {
-            written -= chunk.len();
-            self.chunk_bytes -= chunk.len();
+    fn slices(&self) -> SmallVec<[IoSlice<'_>; 8]> {
+        let (mut slices, mut headers) = (SmallVec::new(), &self.headers[..]);
+        for (before, chunk) in self.chunks.iter().take(CHUNKS_MAX) {
+            slices.push(IoSlice::new(headers.split_off(..*before).expect("they were counted")));
+            slices.push(IoSlice::new(chunk));
         }
-        match self.chunks.front_mut() {
-            Some(chunk) => {
-                chunk.advance(written);
-                self.chunk_bytes -= written;
+        if self.chunks.len() <= CHUNKS_MAX {
+            slices.push(IoSlice::new(headers));
+        }
+        slices
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        while let Some((before, chunk)) = self.chunks.front_mut() {
+            let of_headers = written.min(*before);
+            let of_chunk = chunk.len().min(written - of_headers);
+            written -= of_headers + of_chunk;
+            self.headers.advance(of_headers);
+            *before -= of_headers;
+            self.placed_bytes -= of_headers;
+            chunk.advance(of_chunk);
+            self.chunk_bytes -= of_chunk;
+            if *before + chunk.len() > 0 {
+                return;
             }
-            None => self.tail.advance(written),
+            self.chunks.pop_front();
+        }
+        match written == self.headers.len() {
+            true => self.headers.clear(),
+            false => self.headers.advance(written),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn headers_and_data_leave_in_order_however_little_the_socket_takes() {
+        for step in [1, 2, 7, 100, usize::MAX] {
+            let (mut outbox, mut expected, mut sent) = (Outbox::default(), Vec::new(), Vec::new());
+            let mut write = |outbox: &mut Outbox| {
+                let before = sent.len();
+                sent.extend(outbox.slices().iter().flat_map(|it| it.to_vec()).take(step));
+                outbox.advance(sent.len() - before);
+            };
+            for number in 0..3 * CHUNKS_MAX {
+                let (header, data) = (vec![number as u8; number % 3], vec![255; number % 5]);
+                expected.extend([&header[..], &data[..]].concat());
+                outbox.headers.extend(header);
+                if !data.is_empty() {
+                    outbox.push(data.into());
+                }
+                if number % 200 == 9 {
+                    write(&mut outbox);
+                }
+            }
+            while !outbox.is_empty() {
+                write(&mut outbox);
+            }
+            assert_eq!(sent, expected, "{step} at a time");
         }
     }
 }

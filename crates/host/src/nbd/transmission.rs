@@ -188,12 +188,13 @@ impl Terms {
             Ok(Completion::Ok) => simple(request, 0, out),
             Ok(Completion::Data(data)) => {
                 if structured {
-                    chunk(request, CHUNK_FLAG_DONE, CHUNK_DATA, 8 + data.len(), out);
-                    out.tail.put_u64(request.offset);
+                    let length: usize = data.iter().map(Bytes::len).sum();
+                    chunk(request, CHUNK_FLAG_DONE, CHUNK_DATA, 8 + length, out);
+                    out.headers.put_u64(request.offset);
                 } else {
                     simple(request, 0, out);
                 }
-                out.push(data);
+                data.into_iter().for_each(|piece| out.push(piece));
             }
             Ok(Completion::Allocated(runs)) => {
                 status(request, CHUNK_FLAG_DONE, Context::Allocation, &runs, out);
@@ -206,8 +207,8 @@ impl Terms {
             }
             Err(errno) if structured => {
                 chunk(request, CHUNK_FLAG_DONE, CHUNK_ERROR, 6, out);
-                out.tail.put_u32(errno as u32);
-                out.tail.put_u16(0);
+                out.headers.put_u32(errno as u32);
+                out.headers.put_u16(0);
             }
             Err(errno) => simple(request, errno as u32, out),
         }
@@ -224,8 +225,8 @@ fn status(request: &Request, flags: u16, context: Context, runs: &[Range<u64>], 
         extents.truncate(1);
     }
     chunk(request, flags, CHUNK_BLOCK_STATUS, 4 + 8 * extents.len(), out);
-    out.tail.put_u32(context as u32);
-    extents.into_iter().flatten().for_each(|field| out.tail.put_u32(field));
+    out.headers.put_u32(context as u32);
+    extents.into_iter().flatten().for_each(|field| out.headers.put_u32(field));
 }
 
 /// The length and state of each run, and of each gap around them.
@@ -238,15 +239,15 @@ fn extents(bytes: Range<u64>, runs: &[Range<u64>], [in_run, in_gap]: [u32; 2]) -
 }
 
 fn simple(request: &Request, error: u32, out: &mut Outbox) {
-    out.tail.put_u32(SIMPLE_REPLY_MAGIC);
-    out.tail.put_u32(error);
-    out.tail.put_u64(request.cookie);
+    out.headers.put_u32(SIMPLE_REPLY_MAGIC);
+    out.headers.put_u32(error);
+    out.headers.put_u64(request.cookie);
 }
 
 fn chunk(request: &Request, flags: u16, kind: u16, length: usize, out: &mut Outbox) {
-    out.tail.put_u32(STRUCTURED_REPLY_MAGIC);
-    out.tail.put_u16(flags);
-    out.tail.put_u16(kind);
-    out.tail.put_u64(request.cookie);
-    out.tail.put_u32(length as u32);
+    out.headers.put_u32(STRUCTURED_REPLY_MAGIC);
+    out.headers.put_u16(flags);
+    out.headers.put_u16(kind);
+    out.headers.put_u64(request.cookie);
+    out.headers.put_u32(length as u32);
 }

@@ -159,7 +159,7 @@ impl Story {
         let id = self.submit(volume, Io::Read { offset, length });
         self.serve_all();
         match self.result(id) {
-            Some(Ok(Completion::Data(data))) => data,
+            Some(Ok(Completion::Data(data))) => data.concat().into(),
             other => panic!("the read came to {other:?}"),
         }
     }
