@@ -5,14 +5,12 @@
 //! (journal/node-memory.md), and gained agents nothing that could be measured (journal/the-tail.md).
 //! No case is known that is worth `MIMALLOC_ALLOW_THP=2` there.
 
-mod recycler;
-
 use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 #[global_allocator]
-static ALLOCATOR: recycler::Recycler = recycler::Recycler;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODE_SETTINGS: [(&str, &str); 2] = [
     // Linux frees a killed process's memory before it closes its sockets, so failover waits for
