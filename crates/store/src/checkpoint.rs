@@ -128,6 +128,10 @@ impl Checkpointer {
         *commit_at
     }
 
+    pub fn is_resting(&self) -> bool {
+        matches!(self.stage, Stage::Resting)
+    }
+
     /// It takes the place of any checkpoint that is under way.
     fn leap<Q: Queue>(&mut self, engine: &mut Engine<Q>, has_lost_writes: bool) {
         // To measure a large image takes long, so that is not done at each turn of a wait.

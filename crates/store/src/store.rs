@@ -31,6 +31,13 @@ use crate::{Pool, Recovery, Replayed, Stats};
 
 /// The longest between two turns, and the most that one of them adds to the store's uptime.
 const REST: Duration = Duration::from_secs(1);
+/// While only reads and writes come, the background is looked at this often,
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(2);
+/// and this soon after the last of them.
+const UPKEEP_PATIENCE: Duration = Duration::from_millis(50);
+/// Background work that could go on at once waits this long for a commit's end, or for any other turn.
+/// The kernel may need this CPU for that commit.
+const COMMIT_PATIENCE: Duration = Duration::from_millis(1);
 /// How soon to look again while the log has no room, since another shard may make some.
 const ROOM_POLL: Duration = Duration::from_millis(5);
 /// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
@@ -49,7 +56,9 @@ pub struct ShardStore<Q: Queue> {
     recovery: Recovery,
     /// Opening found writes to be lost, and the shard has yet to save its notes.
     is_loss_unheeded: bool,
-    turned_at: Time,
+    /// When the background was last looked at, and when it has asked to be again.
+    kept_up_at: Time,
+    upkeep_at: Time,
     wake_at: Time,
     /// Since when writes have waited for room in the log.
     blocked_since: Option<Time>,
@@ -83,7 +92,8 @@ impl<Q: Queue> ShardStore<Q> {
             probes: Probes::new(engine.log_mut().sync()),
             recovery,
             is_loss_unheeded: engine.log().root().has_lost_writes,
-            turned_at: Time(0),
+            kept_up_at: Time(0),
+            upkeep_at: Time(0),
             wake_at: Time(0),
             blocked_since: None,
             engine,
@@ -112,6 +122,9 @@ impl<Q: Queue> ShardStore<Q> {
     }
 
     fn finish(&mut self, done: Finished, now: Time) {
+        let is_usual =
+            matches!(done.purpose, Purpose::Commit(_) | Purpose::Job(_)) && done.result.is_ok();
+        let is_read = matches!(done.purpose, Purpose::Job(_));
         let Self { engine, .. } = self;
         match done.purpose {
             Purpose::Commit(number) => engine.finish_commit_write(number, done, now),
@@ -128,6 +141,40 @@ impl<Q: Queue> ShardStore<Q> {
             Purpose::Probe => self.probes.finish(engine, &done),
             Purpose::Trial(slab) => self.probes.finish_trial(engine, slab),
         }
+        let is_awaited = if is_read { !self.jobs.has_events() } else { self.awaits_commits() };
+        let patience = if is_usual && !is_awaited { UPKEEP_PATIENCE } else { Duration::ZERO };
+        self.upkeep_at = self.upkeep_at.min(now + patience);
+    }
+
+    fn awaits_commits(&self) -> bool {
+        !(self.write_back.is_resting() && self.checkpointer.is_resting())
+    }
+
+    /// Gives each background task a step.
+    fn keep_up(&mut self, now: Time) {
+        if self.engine.lease().have_drives_changed() {
+            self.follow_drives();
+        }
+        let Self { engine, jobs, write_back, fold, checkpointer, scrub, sinker, probes, .. } = self;
+        jobs.step(engine, (now - std::mem::replace(&mut self.kept_up_at, now)).min(REST));
+        engine.begin_background();
+        let tasks = [
+            engine.collect_garbage(now),
+            scrub.step(now, engine, jobs, fold),
+            sinker.step(now, engine, jobs),
+            fold.step(now, engine, jobs),
+            write_back.step(now, engine, jobs),
+            probes.step(now, engine),
+            checkpointer.step(now, engine, self.is_loss_unheeded),
+            // For what the others have just let go.
+            engine.collect_garbage(now).or_else(|| engine.await_garbage(now)),
+        ];
+        self.prezero.step(engine);
+        let engine_at = engine.keep_up(now);
+        self.blocked_since = (!self.takes_writes()).then(|| self.blocked_since.unwrap_or(now));
+        let poll_at = self.blocked_since.map(|_| now + ROOM_POLL);
+        self.upkeep_at =
+            tasks.into_iter().chain([engine_at, poll_at]).flatten().fold(now + REST, Time::min);
     }
 
     fn follow_drives(&mut self) {
@@ -492,29 +539,16 @@ impl<Q: Queue> Turns for ShardStore<Q> {
 
     fn submit(&mut self, now: Time) {
         self.engine.io_mut().set_time(now);
-        if self.engine.lease().have_drives_changed() {
-            self.follow_drives();
+        let is_due = now >= self.upkeep_at.min(self.kept_up_at + UPKEEP_INTERVAL);
+        if !is_due && self.engine.is_calm() {
+            self.engine.commit(now);
         }
-        let Self { engine, jobs, write_back, fold, checkpointer, scrub, sinker, probes, .. } = self;
-        jobs.step(engine, (now - std::mem::replace(&mut self.turned_at, now)).min(REST));
-        engine.begin_background();
-        let tasks = [
-            engine.collect_garbage(now),
-            scrub.step(now, engine, jobs, fold),
-            sinker.step(now, engine, jobs),
-            fold.step(now, engine, jobs),
-            write_back.step(now, engine, jobs),
-            probes.step(now, engine),
-            checkpointer.step(now, engine, self.is_loss_unheeded),
-            // For what the others have just let go.
-            engine.collect_garbage(now).or_else(|| engine.await_garbage(now)),
-        ];
-        self.prezero.step(engine);
-        let engine_at = engine.submit(now);
-        self.blocked_since = (!self.takes_writes()).then(|| self.blocked_since.unwrap_or(now));
-        let poll_at = self.blocked_since.map(|_| now + ROOM_POLL);
-        self.wake_at =
-            tasks.into_iter().chain([engine_at, poll_at]).flatten().fold(now + REST, Time::min);
+        if is_due || !self.engine.is_calm() {
+            self.keep_up(now);
+        }
+        let gives_way = self.engine.is_calm() && self.engine.log().is_awaited();
+        let upkeep_at = self.upkeep_at.max(if gives_way { now + COMMIT_PATIENCE } else { now });
+        self.wake_at = self.engine.submit(now).map_or(upkeep_at, |at| at.min(upkeep_at));
     }
 
     fn poll_timeout(&self) -> Option<Time> {

@@ -161,6 +161,10 @@ impl WriteBack {
         self.batch.as_mut().expect("an operation belongs to a batch").finish(key, number, done);
     }
 
+    pub fn is_resting(&self) -> bool {
+        self.batch.is_none()
+    }
+
     fn is_idle(&self, now: Time) -> bool {
         now - self.activity.1 >= IDLE_AFTER
     }

@@ -54,6 +54,7 @@ pub struct Engine<Q: Queue> {
     /// As of the end of the last turn.
     limits: LogLimits,
     budget: Budget,
+    is_calm: bool,
     image_size: ImageSize,
     /// What the pool was last told: the slabs promised to the log, and the homes owed.
     told: (u64, u64),
@@ -134,6 +135,7 @@ impl<Q: Queue> Engine<Q> {
             cold,
             limits: LogLimits::default(),
             budget: Budget::default(),
+            is_calm: false,
             image_size,
             told: (0, 0),
             io,
@@ -274,6 +276,7 @@ impl<Q: Queue> Engine<Q> {
             let places = logged.places().map(|(_, place)| place);
             note_places(&mut self.referrers, self.lease.geometry(), (id, row), places);
         }
+        self.is_calm &= row.is_some();
         self.record(Change::Apply { volume: id }).expect("it has been applied")
     }
 
@@ -334,7 +337,7 @@ impl<Q: Queue> Engine<Q> {
             logged.data.clone(),
         );
         self.stats.relogged_blocks += blocks(data.len() as u64);
-        let data = Data { payloads: vec![data], ..Data::default() };
+        let data = Data { payloads: [data].into_iter().collect(), ..Data::default() };
         self.record_with(Change::MoveEntry { volume, index }, key, data);
     }
 
@@ -831,22 +834,39 @@ impl<Q: Queue> Engine<Q> {
         self.budget.spend(cost)
     }
 
-    /// Ends a turn. Returns when it wants another.
-    pub fn submit(&mut self, now: Time) -> Option<Time> {
+    /// Begins a commit, if one is due.
+    pub fn commit(&mut self, now: Time) {
+        self.reuse_pinned();
+        self.log.step(now, &mut self.io, &mut self.lease);
+    }
+
+    /// Whether nothing has happened since the last [upkeep](Self::keep_up) but overwrites, with room to spare.
+    pub fn is_calm(&self) -> bool {
+        self.is_calm && !self.log.awaits_root() && self.index.tally().owed_units <= self.told.1
+    }
+
+    /// Brings the pool, the root and the limits up to date. Returns when it wants to again.
+    pub fn keep_up(&mut self, now: Time) -> Option<Time> {
         self.trim_cache();
         for (volume, bytes) in self.reservations.take_begun(now, &self.index) {
             self.expect_size(volume, bytes);
         }
-        self.reuse_pinned();
-        self.log.step(now, &mut self.io, &mut self.lease);
+        self.commit(now);
+        let root_at = self.log.keep_up(now, &mut self.io, &mut self.lease);
         let demand = self.demand();
         self.told = (demand.promised_slabs, demand.owed_units);
         self.lease.exchange(now, demand, &mut self.io);
         self.set_limits(demand);
-        self.io.submit();
+        self.is_calm = self.space() == Space::Ample && !self.is_short_of_slabs();
         let watch_at = self.io.watch(self.config.operation_patience);
-        let at_once = (self.io.has_refusals() || self.lease.have_drives_changed()).then_some(now);
-        [watch_at, at_once, self.log.timeout()].into_iter().flatten().min()
+        let at_once = self.lease.have_drives_changed().then_some(now);
+        [root_at, watch_at, at_once].into_iter().flatten().min()
+    }
+
+    /// Ends a turn. Returns when the log wants another.
+    pub fn submit(&mut self, now: Time) -> Option<Time> {
+        self.io.submit();
+        self.io.has_refusals().then_some(now).or(self.log.timeout())
     }
 
     fn record_with(
@@ -865,6 +885,7 @@ impl<Q: Queue> Engine<Q> {
                 note_referrer(&mut self.referrers, self.lease.geometry().segment(address), key);
             }
         }
+        self.is_calm &= matches!(change, Change::Append { .. } | Change::Apply { .. });
         if !matches!(change, Change::Drive { .. }) {
             self.changed = self.log.last();
         }
@@ -881,6 +902,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     fn tell(&mut self) {
+        self.is_calm = false;
         let demand = self.demand();
         self.told = (demand.promised_slabs, demand.owed_units);
         self.lease.tell(demand);
@@ -1067,8 +1089,24 @@ pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Deman
 
 fn encode(change: &Change, version: Version, record: &mut Vec<u8>) {
     version.stamp(record, |record| {
-        postcard::to_io(change, record).expect("a change is plain data");
+        postcard::serialize_with_flavor(change, Appending(record)).expect("a change is plain data");
     });
+}
+
+/// Most of a record is single bytes, which are far cheaper to push than to copy.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 fn note_places(

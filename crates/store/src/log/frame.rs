@@ -6,8 +6,9 @@
 
 use baton_proto::Position;
 use baton_proto::limits::BLOCK_BYTES;
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::drive::{Aligned, Buffer};
 use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
@@ -48,7 +49,8 @@ pub fn contents_sum(
     units: &[(Unit, u32)],
     records: &[u8],
 ) -> u32 {
-    let units = &postcard::to_stdvec(units).expect("they are plain data");
+    let units =
+        &postcard::to_extend(units, SmallVec::<[u8; 64]>::new()).expect("they are plain data");
     if key.is_v18() {
         key.sum_parts(&[payload, units, records])
     } else if known.len() * BLOCK_BYTES == payload.len() {
@@ -128,11 +130,12 @@ pub struct Frame {
     pub address: Address,
     pub is_aligned: bool,
     pub ends_segment: bool,
-    pub records: Vec<u8>,
-    pub payloads: Vec<Bytes>,
+    /// These hold a few small writes without an allocation.
+    pub records: SmallVec<[u8; 256]>,
+    pub payloads: SmallVec<[Bytes; 4]>,
     pub payload_blocks: u64,
     /// Of those blocks that came with theirs.
-    pub sums: Vec<BlockSum>,
+    pub sums: SmallVec<[BlockSum; 16]>,
     /// Blocks after it that are left as they are. It then holds nothing.
     pub skipped_blocks: u64,
     pub direct: Vec<DirectWrite>,
@@ -148,7 +151,7 @@ impl Frame {
             records,
             payloads,
             payload_blocks,
-            sums: Vec::new(),
+            sums: SmallVec::new(),
             skipped_blocks: 0,
             direct,
         }
@@ -181,10 +184,10 @@ impl Frame {
         self.payloads.push(payload);
     }
 
-    pub fn write_to(&self, buffer: &mut Buffer, key: SumKey, stamp: Stamp, next: Slab) {
+    pub fn write_to(&self, buffer: &mut BytesMut, key: SumKey, stamp: Stamp, next: Slab) {
         let start = buffer.len();
-        buffer.resize(start + BLOCK_BYTES);
-        self.payloads.iter().for_each(|payload| buffer.extend(payload));
+        buffer.resize(start + BLOCK_BYTES, 0);
+        self.payloads.iter().for_each(|payload| buffer.extend_from_slice(payload));
         let (block, payload) = buffer[start..].split_at_mut(BLOCK_BYTES);
         let units: Vec<_> = self.direct.iter().map(|it| (it.unit, it.sum)).collect();
         let header = Header {

@@ -12,6 +12,7 @@
 //! - *settled*: a later commit attests it, so a restart will not check its direct writes again.
 //!   Only then may those units be changed or reused.
 
+mod arena;
 mod cache;
 mod cold;
 mod frame;

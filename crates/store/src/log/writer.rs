@@ -10,15 +10,17 @@ use baton_proto::limits::EXTENT_BYTES;
 use baton_proto::{Position, Time, Version};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::RETRY_PAUSE;
+use super::arena::Arena;
 use super::cache::Cache;
 use super::frame::{DirectWrite, Frame, Prefix, RECORD_BYTES_MAX, Stamp};
 use super::latency::Latency;
 use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
 use crate::bits::Bits;
-use crate::drive::{Aligned, Buffer, Device, Queue};
+use crate::drive::{Aligned, Device, Queue};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{
     Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes,
@@ -46,7 +48,7 @@ const HEALTH_MEMORY: Duration = Duration::from_secs(10);
 /// What goes to the drives with a record.
 #[derive(Default)]
 pub struct Data<'a> {
-    pub payloads: Vec<Bytes>,
+    pub payloads: SmallVec<[Bytes; 2]>,
     /// The sums of the payloads' blocks, if they are at hand.
     pub sums: [&'a [BlockSum]; 2],
     pub direct: Vec<DirectWrite>,
@@ -105,6 +107,7 @@ pub struct Log {
     /// A moving average, and when it last moved.
     flush_time: (Duration, Time),
     latency: Latency,
+    arena: Arena,
     cache: Cache,
     commits: u64,
     logged_blocks: u64,
@@ -118,7 +121,7 @@ struct Commit {
     /// When its writes began, and the bytes that the node had moved by then.
     began: (Time, u64),
     /// `None` once it has ended.
-    writes: Vec<Option<Write>>,
+    writes: SmallVec<[Option<Write>; 1]>,
     failed: Vec<DirectWrite>,
 }
 
@@ -175,6 +178,7 @@ impl Log {
             wake_at: None,
             flush_time: Default::default(),
             latency: Latency::default(),
+            arena: Arena::default(),
             cache: Cache::default(),
             commits: 0,
             logged_blocks: 0,
@@ -213,7 +217,7 @@ impl Log {
         }
         payloads.into_iter().for_each(|payload| frame.attach(payload));
         if self.format >= Version::FAST_SUMS {
-            frame.sums.extend(sums.into_iter().flatten());
+            sums.into_iter().for_each(|sums| frame.sums.extend_from_slice(sums));
         }
         self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
         self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
@@ -501,13 +505,27 @@ impl Log {
 
     pub fn step<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
         (self.wake_at, self.is_starved) = (None, false);
-        self.free_abandoned(io, lease);
         if self.commit.is_none() && self.is_due(now) {
             self.due_since.get_or_insert(now);
             self.begin_commit(now, io, lease);
         }
         self.start_frame_writes(now, io, lease);
-        self.root.step(now, io, lease).into_iter().for_each(|at| self.wake_by(at));
+    }
+
+    /// Whether frames wait for a root, which only [`Self::keep_up`] writes.
+    pub fn awaits_root(&self) -> bool {
+        !self.root().detours.is_empty()
+    }
+
+    /// The rest of its work, which no commit needs at once. Returns when to be called again.
+    pub fn keep_up<Q: Queue>(
+        &mut self,
+        now: Time,
+        io: &mut Io<Q>,
+        lease: &mut Lease<Q::Device>,
+    ) -> Option<Time> {
+        self.free_abandoned(io, lease);
+        self.root.step(now, io, lease)
     }
 
     pub fn finish_root(
@@ -638,7 +656,7 @@ impl Log {
         let write = |(address, buffer)| {
             Some(Write::Frames { address, tries: 0, waiting: Some((buffer, now)) })
         };
-        let mut writes: Vec<_> = self.encode(frames).into_iter().map(write).collect();
+        let mut writes: SmallVec<_> = self.encode(frames).into_iter().map(write).collect();
         let direct: Vec<_> =
             self.frames.range(..frames).flat_map(|frame| &frame.direct).cloned().collect();
         let are_neighbours = |a: &DirectWrite, b: &DirectWrite| {
@@ -730,36 +748,33 @@ impl Log {
     }
 
     /// One buffer for each stretch of a slab that the first `count` frames fill, which is nearly always one.
-    fn encode(&self, count: usize) -> Vec<(Address, Aligned)> {
+    fn encode(&mut self, count: usize) -> SmallVec<[(Address, Aligned); 1]> {
         let (salt, run) = (self.root.get().salt, self.root.get().head.run);
-        let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
-        let mut runs = Vec::<(Address, Buffer)>::new();
-        for frame in self.frames.range(..count) {
-            let segment = geometry.addresses(geometry.segment(frame.address));
-            let goes_on = |(start, buffer): &(Address, Buffer)| {
-                *start >= segment.start && start + blocks(buffer.len() as u64) == frame.address
-            };
-            if !runs.last().is_some_and(goes_on) {
-                let here = self.frames.range(..count).filter(|it| segment.contains(&it.address));
-                let end = here.map(Frame::end).max().unwrap_or(frame.end());
+        let (stamp, key) = (Stamp { salt, run, attested: self.attested }, self.sum_key());
+        let Self { frames, segments, arena, geometry, .. } = self;
+        let segment_end = |address| geometry.addresses(geometry.segment(address)).end;
+        let (mut runs, mut first) = (SmallVec::new(), 0);
+        while first < count {
+            let is_apart = |at: &usize| frames[*at].address != frames[at - 1].end();
+            let next = (first + 1..count).find(is_apart).unwrap_or(count);
+            let (mut address, end) = (frames[first].address, frames[next - 1].end());
+            let mut encoded = arena.write(bytes(end - address) as usize, |buffer| {
+                for frame in frames.range(first..next) {
+                    let slab = segments.slab(segment_end(frame.address)).expect("it is placed");
+                    frame.write_to(buffer, key, stamp, slab);
+                }
+            });
+            while address < end {
+                let until = segment_end(address).min(end);
+                let part = Aligned::new(encoded.split_to(bytes(until - address) as usize));
                 runs.push((
-                    frame.address,
-                    Buffer::with_capacity(bytes(end - frame.address) as usize),
+                    std::mem::replace(&mut address, until),
+                    part.expect("blocks are aligned"),
                 ));
             }
-            let (start, buffer) = runs.last_mut().expect("there is one");
-            frame.write_to(
-                buffer,
-                self.sum_key(),
-                stamp,
-                self.segments.slab(segment.end).expect("it is placed"),
-            );
-            if frame.end() > segment.end {
-                let overflow = buffer.split_off(bytes(segment.end - *start) as usize);
-                runs.push((segment.end, overflow));
-            }
+            first = next;
         }
-        runs.into_iter().map(|(address, buffer)| (address, buffer.into())).collect()
+        runs
     }
 
     fn start_frame_writes<Q: Queue>(
