@@ -836,6 +836,7 @@ impl<Q: Queue> Engine<Q> {
 
     /// Begins a commit, if one is due.
     pub fn commit(&mut self, now: Time) {
+        self.log.cache_mut().trim(0, self.config.cached_log_bytes);
         self.reuse_pinned();
         self.log.step(now, &mut self.io, &mut self.lease);
     }
