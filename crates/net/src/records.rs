@@ -1,19 +1,19 @@
 //! TLS 1.3's records (RFC 8446, section 5), sealed and opened where they lie.
 //!
-//! rustls does the handshake, and derives every key. For each record it would allocate and copy, so
-//! those are handled here, as its kernel API intends. That API also leaves to us the messages that may
-//! follow a handshake: tickets, key updates and alerts. The cipher is AWS-LC's, which is twice as fast
-//! as `ring`'s where there is AVX-512, and can seal from one place into another.
+//! rustls does the handshake, derives every key, and opens records. To seal one it would allocate and
+//! copy twice, so that is done here with the same `ring` call, as rustls's kernel API intends. That
+//! API also leaves to us the messages that may follow a handshake: tickets, key updates and alerts.
 
 use std::io;
+use std::mem;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
-use rustls::crypto::cipher::{self, InboundOpaqueMessage, Iv};
+use rustls::crypto::cipher::{self, AeadKey, InboundOpaqueMessage, Iv, MessageDecrypter};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, ContentType, Error, ExtractedSecrets};
-use rustls::{HandshakeType, InvalidMessage, ProtocolVersion};
+use rustls::{HandshakeType, InvalidMessage, ProtocolVersion, Tls13CipherSuite};
 
 use crate::fault::Fault;
 
@@ -32,35 +32,15 @@ pub(crate) enum Schedule {
 }
 
 pub(crate) struct Records {
-    sealing: TrafficKey,
-    opening: TrafficKey,
-    /// How many records a key may seal before its last, which announces the next key.
-    records_per_key: u64,
-    is_update_wanted: bool,
+    sealing: (LessSafeKey, Iv),
+    /// The number of the next record under the present key. It makes the nonce.
+    sealed: u64,
+    /// The key is replaced before a record with this number or a later one.
+    update_at: u64,
+    opening: Box<dyn MessageDecrypter>,
+    opened: u64,
+    suite: &'static Tls13CipherSuite,
     schedule: Box<Schedule>,
-}
-
-/// One direction's key, and the number of its next record.
-struct TrafficKey {
-    key: LessSafeKey,
-    iv: Iv,
-    next: u64,
-}
-
-impl TrafficKey {
-    fn new((next, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
-        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
-            unreachable!("only AES-128-GCM is offered")
-        };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is that cipher's key");
-        Self { key: LessSafeKey::new(key), iv, next }
-    }
-
-    /// The only source of nonces, so none is used twice.
-    fn take_nonce(&mut self) -> Nonce {
-        self.next += 1;
-        Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, self.next - 1).0)
-    }
 }
 
 impl Records {
@@ -71,10 +51,12 @@ impl Records {
         };
         let suite = suite.tls13().expect("only TLS 1.3 is offered");
         Self {
-            sealing: TrafficKey::new(tx),
-            opening: TrafficKey::new(rx),
-            records_per_key: suite.common.confidentiality_limit - 1,
-            is_update_wanted: false,
+            sealing: sealing_key(tx.1),
+            sealed: tx.0,
+            update_at: records_per_key(suite),
+            opening: opening_key(suite, rx.1),
+            opened: rx.0,
+            suite,
             schedule: schedule.into(),
         }
     }
@@ -94,12 +76,10 @@ impl Records {
                 return Err(Error::PeerSentOversizedRecord.into());
             }
             let Some(body) = rest.get_mut(..length) else { break };
-            let nonce = self.opening.take_nonce();
-            let content = self.opening.key.open_in_place(nonce, Aad::from(*header), body);
-            let content = content.map_err(|_| Error::DecryptError)?;
             let (kind, version) = (ContentType::ApplicationData, ProtocolVersion::TLSv1_2);
-            let record =
-                InboundOpaqueMessage::new(kind, version, content).into_tls13_unpadded_message()?;
+            let record = InboundOpaqueMessage::new(kind, version, body);
+            let record = self.opening.decrypt(record, self.opened)?;
+            self.opened += 1;
             match record.typ {
                 ContentType::ApplicationData => deliver(record.payload)?,
                 kind => self.handle_control(kind, record.payload)?,
@@ -143,11 +123,14 @@ impl Records {
                     end.handle_new_session_ticket(body)?;
                 }
                 (HandshakeType::KeyUpdate, &[wants_ours @ (0 | 1)], end) if rest.is_empty() => {
-                    self.opening = TrafficKey::new(match end {
+                    let (first, secrets) = match end {
                         Schedule::Dialler(end) => end.update_rx_secret(),
                         Schedule::Acceptor(end) => end.update_rx_secret(),
-                    }?);
-                    self.is_update_wanted |= wants_ours == 1;
+                    }?;
+                    (self.opened, self.opening) = (first, opening_key(self.suite, secrets));
+                    if wants_ours == 1 {
+                        self.update_at = 0;
+                    }
                 }
                 _ => return Err(unexpected().into()),
             }
@@ -183,14 +166,10 @@ impl Sealer<'_> {
             self.put(fitting);
             bytes = rest;
             self.close(ContentType::ApplicationData);
-            let Records { sealing, records_per_key, is_update_wanted, .. } = &*self.records;
-            if *is_update_wanted || sealing.next >= *records_per_key {
+            if self.records.sealed >= self.records.update_at {
                 self.update_key();
             }
             self.begin();
-            if let Some(whole) = bytes.split_off(..PLAIN_BYTES_MAX) {
-                self.close_with(whole);
-            }
         }
         self.put(bytes);
     }
@@ -203,21 +182,6 @@ impl Sealer<'_> {
         self.limit = self.end + PLAIN_BYTES_MAX;
     }
 
-    /// Seals a record that has just been begun, with a full content that lies elsewhere.
-    fn close_with(&mut self, content: &[u8]) {
-        let record = &mut self.output[self.start..][..RECORD_BYTES_MAX];
-        let (header, body) = record.split_at_mut(HEADER_BYTES);
-        header.copy_from_slice(&cipher::make_tls13_aad(body.len()));
-        let (sealed, trailer) = body.split_at_mut(PLAIN_BYTES_MAX);
-        let (sealing, kind) = (&mut self.records.sealing, [ContentType::ApplicationData.into()]);
-        let (nonce, header) = (sealing.take_nonce(), Aad::from(header));
-        let result =
-            sealing.key.seal_out_of_place_scatter(nonce, header, content, sealed, &kind, trailer);
-        result.expect("the content fills the record");
-        self.start += RECORD_BYTES_MAX;
-        (self.end, self.limit) = (self.start, self.start);
-    }
-
     /// Seals the open record, if there is one.
     fn close(&mut self, kind: ContentType) {
         if self.start == self.end {
@@ -226,9 +190,10 @@ impl Sealer<'_> {
         self.put(&[kind.into()]);
         let (header, content) = self.output[self.start..self.end].split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&cipher::make_tls13_aad(content.len() + MAX_TAG_LEN));
-        let nonce = self.records.sealing.take_nonce();
-        let tag =
-            self.records.sealing.key.seal_in_place_separate_tag(nonce, Aad::from(header), content);
+        let Records { sealing: (key, iv), sealed, .. } = self.records;
+        let number = mem::replace(sealed, *sealed + 1);
+        let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(iv, number).0);
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(header), content);
         self.put(tag.expect("a record is far below the cipher's limit").as_ref());
         (self.start, self.limit) = (self.end, self.end);
     }
@@ -243,8 +208,35 @@ impl Sealer<'_> {
             Schedule::Dialler(end) => end.update_tx_secret(),
             Schedule::Acceptor(end) => end.update_tx_secret(),
         };
-        records.sealing = TrafficKey::new(next.expect("TLS 1.3 always has a next key"));
-        records.is_update_wanted = false;
+        let (first, secrets) = next.expect("TLS 1.3 always has a next key");
+        (records.sealed, records.sealing) = (first, sealing_key(secrets));
+        records.update_at = records_per_key(records.suite);
+    }
+}
+
+/// The key update is the last record that a key may seal.
+fn records_per_key(suite: &Tls13CipherSuite) -> u64 {
+    suite.common.confidentiality_limit - 1
+}
+
+fn sealing_key(secrets: ConnectionTrafficSecrets) -> (LessSafeKey, Iv) {
+    let (key, iv) = unpack(secrets);
+    let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is that cipher's key");
+    (LessSafeKey::new(key), iv)
+}
+
+fn opening_key(
+    suite: &Tls13CipherSuite,
+    secrets: ConnectionTrafficSecrets,
+) -> Box<dyn MessageDecrypter> {
+    let (key, iv) = unpack(secrets);
+    suite.aead_alg.decrypter(key, iv)
+}
+
+fn unpack(secrets: ConnectionTrafficSecrets) -> (AeadKey, Iv) {
+    match secrets {
+        ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (key, iv),
+        _ => unreachable!("only AES-128-GCM is offered"),
     }
 }
 

@@ -41,6 +41,7 @@ impl Ticket {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "a session is secure for nearly all of its life")]
 pub(crate) enum Tls {
     Securing(Box<Handshake>),
     Secure(Records, Box<Peer>),
