@@ -20,6 +20,7 @@ use std::io;
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
 
+use baton_daemon::ClusterVersion;
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
 use baton_proto::peer::PeerMessage;
@@ -27,7 +28,7 @@ use baton_proto::roster::Certified;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time, Version};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::connection::{BATCH_BYTES, Connection, Scratch};
 use crate::dial::{Dials, Goal};
@@ -107,7 +108,8 @@ struct Line {
     /// The version that the other end last spoke.
     heard: Version,
     watch: watch::Watch,
-    pushback: pushback::Pushback,
+    /// On a host, the backlog that was left when stale requests were last dropped.
+    pruned_to: usize,
     briefing: revocations::Briefing,
     /// When a host last asked for the directory on it.
     directory_asked_at: Option<Time>,
@@ -168,7 +170,6 @@ pub struct Endpoint {
     writable: Vec<Token>,
     watched: Vec<Token>,
     sweep_at: Time,
-    hosts_paused: bool,
     hosts: pushback::Hosts,
     /// On a host, the lines whose backlog is due to be pruned.
     overfull: Vec<Token>,
@@ -212,7 +213,6 @@ impl Endpoint {
             writable: Vec::new(),
             watched: Vec::new(),
             sweep_at: NEVER,
-            hosts_paused: false,
             hosts: pushback::Hosts::default(),
             overfull: Vec::new(),
             now: Time(0),
@@ -228,6 +228,12 @@ impl Endpoint {
         self.directory = Some(directory);
         self.gateways = Gateways::new(self.credentials.identity(), controllers);
         self.reread_directory();
+    }
+
+    /// Speaks this version from now on, and raises it when another member is found to be ahead.
+    /// Until this is called, the endpoint keeps a version in memory alone.
+    pub fn follow(&mut self, version: ClusterVersion) {
+        self.version = version::Following::new(version);
     }
 
     /// Acts on what another thread has added to the directory.
@@ -253,10 +259,10 @@ impl Endpoint {
     /// When the next turn is due even if no descriptor is ready. It may be past, or [`NEVER`].
     pub fn poll_timeout(&self) -> Time {
         let is_idle = self.readable.members.is_empty()
-            && (self.readable.hosts.is_empty() || self.hosts_paused)
+            && (self.readable.hosts.is_empty() || self.hosts.is_paused)
             && self.writable.is_empty()
             && self.events.is_empty()
-            && !self.has_host_message();
+            && !self.hosts.has_message();
         if is_idle { self.upkeep_at() } else { Time(0) }
     }
 
@@ -269,7 +275,7 @@ impl Endpoint {
             self.accept_at = Time(0);
         } else if let Some(line) = self.lines.get_mut(&token) {
             line.connection.handle_ready(event);
-            line.schedule(token, &mut self.readable, &mut self.writable);
+            line.schedule(token, &self.hosts, &mut self.readable, &mut self.writable);
         } else {
             self.connected.push(token);
         }
@@ -286,9 +292,9 @@ impl Endpoint {
                 self.read(token);
             }
         }
-        self.note_held();
+        self.hosts.begin_turn(now);
         let mut budget =
-            if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN * self.turn_length() };
+            if self.hosts.is_paused { 0 } else { HOST_BYTES_PER_TURN * self.turn_length() };
         while budget > 0
             && let Some(token) = self.readable.hosts.pop_front()
         {
@@ -307,7 +313,12 @@ impl Endpoint {
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front().or_else(|| {
             self.events.clear();
-            self.poll_host_message()
+            let (host, message, drained) = self.hosts.poll_message(self.now)?;
+            if let Some(token) = drained {
+                let line = self.lines.get_mut(&token).expect("only an open line asks");
+                line.schedule(token, &self.hosts, &mut self.readable, &mut self.writable);
+            }
+            Some(Event::Message(host, message))
         })
     }
 
@@ -343,6 +354,18 @@ impl Endpoint {
         }
     }
 
+    /// On a host: drops the messages that wait on a long backlog, but for requests with these tags.
+    pub fn drop_stale_requests(&mut self, awaited: impl Fn() -> FxHashSet<u64>) {
+        while let Some(token) = self.overfull.pop() {
+            let Some(line) = self.lines.get_mut(&token) else { continue };
+            let tags = awaited();
+            line.connection.retain(
+                |message| matches!(message, Message::Request(it) if tags.contains(&it.tag)),
+            );
+            line.pruned_to = line.connection.backlog_bytes();
+        }
+    }
+
     /// Ends a turn, with one write for each connection that has something to send.
     pub fn flush(&mut self, now: Time) {
         self.now = now;
@@ -355,7 +378,7 @@ impl Endpoint {
                     if count > 0 && line.party().is_none() {
                         line.since = now;
                     }
-                    self.hosts.count(now, line);
+                    self.hosts.note_backlog(now, token, line.connection.backlog_bytes());
                     self.stats.bytes_sent += count as u64;
                     self.stats.batches_sent += u64::from(count > 0);
                     self.watch(token);
@@ -368,7 +391,7 @@ impl Endpoint {
 
     /// While paused, hosts' messages aren't read or handed out, and hosts that are kept waiting get `Pong`s.
     pub fn pause_hosts(&mut self, paused: bool) {
-        self.hosts_paused = paused;
+        self.hosts.is_paused = paused;
     }
 
     /// Closes the connection, which whoever wants it will dial again.
@@ -410,6 +433,35 @@ impl Endpoint {
         &self.stats
     }
 
+    /// Queues a message, and sees to it that the backlog stays within its bound.
+    fn enqueue(&mut self, token: Token, message: Message) -> Result<(), Fault> {
+        let line = self.lines.get_mut(&token).expect("a party has a line");
+        match &message {
+            Message::Reply(reply) => self.hosts.note_answered(token, reply.tag),
+            // A peer's socket is always read, so only this pushes back. The host asks again.
+            Message::Peer(PeerMessage::Relay { .. } | PeerMessage::Relayed { .. })
+                if line.connection.backlog_bytes() > BACKLOG_BYTES_MAX / 2 =>
+            {
+                return Ok(());
+            }
+            _ => {}
+        }
+        line.connection.enqueue(self.version.spoken_to(self.me, line.heard), message)?;
+        line.schedule(token, &self.hosts, &mut self.readable, &mut self.writable);
+        let backlog = line.connection.backlog_bytes();
+        match (self.me, line.party()) {
+            (Party::Host(_), Some(Party::Shard(_))) => {
+                line.pruned_to = backlog.min(line.pruned_to);
+                if backlog > line.pruned_to + BACKLOG_BYTES_MAX && !self.overfull.contains(&token) {
+                    self.overfull.push(token);
+                }
+            }
+            _ if backlog > BACKLOG_BYTES_MAX => return Err(Fault::Overflow),
+            _ => self.hosts.note_backlog(self.now, token, backlog),
+        }
+        Ok(())
+    }
+
     /// When something is next due besides moving the messages of lines that are up.
     fn upkeep_at(&self) -> Time {
         let Readable { dialled, strangers, .. } = &self.readable;
@@ -434,8 +486,38 @@ impl Endpoint {
         self.follow_revocations();
         self.admit(bytes_read);
         self.sweep();
-        self.follow_renewal();
-        self.show_new_version();
+        if let Some(is_authority_retired) = self.renewal.catch_up(self.now, &self.credentials) {
+            if is_authority_retired {
+                self.renewal.outdate(self.lines.keys().copied().collect());
+                self.forget_proofs();
+            }
+            self.parties()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|it| self.show_certificates(it));
+        }
+        for token in self.renewal.take_due(self.now) {
+            self.close(token, Fault::Outdated);
+        }
+        if self.version.take_rise() {
+            self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.show_build(it));
+        }
+    }
+
+    fn show_certificates(&mut self, to: Party) {
+        if self.reports_to(to) {
+            self.send(to, Message::Admin(AdminMessage::Holds(self.credentials.certificates())));
+        }
+    }
+
+    fn show_build(&mut self, to: Party) {
+        if let Some(build) = self.version.build().filter(|_| self.reports_to(to)) {
+            self.send(to, Message::Admin(AdminMessage::Runs(build)));
+        }
+    }
+
+    fn reports_to(&self, party: Party) -> bool {
+        matches!(party, Party::Control(_)) && !matches!(self.me, Party::Control(_))
     }
 
     fn connect(&mut self, shard: ShardId) {
@@ -480,7 +562,7 @@ impl Endpoint {
     fn read(&mut self, token: Token) -> usize {
         let Some(line) = self.lines.get_mut(&token) else { return 0 };
         line.to_read = false;
-        if line.pushback.is_held {
+        if self.hosts.is_held(token) {
             return 0;
         }
         let result = line.connection.read(&mut self.scratch);
@@ -502,9 +584,12 @@ impl Endpoint {
             self.advance(token)?;
         }
         let line = self.lines.get_mut(&token).expect("only a fault closes the line being read");
-        line.schedule(token, &mut self.readable, &mut self.writable);
+        line.schedule(token, &self.hosts, &mut self.readable, &mut self.writable);
         let Some(party) = line.party() else { return Ok(()) };
-        self.hear_version(token, party)?;
+        if let Some(heard) = self.scratch.version {
+            line.heard = heard;
+            self.version.hear(self.me, party, heard, self.scratch.messages.is_empty())?;
+        }
         let mut messages = mem::take(&mut self.scratch.messages);
         self.stats.messages_received += messages.len() as u64;
         for message in messages.drain(..) {
@@ -543,7 +628,7 @@ impl Endpoint {
     fn pass_on(&mut self, token: Token, from: Party, mut message: Message) {
         if let (Party::Host(_), Party::Shard(_)) = (from, self.me) {
             self.add_serial(from, &mut message);
-            self.hold(token, message);
+            self.hosts.push(token, message);
         } else {
             self.events.push_back(Event::Message(from, message));
         }
@@ -592,7 +677,7 @@ impl Endpoint {
                 }
             }
             (Party::Control(_), Message::Admin(Certify(certificates)), _) => {
-                self.take_certificates(certificates);
+                self.renewal.save(self.now, &self.credentials, certificates);
             }
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}
             (_, message, _) => self.pass_on(token, from, message),
@@ -616,8 +701,14 @@ impl Line {
     }
 
     /// Joins the queues for which it has work, unless it is in them already.
-    fn schedule(&mut self, token: Token, readable: &mut Readable, writable: &mut Vec<Token>) {
-        let can_read = self.connection.can_read() && !self.pushback.is_held;
+    fn schedule(
+        &mut self,
+        token: Token,
+        hosts: &pushback::Hosts,
+        readable: &mut Readable,
+        writable: &mut Vec<Token>,
+    ) {
+        let can_read = self.connection.can_read() && !hosts.is_held(token);
         if can_read && !mem::replace(&mut self.to_read, true) {
             match self.party() {
                 None if self.goal.is_some() => readable.dialled.push_front(token),

@@ -139,13 +139,13 @@ impl Endpoint {
             since: self.now,
             heard: Version::OLDEST,
             watch: Watch::default(),
-            pushback: Default::default(),
+            pruned_to: 0,
             briefing: Default::default(),
             directory_asked_at: None,
             to_read: false,
             to_write: false,
         });
-        line.schedule(token, &mut self.readable, &mut self.writable);
+        line.schedule(token, &self.hosts, &mut self.readable, &mut self.writable);
         self.lines.insert(token, line);
         self.watch(token);
     }
@@ -249,6 +249,9 @@ impl Endpoint {
         (line.stage, line.since) = (Stage::Up { identity, party, hello }, now);
         self.stats.resumed += u64::from(line.connection.peer().is_some_and(|it| it.is_resumed));
         self.parties.insert(party, token);
+        if let Party::Host(_) = party {
+            self.hosts.add(token, party);
+        }
         self.controllers += usize::from(matches!(party, Party::Control(_)));
         self.stats.opened += 1;
         self.events.push_back(Event::Link(party, Link::Up));
@@ -262,7 +265,7 @@ impl Endpoint {
     pub(super) fn close(&mut self, token: Token, fault: Fault) {
         let Some(mut line) = self.lines.remove(&token) else { return };
         self.report(&line, &fault);
-        self.hosts.forget(&line);
+        self.hosts.remove(token);
         let party = line.party();
         match party {
             Some(party) => {

@@ -1,4 +1,4 @@
-//! What bounds a connection between a host and a shard, so that none is closed for being busy.
+//! What bounds a shard's connections to hosts, so that none is closed for being busy.
 //!
 //! A shard is handed a host's messages one at a time, and only while there is room for the answers.
 //! The rest wait here, and the host's socket is not read until they are gone. What TCP then leaves
@@ -9,14 +9,12 @@ use std::mem;
 use std::time::Duration;
 
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::peer::PeerMessage;
 use baton_proto::{Message, Op, Party, Request, Time};
 use mio::Token;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use super::{BACKLOG_BYTES_MAX, Endpoint, Event, Line};
+use super::BACKLOG_BYTES_MAX;
 use crate::connection::BATCH_BYTES;
-use crate::fault::Fault;
 
 /// A host with this much of its answers unsent waits. What the shard has begun comes on top.
 const UNSENT_BYTES_MAX: usize = BACKLOG_BYTES_MAX / 12;
@@ -33,13 +31,13 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 /// A host that takes no byte for this long is not busy, but stopped.
 const READER_PATIENCE: Duration = Duration::from_secs(3);
 
-/// A line's part in it.
-#[derive(Default)]
-pub(super) struct Pushback {
+/// One host's line.
+struct Pushback {
+    party: Party,
     /// A host's messages that have been read, and not handed out.
     inbox: VecDeque<Message>,
     /// They are from an earlier turn, so no more are read.
-    pub is_held: bool,
+    is_held: bool,
     /// The requests that may have been relayed, and those for data that were begun in a crowd.
     relayed: Unanswered,
     begun: Unanswered,
@@ -47,150 +45,120 @@ pub(super) struct Pushback {
     counted_bytes: usize,
     /// When the host last took anything, or had nothing to take.
     moved_at: Time,
-    /// On a host, what was left when stale requests were last dropped.
-    pruned_to: usize,
 }
 
-/// A shard's lines to hosts.
+/// The lines to hosts that are up, each by its token. Other tokens are ignored.
 #[derive(Default)]
 pub(super) struct Hosts {
+    lines: FxHashMap<Token, Pushback>,
     /// Those with something in their inbox, in the order of their turns.
     asking: VecDeque<Token>,
     unsent_bytes: usize,
+    pub is_paused: bool,
 }
 
-impl Endpoint {
-    /// On a host: drops the messages that wait on a long backlog, but for requests with these tags.
-    pub fn drop_stale_requests(&mut self, awaited: impl Fn() -> FxHashSet<u64>) {
-        for token in mem::take(&mut self.overfull) {
-            let Some(line) = self.lines.get_mut(&token) else { continue };
-            let tags = awaited();
-            line.connection.retain(
-                |message| matches!(message, Message::Request(it) if tags.contains(&it.tag)),
-            );
-            line.pushback.pruned_to = line.connection.backlog_bytes();
+impl Hosts {
+    pub fn add(&mut self, token: Token, party: Party) {
+        let (inbox, is_held, relayed, begun, counted_bytes, moved_at) = Default::default();
+        let line = Pushback { party, inbox, is_held, relayed, begun, counted_bytes, moved_at };
+        self.lines.insert(token, line);
+    }
+
+    pub fn remove(&mut self, token: Token) {
+        if let Some(line) = self.lines.remove(&token) {
+            self.unsent_bytes -= line.counted_bytes;
+            self.asking.retain(|it| *it != token);
         }
     }
 
-    pub(super) fn hold(&mut self, token: Token, message: Message) {
-        let inbox = &mut self.line(token).pushback.inbox;
+    pub fn push(&mut self, token: Token, message: Message) {
+        let Some(Pushback { inbox, .. }) = self.lines.get_mut(&token) else { return };
         inbox.push_back(message);
         if inbox.len() == 1 {
-            self.hosts.asking.push_back(token);
+            self.asking.push_back(token);
         }
     }
 
     /// Called before a turn's reads.
-    pub(super) fn note_held(&mut self) {
-        self.hosts.asking.retain(|token| {
-            self.lines.get_mut(token).map(|line| line.pushback.hold_over(self.now)).is_some()
-        });
+    pub fn begin_turn(&mut self, now: Time) {
+        for token in &self.asking {
+            self.lines.get_mut(token).expect("only an open line asks").hold_over(now);
+        }
     }
 
-    pub(super) fn has_host_message(&self) -> bool {
+    /// Whether its socket must be left unread.
+    pub fn is_held(&self, token: Token) -> bool {
+        self.lines.get(&token).is_some_and(|line| line.is_held)
+    }
+
+    pub fn has_message(&self) -> bool {
         self.next_asking().is_some()
     }
 
-    pub(super) fn poll_host_message(&mut self) -> Option<Event> {
+    /// The next message that may be served. If it was its line's last, that line's token comes with it.
+    pub fn poll_message(&mut self, now: Time) -> Option<(Party, Message, Option<Token>)> {
         let at = self.next_asking()?;
-        self.hosts.asking.rotate_left(at);
-        let token = self.hosts.asking.pop_front()?;
-        let line = self.lines.get_mut(&token).expect("it was just found");
-        let message = line.pushback.take(self.now, self.hosts.is_crowded());
-        if line.pushback.inbox.is_empty() {
-            line.schedule(token, &mut self.readable, &mut self.writable);
-        } else {
-            self.hosts.asking.push_back(token);
+        self.asking.rotate_left(at);
+        let token = self.asking.pop_front()?;
+        let is_crowded = self.is_crowded();
+        let line = self.lines.get_mut(&token).expect("only an open line asks");
+        let message = line.take(now, is_crowded);
+        if !line.inbox.is_empty() {
+            self.asking.push_back(token);
         }
-        Some(Event::Message(line.party().expect("it is up"), message))
+        Some((line.party, message, line.inbox.is_empty().then_some(token)))
     }
 
-    /// The hosts whose input is waiting for us.
-    pub(super) fn hosts_kept_waiting(&self) -> impl Iterator<Item = &Token> {
-        self.readable.hosts.iter().chain(&self.hosts.asking)
+    pub fn asking(&self) -> impl Iterator<Item = &Token> {
+        self.asking.iter()
     }
 
-    /// Queues a message, and sees to it that the backlog stays within its bound.
-    pub(super) fn enqueue(&mut self, token: Token, message: Message) -> Result<(), Fault> {
-        let line = self.lines.get_mut(&token).expect("a party has a line");
-        match &message {
-            Message::Reply(reply) => line.pushback.note_answered(reply.tag),
-            // A peer's socket is always read, so only this pushes back. The host asks again.
-            Message::Peer(PeerMessage::Relay { .. } | PeerMessage::Relayed { .. })
-                if line.connection.backlog_bytes() > BACKLOG_BYTES_MAX / 2 =>
-            {
-                return Ok(());
-            }
-            _ => {}
+    pub fn note_answered(&mut self, token: Token, tag: u64) {
+        if let Some(line) = self.lines.get_mut(&token) {
+            line.relayed.remove(tag);
+            line.begun.remove(tag);
         }
-        line.connection.enqueue(self.version.spoken_on(self.me, line), message)?;
-        line.schedule(token, &mut self.readable, &mut self.writable);
-        let backlog = line.connection.backlog_bytes();
-        match (self.me, line.party()) {
-            (Party::Host(_), Some(Party::Shard(_))) => {
-                let pruned_to = &mut line.pushback.pruned_to;
-                *pruned_to = backlog.min(*pruned_to);
-                if backlog > *pruned_to + BACKLOG_BYTES_MAX && !self.overfull.contains(&token) {
-                    self.overfull.push(token);
-                }
-            }
-            _ if backlog > BACKLOG_BYTES_MAX => return Err(Fault::Overflow),
-            _ => self.hosts.count(self.now, line),
-        }
-        Ok(())
     }
 
-    /// Hosts that have stopped must not keep the room that the others need.
-    pub(super) fn shed_stopped_hosts(&mut self) {
-        if matches!(self.me, Party::Shard(_)) && self.hosts.is_crowded() {
-            let stopped = self.lines.iter().filter(|(_, line)| {
-                line.pushback.counted_bytes >= BATCH_BYTES
-                    && self.now - line.pushback.moved_at >= READER_PATIENCE
-            });
-            if let Some((&token, _)) = stopped.max_by_key(|(_, it)| it.pushback.counted_bytes) {
-                self.close(token, Fault::Overflow);
+    pub fn note_backlog(&mut self, now: Time, token: Token, backlog: usize) {
+        if let Some(line) = self.lines.get_mut(&token) {
+            let before = mem::replace(&mut line.counted_bytes, backlog);
+            self.unsent_bytes = self.unsent_bytes - before + backlog;
+            if before == 0 || backlog < before {
+                line.moved_at = now;
             }
         }
     }
 
-    /// The place in `asking` of the first host that may be served.
-    fn next_asking(&self) -> Option<usize> {
-        if self.hosts_paused || self.hosts.unsent_bytes >= FULL_BYTES {
-            return None;
+    /// TCP has sent some of what the kernel holds, though it may take no more from us for long.
+    pub fn note_moved(&mut self, now: Time, token: Token) {
+        if let Some(line) = self.lines.get_mut(&token) {
+            line.moved_at = now;
         }
-        let may_ask = |line: &Line| line.pushback.may_ask(self.hosts.is_crowded());
-        self.hosts.asking.iter().position(|it| self.lines.get(it).is_some_and(|it| may_ask(it)))
     }
-}
 
-impl Hosts {
+    /// A line to close, since its host has stopped and keeps room that the others need.
+    pub fn worst_stopped(&self, now: Time) -> Option<Token> {
+        let stopped = self.is_crowded().then_some(&self.lines)?.iter().filter(|(_, line)| {
+            line.counted_bytes >= BATCH_BYTES && now - line.moved_at >= READER_PATIENCE
+        });
+        stopped.max_by_key(|(_, line)| line.counted_bytes).map(|(token, _)| *token)
+    }
+
     fn is_crowded(&self) -> bool {
         self.unsent_bytes >= CROWDED_BYTES
     }
 
-    /// Takes in a change of the line's backlog.
-    pub fn count(&mut self, now: Time, line: &mut Line) {
-        if let Some(Party::Host(_)) = line.party() {
-            let backlog = line.connection.backlog_bytes();
-            let before = mem::replace(&mut line.pushback.counted_bytes, backlog);
-            self.unsent_bytes = self.unsent_bytes - before + backlog;
-            if before == 0 || backlog < before {
-                line.pushback.moved_at = now;
-            }
+    /// The place in `asking` of the first host that may be served.
+    fn next_asking(&self) -> Option<usize> {
+        if self.is_paused || self.unsent_bytes >= FULL_BYTES {
+            return None;
         }
-    }
-
-    pub fn forget(&mut self, line: &Line) {
-        self.unsent_bytes -= line.pushback.counted_bytes;
+        self.asking.iter().position(|token| self.lines[token].may_ask(self.is_crowded()))
     }
 }
 
 impl Pushback {
-    /// TCP has sent some of what the kernel holds, though it may take no more from us for long.
-    pub fn note_moved(&mut self, now: Time) {
-        self.moved_at = now;
-    }
-
     fn may_ask(&self, is_crowded: bool) -> bool {
         let next = self.inbox.front();
         let waits_for_relays =
@@ -221,11 +189,6 @@ impl Pushback {
             self.inbox.shrink_to(BATCH_BYTES / BLOCK_BYTES);
         }
         message
-    }
-
-    fn note_answered(&mut self, tag: u64) {
-        self.relayed.remove(tag);
-        self.begun.remove(tag);
     }
 }
 
@@ -271,4 +234,53 @@ fn size(message: &Message, counts: fn(&Request) -> bool) -> Option<(u64, usize)>
     let Message::Request(request) = message else { return None };
     let bytes = request.op.data_bytes_max();
     (counts(request) && bytes >= BLOCK_BYTES).then_some((request.tag, bytes.min(RELAYED_BYTES_MAX)))
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::HostId;
+
+    use super::*;
+
+    /// Two hosts, with two messages each.
+    fn hosts() -> Hosts {
+        let mut hosts = Hosts::default();
+        for number in [1, 2] {
+            hosts.add(Token(number), Party::Host(HostId(number as u64)));
+            (0..2).for_each(|_| hosts.push(Token(number), Message::Ping));
+        }
+        hosts
+    }
+
+    fn serve(hosts: &mut Hosts) -> Vec<Party> {
+        std::iter::from_fn(|| hosts.poll_message(Time(0))).map(|(party, ..)| party).collect()
+    }
+
+    #[test]
+    fn hosts_take_turns() {
+        assert_eq!(serve(&mut hosts()), [1, 2, 1, 2].map(|it| Party::Host(HostId(it))));
+    }
+
+    #[test]
+    fn a_host_with_a_long_backlog_is_neither_served_nor_read_until_that_has_gone() {
+        let mut hosts = hosts();
+        hosts.note_backlog(Time(0), Token(1), UNSENT_BYTES_MAX);
+        assert_eq!(serve(&mut hosts), [Party::Host(HostId(2)); 2]);
+        hosts.begin_turn(Time(0));
+        assert!(hosts.is_held(Token(1)) && !hosts.is_held(Token(2)));
+        hosts.note_backlog(Time(0), Token(1), 0);
+        assert_eq!(serve(&mut hosts), [Party::Host(HostId(1)); 2]);
+        assert!(!hosts.is_held(Token(1)));
+    }
+
+    #[test]
+    fn a_stopped_host_is_given_up_only_in_a_crowd() {
+        let (mut hosts, later) = (hosts(), Time(0) + READER_PATIENCE);
+        hosts.note_backlog(Time(0), Token(1), UNSENT_BYTES_MAX);
+        assert_eq!(hosts.worst_stopped(later), None);
+        hosts.note_backlog(later, Token(2), CROWDED_BYTES - 1);
+        assert_eq!(hosts.worst_stopped(later), Some(Token(1)));
+        hosts.remove(Token(1));
+        assert!(!hosts.is_crowded() && hosts.asking().eq([&Token(2)]));
+    }
 }

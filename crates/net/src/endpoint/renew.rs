@@ -7,13 +7,11 @@
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use baton_proto::admin::{AdminMessage, Certificates};
-use baton_proto::{Message, Party, Time};
+use baton_proto::Time;
+use baton_proto::admin::Certificates;
 use mio::Token;
 use tracing::{info, warn};
 
-use super::Endpoint;
-use crate::fault::Fault;
 use crate::{Credentials, NEVER, Trust};
 
 /// The pause between closing one outdated line and the next, so that they don't all redial at once.
@@ -46,56 +44,47 @@ impl Renewal {
     pub fn is_behind(&self, credentials: &Credentials) -> bool {
         credentials.renewals() != self.renewals
     }
-}
-
-impl Endpoint {
-    pub(super) fn show_certificates(&mut self, to: Party) {
-        if matches!(to, Party::Control(_)) && !matches!(self.me, Party::Control(_)) {
-            self.send(to, Message::Admin(AdminMessage::Holds(self.credentials.certificates())));
-        }
-    }
 
     /// Saves on a thread of its own, since no I/O may wait for that flush. Certificates that come
     /// meanwhile are dropped: a controller repeats itself until it hears of the change.
-    pub(super) fn take_certificates(&mut self, certificates: Certificates) {
-        if self.renewal.saving.is_some() {
+    pub fn save(&mut self, now: Time, credentials: &Credentials, certificates: Certificates) {
+        if self.saving.is_some() {
             return;
         }
-        let credentials = self.credentials.clone();
+        let credentials = credentials.clone();
         let save = move || match credentials.renew(&certificates) {
             Ok(()) => info!(authority = credentials.trust().newest(), "renewed the certificate"),
             Err(error) => warn!(%error, "can't renew the certificate"),
         };
-        self.renewal.saving = thread::Builder::new().spawn(save).ok();
-        self.renewal.step_at = self.now + STEP;
+        self.saving = thread::Builder::new().spawn(save).ok();
+        self.step_at = now + STEP;
     }
 
-    /// A turn's worth of acting on a renewal, whichever of the process's threads has made it.
-    pub(super) fn follow_renewal(&mut self) {
-        self.renewal.saving.take_if(|saving| saving.is_finished());
-        let renewals = self.credentials.renewals();
-        if renewals != self.renewal.renewals {
-            let trust = self.credentials.trust();
-            if !trust.includes(&self.renewal.trust) {
-                self.renewal.outdated = self.lines.keys().copied().collect();
-                self.renewal.closed_per_step = self.lines.len().div_ceil(STEPS_MAX);
-                self.forget_proofs();
-            }
-            let renewal = &mut self.renewal;
-            (renewal.renewals, renewal.trust, renewal.step_at) = (renewals, trust, self.now);
-            for party in self.parties().collect::<Vec<_>>() {
-                self.show_certificates(party);
-            }
+    /// Takes in a renewal, whichever of the process's threads has made it. If there was one, says
+    /// whether it has retired an authority.
+    pub fn catch_up(&mut self, now: Time, credentials: &Credentials) -> Option<bool> {
+        self.saving.take_if(|saving| saving.is_finished());
+        self.is_behind(credentials).then(|| {
+            (self.renewals, self.step_at) = (credentials.renewals(), now);
+            let before = std::mem::replace(&mut self.trust, credentials.trust());
+            !self.trust.includes(&before)
+        })
+    }
+
+    /// Has these lines closed, a few at a time.
+    pub fn outdate(&mut self, lines: Vec<Token>) {
+        self.closed_per_step = lines.len().div_ceil(STEPS_MAX);
+        self.outdated = lines;
+    }
+
+    /// The outdated lines to close now. A call that is late makes up for the steps that it has missed.
+    pub fn take_due(&mut self, now: Time) -> Vec<Token> {
+        if now < self.step_at {
+            return Vec::new();
         }
-        if self.now >= self.renewal.step_at {
-            // A turn that is late makes up for the steps that it has missed.
-            let steps = 1 + (self.now - self.renewal.step_at).div_duration_f32(STEP) as usize;
-            for _ in 0..steps * self.renewal.closed_per_step {
-                let Some(token) = self.renewal.outdated.pop() else { break };
-                self.close(token, Fault::Outdated);
-            }
-            let is_done = self.renewal.saving.is_none() && self.renewal.outdated.is_empty();
-            self.renewal.step_at = if is_done { NEVER } else { self.now + STEP };
-        }
+        let steps = 1 + (now - self.step_at).div_duration_f32(STEP) as usize;
+        let kept = self.outdated.len().saturating_sub(steps * self.closed_per_step);
+        self.step_at = if self.saving.is_none() && kept == 0 { NEVER } else { now + STEP };
+        self.outdated.split_off(kept)
     }
 }

@@ -8,11 +8,8 @@
 //! it speaks a version on a line only once the other end has, and is cut off if it does so sooner.
 
 use baton_daemon::ClusterVersion;
-use baton_proto::admin::AdminMessage;
-use baton_proto::{Build, Message, Party, Version};
-use mio::Token;
+use baton_proto::{Build, Party, Version};
 
-use super::{Endpoint, Line};
 use crate::fault::Fault;
 
 pub(super) struct Following {
@@ -22,6 +19,10 @@ pub(super) struct Following {
 }
 
 impl Following {
+    pub fn new(cluster: ClusterVersion) -> Self {
+        Self { shown: Some(cluster.recorded()), cluster }
+    }
+
     pub fn in_memory() -> Self {
         Self { cluster: ClusterVersion::new(Version::OLDEST, Vec::new()), shown: None }
     }
@@ -39,48 +40,38 @@ impl Following {
         self.shown.is_some_and(|shown| shown != self.cluster.recorded())
     }
 
-    pub fn spoken_on(&self, me: Party, line: &Line) -> Version {
-        if let Party::Host(_) = me { self.spoken().min(line.heard) } else { self.spoken() }
+    /// The same, for a caller that is about to tell them.
+    pub fn take_rise(&mut self) -> bool {
+        self.has_risen() && self.shown.replace(self.cluster.recorded()).is_some()
     }
-}
 
-impl Endpoint {
-    /// Speaks this version from now on, and raises it when another member is found to be ahead.
-    /// Until this is called, the endpoint keeps a version in memory alone.
-    pub fn follow(&mut self, version: ClusterVersion) {
-        self.version = Following { shown: Some(version.recorded()), cluster: version };
+    /// What to tell a controller.
+    pub fn build(&self) -> Option<Build> {
+        self.shown.map(Build::ours)
+    }
+
+    /// The version for a line on which this one was last `heard`.
+    pub fn spoken_to(&self, me: Party, heard: Version) -> Version {
+        if let Party::Host(_) = me { self.spoken().min(heard) } else { self.spoken() }
     }
 
     /// Takes in the version of what has just been read from a line.
-    pub(super) fn hear_version(&mut self, token: Token, from: Party) -> Result<(), Fault> {
-        let Some(heard) = self.scratch.version else { return Ok(()) };
-        self.line(token).heard = heard;
-        let cluster = &self.version.cluster;
-        match (from, self.me) {
+    pub fn hear(
+        &self,
+        me: Party,
+        from: Party,
+        heard: Version,
+        is_hello: bool,
+    ) -> Result<(), Fault> {
+        let cluster = &self.cluster;
+        match (from, me) {
             _ if heard <= cluster.get() => Ok(()),
             // Its hello comes before it can know our version.
-            (Party::Host(_), _) if self.scratch.messages.is_empty() => Ok(()),
+            (Party::Host(_), _) if is_hello => Ok(()),
             (Party::Host(_), _) if heard > cluster.spoken() => Err(Fault::Ahead(heard)),
             // None of a host's I/O may wait for its disk.
             (_, Party::Host(_)) => Ok(cluster.raise_at_once(heard)?),
             _ => Ok(cluster.raise(heard)?),
-        }
-    }
-
-    pub(super) fn show_build(&mut self, to: Party) {
-        if matches!(to, Party::Control(_))
-            && !matches!(self.me, Party::Control(_))
-            && let Some(build) = self.version.shown.map(Build::ours)
-        {
-            self.send(to, Message::Admin(AdminMessage::Runs(build)));
-        }
-    }
-
-    /// Tells the controllers of a rise, whichever of the process's threads has made it.
-    pub(super) fn show_new_version(&mut self) {
-        if self.version.has_risen() {
-            self.version.shown = Some(self.version.cluster.recorded());
-            self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.show_build(it));
         }
     }
 }

@@ -46,9 +46,16 @@ impl Endpoint {
             self.sweep_at = NEVER;
             self.inspect_watched();
             self.shed_backlog();
-            self.shed_stopped_hosts();
+            if let (Party::Shard(_), Some(token)) = (self.me, self.hosts.worst_stopped(self.now)) {
+                self.close(token, Fault::Overflow);
+            }
             self.reassure_hosts();
         }
+    }
+
+    /// The hosts whose input is waiting for us.
+    pub(super) fn hosts_kept_waiting(&self) -> impl Iterator<Item = &Token> {
+        self.readable.hosts.iter().chain(self.hosts.asking())
     }
 
     fn inspect_watched(&mut self) {
@@ -59,7 +66,7 @@ impl Endpoint {
             line.watch.listed = false;
             let inspection = line.connection.inspect();
             if inspection.as_ref().is_ok_and(|(_, sample)| sample.segments.sent > 0) {
-                line.pushback.note_moved(self.now);
+                self.hosts.note_moved(self.now, token);
             }
             if let (Party::Shard(_), Some(Party::Shard(peer)), Ok((_, sample))) =
                 (self.me, line.party(), &inspection)
