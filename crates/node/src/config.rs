@@ -25,9 +25,9 @@ pub struct Config {
     /// The first shard's port. Each further shard takes the next.
     pub port: u16,
     pub metrics_port: u16,
-    /// How many shards it runs, each on a thread of its own. It can change at a restart.
+    /// How many shards it runs, and so how many cores it can keep busy. It can change at a restart.
     pub cores: u16,
-    /// The CPU that each shard keeps to. Without it they go wherever the kernel puts them.
+    /// The CPU that each shard's thread keeps to. Without it they go wherever the kernel puts them.
     ///
     /// In one run it cut the read p99 from 3.8 to 3.0 ms, and left the write p99 as it was
     /// (journal/the-tail.md). It is off since only the operator knows which CPUs are free, and a

@@ -1,7 +1,6 @@
-//! One shard's thread: it waits for the network and the disk, and gives the protocol its turns.
+//! One shard's event loop: it waits for the network and the disk, and gives the protocol its turns.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -13,22 +12,23 @@ use baton_net::{Credentials, Directory, Endpoint, Event, Place, Poller, entropy,
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::{Message, NodeId, Output, Party, ShardId, Time};
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Token};
+use mio::{Events, Interest, Registry, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
-use tracing::{info, info_span};
+use tracing::{Span, info, info_span};
 
 use crate::bookmark::BookmarkFile;
 use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
 use crate::stop::Stop;
 use crate::stores::Store;
+use crate::threads::{FIRST_TOKEN, Turns};
 use crate::uplink::{News, Tap, Uplink};
 use crate::{Config, ConfigError, Error};
 
 type Shard = baton_core::shard::Shard<Store>;
 
-const DISK: Token = Token(0);
-const UPLINK: Token = Token(1);
+const DISK: Token = Token(FIRST_TOKEN);
+const UPLINK: Token = Token(FIRST_TOKEN + 1);
 const EVENTS_PER_TURN: usize = 1024;
 
 pub struct Driver {
@@ -49,6 +49,54 @@ pub struct Driver {
     answers: (Sender<Answer>, Receiver<Answer>),
     turns: u64,
     busy_us: u64,
+}
+
+/// A driver whose shard is open.
+pub struct Running {
+    driver: Driver,
+    shard: Shard,
+    span: Span,
+    events: Events,
+    /// Until the shard is ready to stop.
+    stop: Option<Stop>,
+    departure: Option<Departure>,
+}
+
+impl Turns for Running {
+    fn registry(&self) -> &Registry {
+        self.driver.registry()
+    }
+
+    /// The disk's event needs no handling, since every turn takes in what the disk has finished.
+    fn wait(&mut self, deadline: Time, mut guest: impl FnMut(usize)) -> io::Result<bool> {
+        let Self { driver, events, .. } = self;
+        driver.poll.wait(events, deadline)?;
+        for event in &*events {
+            match event.token() {
+                Token(index @ ..FIRST_TOKEN) => guest(index),
+                DISK => {}
+                UPLINK => driver.news.extend(driver.uplink.take_news()),
+                _ => _ = driver.endpoint.handle_ready(event),
+            }
+        }
+        Ok(events.iter().any(|event| event.token().0 >= FIRST_TOKEN))
+    }
+
+    fn turn(&mut self) -> Result<Time, Error> {
+        let Self { driver, shard, span, events, stop, departure } = self;
+        let (_span, start) = (span.enter(), now());
+        let is_ready_to_stop = stop.as_ref().is_some_and(Stop::is_asked)
+            && departure.get_or_insert_with(|| Departure::begin(shard)).step(start, shard);
+        driver.turn(shard, start)?;
+        stop.take_if(|_| is_ready_to_stop);
+        driver.publish(shard, start);
+        let may_have_more = events.iter().count() == events.capacity();
+        Ok(if may_have_more {
+            start
+        } else {
+            shard.poll_timeout().min(driver.endpoint.poll_timeout())
+        })
+    }
 }
 
 impl Driver {
@@ -93,24 +141,18 @@ impl Driver {
         self.gauge.clone()
     }
 
-    pub fn run(mut self, store: Store, stop: Stop) -> Result<Infallible, Error> {
-        let _span = info_span!("shard", index = self.id.index).entered();
-        let mut shard = self.open(store)?;
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Makes the calling thread the shard's own.
+    pub fn start(mut self, store: Store, stop: Stop) -> Result<Running, Error> {
+        let span = info_span!("shard", index = self.id.index);
+        let shard = span.in_scope(|| self.open(store))?;
         self.take_core()?;
         self.endpoint.await_revocations(now());
-        let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        let (mut stop, mut departure) = (Some(stop), None);
-        loop {
-            self.wait(&mut events, shard.poll_timeout())?;
-            let start = now();
-            let is_ready_to_stop = stop.as_ref().is_some_and(Stop::is_asked)
-                && departure
-                    .get_or_insert_with(|| Departure::begin(&shard))
-                    .step(start, &mut shard);
-            self.turn(&mut shard, start)?;
-            stop.take_if(|_| is_ready_to_stop);
-            self.publish(&shard, start);
-        }
+        let events = Events::with_capacity(EVENTS_PER_TURN);
+        Ok(Running { driver: self, shard, span, events, stop: Some(stop), departure: None })
     }
 
     /// Each wait for a core is in some write's latency, and a long one loses the shard its targets.
@@ -133,19 +175,6 @@ impl Driver {
         Ok(shard)
     }
 
-    /// The disk's event needs no handling, since every turn takes in what the disk has finished.
-    fn wait(&mut self, events: &mut Events, deadline: Time) -> io::Result<()> {
-        self.poll.wait(events, deadline.min(self.endpoint.poll_timeout()))?;
-        for event in &*events {
-            if event.token() == UPLINK {
-                self.news.extend(self.uplink.take_news());
-            } else {
-                self.endpoint.handle_ready(event);
-            }
-        }
-        Ok(())
-    }
-
     fn turn(&mut self, shard: &mut Shard, now: Time) -> Result<(), Error> {
         self.endpoint.receive(now);
         for news in std::mem::take(&mut self.news) {
@@ -163,12 +192,13 @@ impl Driver {
             // One read can bring thousands of requests, and each must find room for its answer.
             self.take_outputs(shard)?;
         }
-        shard.turn(now);
+        shard.begin_turn(now);
         self.take_outputs(shard)?;
         for (controller, answer) in self.answers.1.try_iter() {
             self.uplink.send(controller, Message::Admin(answer));
         }
         self.endpoint.flush(now);
+        shard.submit();
         Ok(())
     }
 

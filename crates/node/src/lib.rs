@@ -1,4 +1,4 @@
-//! The storage node: a process with one thread for each shard.
+//! The storage node: a process whose shards run on as few `threads` as their load needs.
 //!
 //! Shards share no lock on the path of a request. Each has its own log, port and connections,
 //! and `driver` joins those to the protocol. They take their space from one pool of `drives`, and
@@ -14,12 +14,13 @@ mod memory;
 mod monitor;
 mod stop;
 mod stores;
+mod threads;
 mod uplink;
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use baton_daemon::{DataFolder, FolderError};
@@ -32,6 +33,7 @@ use self::driver::Driver;
 use self::drives::Labels;
 use self::keeper::Keeper;
 use self::stop::Stop;
+use self::threads::Threads;
 use self::uplink::Uplink;
 
 #[derive(Debug, thiserror::Error)]
@@ -109,9 +111,12 @@ pub fn run(config: Config) -> Result<(), Error> {
     })?;
     spawn("memory".into(), &ends, move || memory::keep_ready(&gauges))?;
     spawn("uplink".into(), &ends, || Ok(uplink.run().map(drop)?))?;
+    let threads = Arc::new(Threads::new(drivers.iter().map(Driver::registry))?);
     let stops = std::iter::repeat_n(stop, drivers.len());
     for (index, ((driver, store), stop)) in drivers.into_iter().zip(stores).zip(stops).enumerate() {
-        spawn(format!("shard-{index}"), &ends, || driver.run(store, stop).map(drop))?;
+        let threads = threads.clone();
+        let run = move || threads.run(index, driver.start(store, stop)?).map(drop);
+        spawn(format!("shard-{index}"), &ends, run)?;
     }
     first_end.recv().expect("this thread holds a sender")
 }

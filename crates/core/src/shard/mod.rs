@@ -166,6 +166,12 @@ impl<S: Store + 'static> Shard<S> {
     /// Takes in what the store has finished, sends what that and the messages have led to, and starts
     /// the next flush.
     pub fn turn(&mut self, now: Time) {
+        self.begin_turn(now);
+        self.submit();
+    }
+
+    /// A turn but for its [`submit`](Self::submit), so that a driver can send the outputs first.
+    pub fn begin_turn(&mut self, now: Time) {
         self.observe(now);
         self.take_store_events();
         self.release_held();
@@ -180,6 +186,9 @@ impl<S: Store + 'static> Shard<S> {
             self.with(volume, |replica, cx| replica.send_third_copies(cx, path));
         }
         self.cx.identity.save_ended_doubts(&mut self.cx.store);
+    }
+
+    pub fn submit(&mut self) {
         self.cx.store.submit(self.cx.now);
     }
 
