@@ -21,9 +21,10 @@ build: ## Build target/release/baton
 	@scripts/setup.sh build
 	cargo build --release --locked
 
-package: build ## Build the Debian package, under target/
+package: ## Build the Debian package under target/, from a profile-guided build
 	@scripts/setup.sh package
-	deploy/debian/build $(BATON) $(TARGET)
+	scripts/guided-build $(TARGET)/guided
+	deploy/debian/build $(TARGET)/guided/baton $(TARGET)
 
 demo: build ## Drain a small fleet under load, through a zombie host and a node crash
 	@scripts/setup.sh demo

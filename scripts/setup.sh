@@ -8,6 +8,7 @@ set -euo pipefail
 
 build_packages=(gcc libc6-dev)
 package_packages=(binutils dpkg-dev)
+guided_packages=(llvm-22) # the pinned Rust's LLVM
 demo_packages=(iproute2 nftables)
 check_packages=(iproute2 nftables python3)
 test_packages=(
@@ -138,7 +139,7 @@ trap 'rm -rf "$scratch"' EXIT
 
 case ${1:-} in
 build) install_packages "${build_packages[@]}" ;;
-package) install_packages "${build_packages[@]}" "${package_packages[@]}" ;;
+package) install_packages "${build_packages[@]}" "${demo_packages[@]}" "${package_packages[@]}" "${guided_packages[@]}" ;;
 check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
 openstack) install_packages "${build_packages[@]}" "${openstack_packages[@]}" ;;
