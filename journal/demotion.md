@@ -17,6 +17,7 @@ A rebooted replica [waits for both others](bug-L1-old-disks.md). With a hundred 
 | **Demote it by joint consensus** | Chosen. Changes of members, and the doubt's rule for a silent demoted member, were there already. |
 | Put an empty voter in its place | It would serve during the reboot too, but takes twice the changes, and its model lost writes. |
 | Give the vote back whenever a survivor is down | The survivor returns, and clears an old disk that has forgotten the change. It is the planted bug `vote-returns-unasked`. |
+| Give it back unasked if the survivor's own node answers from another disk | Built in 43571363, and undone. Without it, one old or empty disk stops a volume with every node up, until the command. With it, a write is lost if that disk was only out of its bay and returns, while the other survivor goes back in time and the third is away. That was safe before demotion. |
 
 ## Decision
 
@@ -29,8 +30,7 @@ the member for 15 s and is out of doubt. Without that question, one broken link 
   If there is none, it writes two entries in the next epoch, in which nobody can have led: one promotes the heir, and one demotes the survivor that is gone.
 - *The configuration is still joint.* The outgoing member may have committed writes with the lost one. So the two that are left count votes by the old side alone, which meets every quorum that could be, and leave the joint configuration. The first case follows.
 
-Gone for good means that an operator has expelled its node, or that the node itself answers from another disk, or says that the replica is frozen or erased. **The last two need no operator,** which goes beyond the design.
-Otherwise a survivor whose old disk is found out would stop its volumes with every node up. That member can return only if its disk goes back in time, and a loss then needs the other survivor's to go back too.
+Only an operator says that a survivor is gone for good, with `baton node expel`. A node that is down is revoked. One that runs with another disk, or has frozen the replica, stays a member, and only the replicas that volumes wait for are given up.
 
 An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`.
 

@@ -1046,6 +1046,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | The simulator's progress without one node | It knew of no wait for one of two voters. | It excuses that wait if a shard reports it and the stores bear it out. All must go on after an expulsion, or the node's return. | Not yet reviewed. |
 | The simulator's progress at the end | It gave only `trust-disks`, excused any unfilled clone, and asked the leader's own rule. | It may also approve the write-off of a last copy. It excuses a clone only if its origin lacks blocks, and has its own rule. A dead drive's 10 s count for one of two voters too. | Not yet reviewed. |
+| The simulator's random runs | No operator expelled a lost disk. | One does, at once, if a shard reports the wait and the stores show that it was one of two voters. | Not yet reviewed. |
 | The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Not yet reviewed. |
 | `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | They wanted `trust-disks` to pass over a running node, which is L57. | The node must be named, the word must do nothing while it runs, and must work once it is stopped. | Not yet reviewed. |
 | `a_frozen_replica_that_was_ahead_or_in_doubt…`, `status_says_what_ends_the_wait_for_a_replica_that_was_frozen…` | They demanded waits that are no longer needed. | Those cases must go on with no operator. The wait and its status are demanded of a frozen replica that is ahead, and has restarted. | Not yet reviewed. |

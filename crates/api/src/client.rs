@@ -393,6 +393,10 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/remove", name)).await
     }
 
+    pub async fn expel_lost(&self, node: &str) -> Result<crate::Expelled, Error> {
+        self.call(Method::POST, &path!("nodes/{}/expel-lost", node)).await
+    }
+
     pub async fn drives(&self, node: &str) -> Result<Vec<Drive>, Error> {
         Ok(self.call::<Page<_>>(Method::GET, &path!("nodes/{}/drives", node)).await?.items)
     }

@@ -158,6 +158,12 @@ pub struct TrustDisks {
     pub boots: Option<Vec<String>>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Expelled {
+    /// How many lost replicas have been given up.
+    pub replicas: u64,
+}
+
 /// Names one of a node's drives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use baton_api::{CatchUp, Client, Code, Doubts, Node, NodeMode};
+use baton_api::{CatchUp, Client, Code, Doubts, Expelled, Node, NodeMode};
 use baton_proto::Role;
 
 use crate::error::Error;
@@ -73,11 +73,11 @@ enum ClusterVerb {
         #[arg(long, value_name = "SECONDS")]
         timeout: Option<u64>,
     },
-    /// Give up a node that is down for good, so that no volume waits for its vote
+    /// Give up a node that is down for good, or a disk that it has lost, so that no volume waits for its vote
     ///
     /// A replica that has been away for 30 s loses its vote, and its volume then needs both of the other
-    /// two. This passes the node's votes to such replicas, and loses no write. It revokes the node, whose
-    /// name can't be used again.
+    /// two. This passes the node's votes to such replicas, and loses no write. A node that is down is revoked,
+    /// and its name can't be used again. One that is up stays, and is given new replicas.
     Expel { name: String },
     /// Let the volumes go on that wait because a node has rebooted while another is away
     ///
@@ -109,9 +109,14 @@ impl ClusterVerb {
             Self::Drive(verb) => verb.run(api, out).await,
             Self::TrustDisks { accept_data_loss } => trust_disks(api, out, accept_data_loss).await,
             Self::Show { name } => out.one(api.node(&name).await?),
-            Self::Expel { name } if api.node(&name).await?.up => Err(Error::Conflict(format!(
-                "node {name} is up. Stop it first, or move its replicas away with `baton node remove {name}`"
-            ))),
+            Self::Expel { name } if api.node(&name).await?.up => match api.expel_lost(&name).await?
+            {
+                Expelled { replicas: 0 } => Err(Error::Conflict(format!(
+                    "node {name} is up, and no volume waits for a replica that it has lost. \
+                     Stop it first, or move its replicas away with `baton node remove {name}`"
+                ))),
+                expelled => out.one(expelled),
+            },
             Self::Expel { name } => out.one(api.revoke(Role::Node.into(), &name).await?),
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;
@@ -170,6 +175,14 @@ async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Resul
         eprintln!("warning: {risk}");
     }
     out.one(api.trust_disks(doubts.boots).await?)
+}
+
+impl Row for Expelled {
+    const HEADER: &[&str] = &["LOST REPLICAS GIVEN UP"];
+
+    fn cells(&self) -> Vec<String> {
+        vec![self.replicas.to_string()]
+    }
 }
 
 impl Row for Doubts {

@@ -262,6 +262,7 @@ impl Controller {
             &stakes,
             &leftovers,
         );
+        let votes = Votes::new(&links, &fleet);
         let leadership = Leadership::new(
             &name,
             &catalog,
@@ -274,7 +275,7 @@ impl Controller {
             &lost_disks,
             &removals,
             &approvals,
-            &Votes::new(&links, &fleet),
+            &votes,
             &confirmations,
             &absentees,
         );
@@ -362,6 +363,7 @@ impl Controller {
             volume_changes,
             volume_deletions,
             volume_views,
+            votes,
         });
         Self {
             calls,

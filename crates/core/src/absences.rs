@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{DiskId, ShardId, Time};
+use baton_proto::{ReplicaId, ShardId, Time, VolumeId};
 
 use crate::tuning::AWAY_FOR_GOOD;
 
@@ -20,8 +20,8 @@ pub struct Absences {
     missed: BTreeMap<ShardId, Duration>,
     counted_at: Time,
     next_change: Time,
-    /// The disks of nodes that an operator has expelled. A controller tells each run anew.
-    expelled: BTreeSet<DiskId>,
+    /// The members that an operator has expelled. A controller tells each run anew.
+    expelled: BTreeSet<(VolumeId, ReplicaId)>,
 }
 
 impl Absences {
@@ -68,12 +68,12 @@ impl Absences {
         at
     }
 
-    pub fn note_expelled(&mut self, disk: DiskId) {
-        self.expelled.insert(disk);
+    pub fn note_expelled(&mut self, members: Vec<(VolumeId, ReplicaId)>) {
+        self.expelled.extend(members);
     }
 
-    pub fn is_expelled(&self, disk: DiskId) -> bool {
-        self.expelled.contains(&disk)
+    pub fn is_expelled(&self, volume: VolumeId, member: ReplicaId) -> bool {
+        self.expelled.contains(&(volume, member))
     }
 }
 

@@ -308,13 +308,14 @@ pub struct Report {
     pub missed: Since<19, Vec<(ShardId, u64)>>,
 }
 
-/// A shard that is down, and has one of the only two voters of these volumes. The member that each
-/// had demoted is back, and gets that vote if the node is expelled.
+/// A shard with members that are each one of a volume's only two voters, and are down or lost. The
+/// member that each volume had demoted is back, and gets that vote at an operator's word.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AwaitedVoter {
     pub shard: ShardId,
-    pub disk: DiskId,
-    pub volumes: Sample,
+    /// The shard runs, with another disk; or has frozen or erased them.
+    pub is_lost: bool,
+    pub members: Vec<(VolumeId, ReplicaId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -349,14 +350,12 @@ impl Report {
         self.served.0.push(served);
     }
 
-    pub fn add_awaited_voter(&mut self, voter: &crate::Member, volume: VolumeId) {
-        let (all, shard, disk) = (&mut self.awaited_voters.0, voter.shard, voter.disk);
-        let at = all.iter().position(|it| (it.shard, it.disk) == (shard, disk));
-        let at = at.unwrap_or_else(|| {
-            all.push(AwaitedVoter { shard, disk, volumes: Sample::default() });
-            all.len() - 1
-        });
-        all[at].volumes.add(volume);
+    pub fn add_awaited_voter(&mut self, volume: VolumeId, voter: &crate::Member, is_lost: bool) {
+        let (all, shard, member) = (&mut self.awaited_voters.0, voter.shard, (volume, voter.id));
+        match all.iter_mut().find(|it| (it.shard, it.is_lost) == (shard, is_lost)) {
+            Some(awaited) => awaited.members.push(member),
+            None => all.push(AwaitedVoter { shard, is_lost, members: vec![member] }),
+        }
     }
 
     pub fn moment(&self) -> Moment {
@@ -574,8 +573,8 @@ pub enum Command {
     FinishWrites { volume: VolumeId, generation: Generation },
     /// To a shard: how much room a clone of a remnant's head or snapshot would take.
     GrowthByClone { volume: VolumeId, copy: ReplicaId, snapshot: crate::SnapshotId },
-    /// To a shard that reports an [`AwaitedVoter`]: that disk's node is expelled, and so never returns.
-    Expelled { disk: DiskId },
+    /// To a shard that reports an [`AwaitedVoter`]: an operator has given up these members for good.
+    Expelled(Vec<(VolumeId, ReplicaId)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,18 +17,33 @@ fn reboot(cluster: &TestCluster, nodes: &[&str]) {
     }
 }
 
-/// It is one story, since a demotion takes 30 s.
-#[test]
-fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_is_expelled() {
-    let cluster = TestCluster::start();
-    let uri = attach(&cluster);
-    kill(&cluster, &["n3", "c1"]);
+/// With no controller. The disk then holds fours.
+fn demote_n3(cluster: &TestCluster, uri: &str) {
+    kill(cluster, &["n3", "c1"]);
     wait_until("n3 was demoted", || {
         let metrics = ["n1", "n2"].map(|it| fetch(&cluster.process(it).url("/metrics")));
         let mut lines = metrics.iter().flatten().flat_map(|it| it.lines());
         lines.any(|it| it.contains("demotions") && it.ends_with(" 1"))
     });
-    (2..5).for_each(|byte| write(&uri, byte));
+    (2..5).for_each(|byte| write(uri, byte));
+}
+
+fn wait_until_status_names(cluster: &TestCluster, what: &str) {
+    wait_until("the status named the wait", || {
+        cluster.api.get("status").ok::<Status>().problems.iter().any(|it| {
+            it.message.contains(what)
+                && it.message.ends_with(": disk")
+                && it.advice.contains("`baton node expel n2`")
+        })
+    });
+}
+
+/// It is one story, since a demotion takes 30 s.
+#[test]
+fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_is_expelled() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    demote_n3(&cluster, &uri);
     for nodes in [&["n1"][..], &["n1", "n2"]] {
         reboot(&cluster, nodes);
         assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)), "after {nodes:?}");
@@ -42,19 +57,28 @@ fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_i
     cluster.forget_boot("n3");
     cluster.revive("n3");
     let read = begin_read(&uri);
-    wait_until("the status named the wait", || {
-        cluster
-            .api
-            .get("status")
-            .ok::<Status>()
-            .problems
-            .iter()
-            .any(|it| it.message.ends_with(": disk") && it.advice.contains("`baton node expel n2`"))
-    });
+    wait_until_status_names(&cluster, "wait for node n2");
     assert!(read.try_recv().is_err());
     cluster.baton("node expel n2").ok();
     assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(5)));
     write(&uri, 6);
+}
+
+#[test]
+fn a_survivor_that_returns_empty_is_named_and_keeps_its_place_once_its_old_disk_is_expelled() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    demote_n3(&cluster, &uri);
+    kill(&cluster, &["n2"]);
+    cluster.process("n2").empty_data().unwrap();
+    ["c1", "n2", "n3"].into_iter().for_each(|it| cluster.revive(it));
+    let read = begin_read(&uri);
+    wait_until_status_names(&cluster, "the replicas that were on node n2");
+    wait_until("n2 had reported", || cluster.api.get("nodes/n2").body["up"] == true);
+    assert!(read.try_recv().is_err());
+    cluster.baton("node expel n2").ok();
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(4)));
+    cluster.api.wait_healthy("disk");
 }
 
 #[test]

@@ -27,6 +27,7 @@ use crate::salvage::replaced::Replaced;
 use crate::snapshots::Snapshots;
 use crate::snapshots::exports::SnapshotExports;
 use crate::status::Status;
+use crate::upkeep::votes::Votes;
 use crate::volumes::changes::VolumeChanges;
 use crate::volumes::creation::Creations;
 use crate::volumes::deletion::VolumeDeletions;
@@ -42,6 +43,7 @@ pub struct Calls {
     pub creations: Arc<Creations>,
     pub doubts: Arc<Doubts>,
     pub drives: Arc<Drives>,
+    pub votes: Arc<Votes>,
     pub hosts: Arc<Hosts>,
     pub keys: Arc<Keys>,
     pub last_copies: Arc<LastCopies>,

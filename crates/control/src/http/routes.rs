@@ -66,6 +66,7 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(undrain_node))
             .routes(routes!(catch_up))
             .routes(routes!(remove_node))
+            .routes(routes!(expel_lost))
             .routes(routes!(add_drive, drives))
             .routes(routes!(drain_drive))
             .routes(routes!(undrain_drive))
@@ -539,6 +540,17 @@ async fn catch_up(
     responses((status = OK, body = Node)))]
 async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
     repeat(|| control.node_modes.set(&name, NodeMode::Removing)).await.map(Json)
+}
+
+/// Passes the votes of the replicas that a running node has lost to demoted replicas, where volumes
+/// wait for that. For a node that is down, revoking it does the same.
+#[utoipa::path(post, path = "/v1/nodes/{name}/expel-lost", params(("name" = String, Path)),
+    responses((status = OK, body = baton_api::Expelled)))]
+async fn expel_lost(
+    State(control): Control,
+    Names([name]): Names<1>,
+) -> Result<Json<baton_api::Expelled>> {
+    control.votes.expel_lost(&name).await.map(Json)
 }
 
 /// Lists all of a node's drives, and so the progress of a drive's drain. The node must answer.

@@ -29,26 +29,28 @@ impl Holdups {
         for (_, sighting) in self.fleet.sightings() {
             stuck.extend(sighting.report.stuck_peers.0.iter().map(|&it| roster.node_name(it)));
             for it in &sighting.report.awaited_voters.0 {
-                voters.entry(roster.node_name(it.shard)).or_default().extend(&it.volumes.first);
+                let volumes = voters.entry((roster.node_name(it.shard), it.is_lost)).or_default();
+                volumes.extend(it.members.iter().map(|&(volume, _)| volume));
             }
         }
-        let voters = voters.into_iter().map(|(name, volumes)| self.of_voter(name, volumes.into()));
+        let voters = voters.into_iter().map(|(node, volumes)| self.of_voter(node, volumes.into()));
         let write_offs = self.write_offs.all().into_iter().map(|it| self.of_write_off(it));
         let (voters, write_offs) =
             tokio::join!(join_all(Vec::from_iter(voters)), join_all(Vec::from_iter(write_offs)));
         stuck.into_iter().map(of_stuck_node).chain(voters).chain(write_offs).collect()
     }
 
-    async fn of_voter(&self, name: String, volumes: Tally) -> Problem {
+    async fn of_voter(&self, (name, is_lost): (String, bool), volumes: Tally) -> Problem {
         let api::Sample { count, first } = named(&self.catalog, &volumes).await;
+        let what = if is_lost { "the replicas that were on node" } else { "node" };
         critical(
             format!(
-                "{count} volumes wait for node {name}, with their I/O held, since their third replica \
+                "{count} volumes wait for {what} {name}, with their I/O held, since their third replica \
                  lost its vote while it was away: {}",
                 list(&first)
             ),
             format!(
-                "Bring back {name}, and they go on by themselves. If it is gone for good, \
+                "Bring back {what} {name}, and they go on by themselves. If that can't be done, \
                  `baton node expel {name}` gives that vote back, and loses no write."
             ),
         )

@@ -4,7 +4,7 @@
 //!            both others have missed it            the change is committed
 //!  Voter ──────────────────────────────▶ Outgoing ─────────────────────────▶ Demoted
 //!    ▲                                                                          │
-//!    └─── it is back and current; or it is back, and a survivor is gone for good ┘
+//!    └─── it is back and current; or it is back, and a survivor is expelled ────┘
 //! ```
 //!
 //! Every write then goes to the two survivors, so one that reboots needs only the other's word
@@ -12,7 +12,7 @@
 //! survivor could commit writes with the absent member, forget them, and be cleared by the other.
 //!
 //! The price is that no quorum is left when a survivor goes down. Its vote passes to the demoted
-//! member only if it can never return: one that returned could clear an old disk which had forgotten
+//! member only at an operator's word: a survivor that returned could clear an old disk which had forgotten
 //! that. `journal/demotion.md` has both arguments.
 
 use std::time::Duration;
@@ -96,7 +96,7 @@ fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
     Some(cx.absences.missed_for(member.shard, peer.found_at()))
 }
 
-/// Passes the vote of a survivor that is gone for good to the demoted member. No quorum is left to
+/// Passes the vote of an expelled survivor to the demoted member. No quorum is left to
 /// commit that, so this is the one change of members that is made without one.
 #[derive(Default)]
 pub struct Reinstatement {
@@ -120,18 +120,19 @@ impl Reinstatement {
         latest: Option<&[Member]>,
         report: &mut Report,
     ) {
-        let is_down = |it: &Member| cx.peers.reach(it).is_none() || is_stuck(cx, it);
+        let is_lost = |it: &Member| self.ended == Some(it.id) || cx.peers.has_lost_disk(it);
+        let is_down = |it: &Member| is_lost(it) || cx.peers.reach(it).is_none() || is_stuck(cx, it);
         let members = latest.unwrap_or(&group.members);
-        if succession(cx, group, members, |it| self.is_gone(cx, it)).is_some() {
+        if succession(cx, group, members, |it| is_gone(cx, group, it)).is_some() {
             group.wake_now(cx);
         } else if let Some(Succession { gone, .. }) = succession(cx, group, members, is_down) {
-            report.add_awaited_voter(&gone, group.volume);
+            report.add_awaited_voter(group.volume, &gone, is_lost(&gone));
         }
     }
 
     /// Returns whether it has changed the members.
     pub fn handle_alarm(&self, cx: &mut Context, group: &mut Group) -> bool {
-        let Some(succession) = succession(cx, group, &group.members, |it| self.is_gone(cx, it))
+        let Some(succession) = succession(cx, group, &group.members, |it| is_gone(cx, group, it))
         else {
             return false;
         };
@@ -147,13 +148,11 @@ impl Reinstatement {
         }
         true
     }
+}
 
-    fn is_gone(&self, cx: &Context, member: &Member) -> bool {
-        self.ended == Some(member.id)
-            || cx.peers.has_lost_disk(member)
-            || cx.absences.is_expelled(member.disk)
-            || (Bug::VoteReturnsUnasked.is_planted() && cx.peers.reach(member).is_none())
-    }
+fn is_gone(cx: &Context, group: &Group, member: &Member) -> bool {
+    cx.absences.is_expelled(group.volume, member.id)
+        || (Bug::VoteReturnsUnasked.is_planted() && cx.peers.reach(member).is_none())
 }
 
 /// `None` unless this replica has a vote, and the heir is in reach.
@@ -186,7 +185,7 @@ fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
             return;
         }
     }
-    tracing::warn!(%volume, ?succession, "a voter is gone for good; a demoted member takes its vote");
+    tracing::warn!(%volume, ?succession, "a voter is expelled; a demoted member takes its vote");
     cx.stats.reinstatements += 1;
     // Nobody can have led in this epoch without our vote.
     let epoch = Epoch(group.epoch().0 + 1);

@@ -266,10 +266,12 @@ impl Doubt {
         voters().all(|it| has_spoken(it) || (is_witnessed && has_lost_disk(it)))
     }
 
-    /// The members, with a vote for a demoted one that would inherit it once this doubt is over.
+    /// The members, with a vote for a demoted one that could inherit it once this doubt is over.
     fn electorate(&self, cx: &Context, group: &Group, members: &[Member]) -> Vec<Member> {
         let is_gone = |it: &Member| {
-            self.has_ended(it) || cx.peers.has_lost_disk(it) || cx.absences.is_expelled(it.disk)
+            self.has_ended(it)
+                || cx.peers.has_lost_disk(it)
+                || cx.absences.is_expelled(group.volume, it.id)
         };
         let is_here = |it: &Member| self.is_here(cx, group, it);
         Succession::find(members, &group.state(cx).placement, is_gone, is_here)

@@ -104,7 +104,7 @@ impl<S: Store + 'static> Shard<S> {
                 let until = self.cx.now + AWAY_FOR_GOOD;
                 return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, until)));
             }
-            Command::Expelled { disk } => self.cx.absences.note_expelled(disk),
+            Command::Expelled(members) => self.cx.absences.note_expelled(members),
             question => return self.inventory(&question).ok_or(CommandError::Unsupported),
         }
         Ok(Done::Ok)

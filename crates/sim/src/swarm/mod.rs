@@ -174,6 +174,7 @@ impl Swarm {
             world.keep_up(Some(choose_upkeep(&mut dice)));
         }
         let demotion_acts = DemotionActs::new(seed, if clusters == Clusters::Any { 30 } else { 0 });
+        world.expel_lost_voters();
         world.demote_after(demotion_acts.as_ref().map(|it| it.after));
         Ok(Self {
             is_flat,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Command};
-use baton_proto::{MemberRole, Message, VolumeId};
+use baton_proto::{MemberRole, Message, VolumeCopy, VolumeId};
 
 use super::World;
 use crate::check::Verdict;
@@ -31,18 +31,24 @@ impl World {
     /// leaves out any of which that is not true.
     pub fn awaited_voters(&self) -> Vec<(VolumeId, Pid)> {
         let reports = self.shard_pids().filter_map(|pid| Some(self.shard(pid)?.report()));
-        let said = reports.flat_map(|it| &it.awaited_voters.0).flat_map(|awaited| {
-            awaited.volumes.first.iter().map(|&volume| (volume, awaited.shard.node.0 as Pid))
-        });
-        let is_true = |&(volume, node): &(VolumeId, Pid)| {
-            let roles =
-                || self.state(volume).into_iter().flat_map(|it| &it.members).map(|it| it.role);
-            (self.shard(node).is_none() || self.node(node).has_failing_drive())
-                && self.has_voter_on(volume, node)
-                && roles().filter(|it| *it == MemberRole::Voter).count() == 2
-                && roles().any(|it| matches!(it, MemberRole::Outgoing | MemberRole::Demoted))
-        };
-        said.filter(is_true).collect()
+        let awaited = reports.flat_map(|it| &it.awaited_voters.0).filter(|it| !it.is_lost);
+        let said =
+            awaited.flat_map(|it| it.members.iter().map(|of| (of.0, it.shard.node.0 as Pid)));
+        let is_down = |node| self.shard(node).is_none() || self.node(node).has_failing_drive();
+        said.filter(|&(volume, node)| is_down(node) && self.is_one_of_two_voters(volume, node))
+            .collect()
+    }
+
+    fn is_one_of_two_voters(&self, volume: VolumeId, node: Pid) -> bool {
+        let roles = || self.state(volume).into_iter().flat_map(|it| &it.members).map(|it| it.role);
+        self.has_voter_on(volume, node)
+            && roles().filter(|it| *it == MemberRole::Voter).count() == 2
+            && roles().any(|it| matches!(it, MemberRole::Outgoing | MemberRole::Demoted))
+    }
+
+    /// From now on an operator expels a lost voter as soon as a volume is truly said to wait for it.
+    pub fn expel_lost_voters(&mut self) {
+        self.losses.expels_lost_voters = true;
     }
 
     /// An operator gives the node up, and the leader tells the shards that wait for it. After `span`, an
@@ -57,8 +63,17 @@ impl World {
     pub(super) fn tell_of_expulsion(&mut self, shard: Pid, message: &Message) {
         let Message::Admin(AdminMessage::Report(report)) = message else { return };
         for awaited in &report.awaited_voters.0 {
-            if self.losses.expelled == Some(awaited.shard.node.0 as Pid) {
-                self.tell(shard, Command::Expelled { disk: awaited.disk });
+            let (node, pid) = (awaited.shard.node.0 as Pid, self.layout.pid_of(awaited.shard));
+            let is_lost = |&(volume, id): &(VolumeId, _)| {
+                let runs = |it: &VolumeCopy| it.is_member && it.id == id;
+                self.shard(pid).is_some_and(|it| !it.copies(volume).iter().any(runs))
+                    && self.is_one_of_two_voters(volume, node)
+            };
+            let expels_lost = self.losses.expels_lost_voters && awaited.is_lost;
+            let mut members = awaited.members.clone();
+            members.retain(|it| self.losses.expelled == Some(node) || (expels_lost && is_lost(it)));
+            if !members.is_empty() {
+                self.tell(shard, Command::Expelled(members));
             }
         }
     }

@@ -155,7 +155,7 @@ fn an_expulsion_is_no_word_for_a_survivor_that_has_rebooted() {
 }
 
 #[test]
-fn a_survivor_that_loses_its_disk_at_any_step_of_a_demotion_needs_no_operator() {
+fn a_survivor_that_loses_its_disk_at_any_step_of_a_demotion_costs_one_command_at_most() {
     for (lost, step) in [TARGET, SURVIVOR].into_iter().flat_map(|it| (0..6).map(move |n| (it, n))) {
         tell_of_one(|world| {
             world.demote_after(Some(ms(0)));
@@ -168,6 +168,9 @@ fn a_survivor_that_loses_its_disk_at_any_step_of_a_demotion_needs_no_operator() 
             }
             world.demote_after(None);
             world.wipe(lost, ms(100));
+            world.run_for(ms(5000))?;
+            assert_eq!(reinstatements(world), 0);
+            world.expel_lost_voters();
             ask(world, Verb::Write, ms(6000))
         });
     }
@@ -212,8 +215,10 @@ fn forks_after_a_half_known_demotion(world: &mut World) -> Verdict<bool> {
     world.run_for(ms(6000))?;
     world.request(Verb::Write, LEAD, BLOCK);
     world.run_for(ms(3000))?;
+    // The third member condemns the old disk as it returns.
+    world.expel_lost_voters();
     world.heal()?;
-    world.run_for(ms(2000))?;
+    world.run_for(ms(5000))?;
     let [ours, theirs] = [TARGET, ABSENT].map(|it| world.store(it).and_then(|it| it.state(LEAD)));
     Ok(theirs.zip(ours).is_some_and(|(theirs, ours)| theirs.has_diverged_from(ours)))
 }
@@ -246,7 +251,10 @@ fn forget_the_demoted_members_return(world: &mut World) -> Verdict {
     world.inflict(Fault::Kill(SOURCE), ms(10));
     world.go_back(&backup, true, ms(10));
     world.run_for(ms(100))?;
-    ask(world, Verb::Read, ms(6000))
+    ask(world, Verb::Read, ms(6000))?;
+    // The third member condemns the old disk as it returns.
+    world.expel_lost_voters();
+    Ok(())
 }
 
 #[test]
