@@ -78,18 +78,22 @@ impl Label {
 
 /// For what a start has found wrong, and would give up unasked. It is `None` only if each of several
 /// more looks misses it, and the drives give their labels right in between. One that garbles those too
-/// says nothing of what it stores, which is an error.
+/// says nothing of what it stores, which is an error. One copy that is wrong every time is only rotten.
 pub fn look_again<D: Device, T>(
     devices: &[&D],
     mut look: impl FnMut() -> Option<T>,
 ) -> io::Result<Option<T>> {
-    let garbles = |device: &&D| {
-        let is_wrong = |at: &u64| read_now(*device, *at, 1).is_ok_and(|it| !Label::is_in(&it));
-        header::LABELS.iter().all(is_wrong)
+    let (mut has_garbled, mut first_seen) =
+        (false, vec![[None; header::LABELS.len()]; devices.len()]);
+    let garbles = |(device, first): (&&D, &mut [Option<bool>; 2])| {
+        let is_right = |at| read_now(*device, at, 1).ok().map(|it| Label::is_in(&it));
+        let seen = header::LABELS.map(is_right);
+        *first = std::array::from_fn(|copy| first[copy].or(seen[copy]));
+        seen.iter().all(|it| *it == Some(false))
+            || seen.iter().zip(first).any(|(now, first)| now.is_some() && now != first)
     };
-    let mut has_garbled = false;
     for _ in 0..LOOKS {
-        has_garbled = has_garbled || devices.iter().any(garbles);
+        has_garbled = has_garbled || devices.iter().zip(&mut first_seen).any(garbles);
         if let Some(found) = look() {
             return Ok(Some(found));
         }
