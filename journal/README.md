@@ -40,7 +40,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Emulated drives](emulated-drives.md): a set latency, bandwidth and IOPS under the real node.
 - [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
-- [Short turns](short-turns.md): write-back spreads each stage over many.
+- [One budget](one-budget.md) for a store's background work, after [short turns](short-turns.md) for write-back.
+- [A fast MAC](fast-sums.md) for stored sums, made once for each block.
 - [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
 - [Third copies](third-copies.md): all three at once, or two and the third gathered.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.

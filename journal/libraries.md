@@ -27,6 +27,7 @@ comparison with its rivals.
 | Libraries | For |
 | --- | --- |
 | `bytes` | One copy of a write's data, shared by the log, the store and the connections |
+| `aegis` | The store's [keyed sums](fast-sums.md) |
 | `crc-fast` | Each block's CRC-32C, and the CRC-64 that makes an id of a name |
 | `rand`, `rand_pcg` | Random numbers from a seed, so that a run replays. `getrandom` gives real processes their seeds |
 | `rustc-hash` | Maps with no random state, so that they too are the same in each run |

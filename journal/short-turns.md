@@ -1,6 +1,6 @@
 # Write-back works in short turns
 
-**Status:** current.
+**Status:** replaced by [one budget](one-budget.md), which keeps the idea.
 
 ## Problem
 
