@@ -26,6 +26,11 @@ It skips each with a frame that has no records, whose payload is neither written
 `rotten_blocks_all_over_the_log_hold_up_no_other_volume` rots 600 blocks on a drive of 248 slabs. It stuck in round 234.
 `a_log_that_uses_their_slabs_again_leaves_damaged_blocks_as_they_are` lets 60 such blocks read right again after many laps and power cuts.
 
+## Review
+
+A reader found that a shared slab could be used again before the records that had emptied its latest segment were settled. A torn commit might then have damaged flushed blocks.
+Its reuse now waits for those, as a free slab's does. 900 power cuts had not shown that, and no test does.
+
 ## Cost
 
 Only that shard's log can use such a slab, and homes can't. A slab is not used again if its first block is damaged, or so many that half of it lies in runs of under 64 KiB.

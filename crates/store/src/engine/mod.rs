@@ -710,7 +710,9 @@ impl<Q: Queue> Engine<Q> {
     /// Frees the slabs of a segment that is gone, unless others [share](pinned) them.
     fn let_go(&mut self, slabs: impl Iterator<Item = Slab>) {
         for slab in slabs {
-            match self.segments_in(slab).count() {
+            let others = Vec::from_iter(self.segments_in(slab));
+            others.iter().for_each(|other| self.pinned.postpone(*other, self.log.last()));
+            match others.len() {
                 0 => self.garbage.push_back((self.log.last(), Freed::Slab(slab))),
                 1 => {}
                 _ => continue,

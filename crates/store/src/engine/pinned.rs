@@ -29,6 +29,11 @@ impl Pinned {
         }
     }
 
+    /// A segment that shared a slab with this one is gone as of `position`. Until then a restart needs it.
+    pub fn postpone(&mut self, segment: u64, position: Position) {
+        self.0.entry(segment).and_modify(|(_, since)| *since = position);
+    }
+
     pub fn remove(&mut self, segment: u64) {
         self.0.remove(&segment);
     }
