@@ -32,6 +32,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
 - [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
+- [A long log](long-log.md) in its place writes less, and dirties more fresh space.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
 - [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
