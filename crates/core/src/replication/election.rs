@@ -341,10 +341,13 @@ impl Election {
             self.stand_at = None;
             return;
         }
-        let is_busy = self.active_at.is_some_and(|at| cx.now - at < RECENT);
-        let is_urgent = is_busy || group.epoch() == Epoch(0);
-        let choose =
-            || if is_urgent { cx.now } else { cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME) };
+        let idle = self.active_at.map(|at| cx.now - at).filter(|idle| *idle < RECENT);
+        let choose = || match idle {
+            _ if group.epoch() == Epoch(0) => cx.now,
+            // The latest used go first. A host that waits asks more often than `SILENCE`.
+            Some(idle) => cx.now + (idle.saturating_sub(SILENCE) / 16).min(HEARTBEAT_INTERVAL),
+            None => cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME),
+        };
         let at = *self.stand_at.get_or_insert_with(choose);
         group.wake_by(cx, at.max(self.patient_until));
         if group.is_candidate() && self.repeat_at < self.patient_until {

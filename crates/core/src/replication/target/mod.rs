@@ -41,7 +41,7 @@ use self::transfer::Transfer;
 use super::group::Group;
 use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId, Sender};
-use crate::tuning::LASTING;
+use crate::tuning::{JITTER, LASTING};
 
 pub struct Target {
     epoch: Epoch,
@@ -244,7 +244,11 @@ impl Target {
             self.followers.reset_backoff();
             self.reshaping.due = true;
             self.followers.review_soon();
-            group.wake_now(cx);
+            // One that nobody waits for makes way for the elections that a lost shard causes.
+            match self.working && !self.has_work(group) && self.transfer.is_none() {
+                true => group.wake_after(cx, 2 * JITTER),
+                false => group.wake_now(cx),
+            }
         }
     }
 
