@@ -20,6 +20,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [One way to fetch](one-way-to-fetch.md): one request and one resolver for repairs, fills and reads.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
+- [The order of elections](order-of-elections.md): where the time goes when a node dies under load.
 - [Panics](panics.md): one stops its replica, and one in the store ends the node.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
@@ -44,7 +45,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [One budget](one-budget.md) for a store's background work, after [short turns](short-turns.md) for write-back.
 - [A fast MAC](fast-sums.md) for stored sums, made once for each block.
 - [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
-- [Third copies](third-copies.md): all three at once, or two and the third gathered.
+- [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
+- [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [One io_uring](one-ring.md) for sockets and drives, which lost to mio.

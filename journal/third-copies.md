@@ -1,6 +1,6 @@
 # Three copies at once, or two and the third gathered
 
-**Status:** current. The real runs were made on a busy machine, and should be repeated on a quiet one.
+**Status:** replaced by [deferred copies](deferred-copies.md).
 
 ## Problem
 

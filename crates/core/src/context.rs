@@ -15,7 +15,7 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::absences::Absences;
 use crate::agenda::Agenda;
-use crate::flow::{Backlogs, Budget, FarEnd, Memory, Repairs, Scheduler, ThirdCopies};
+use crate::flow::{Backlogs, Budget, DeferredCopies, FarEnd, Memory, Repairs, Scheduler};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
 use crate::outlook::Outlook;
@@ -85,7 +85,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub absences: Absences,
     pub outlook: Outlook,
     pub stats: Stats,
-    pub third_copies: ThirdCopies,
+    pub deferred_copies: DeferredCopies,
     scheduler: Scheduler,
     budget: Budget,
     backlogs: Backlogs,
@@ -130,7 +130,7 @@ impl<S: Store> Context<S> {
             health: store.health(now),
             had_room_at: now,
             stats: Stats::default(),
-            third_copies: ThirdCopies::default(),
+            deferred_copies: DeferredCopies::default(),
             outputs: VecDeque::new(),
             held: VecDeque::new(),
             farewells: VecDeque::new(),

@@ -15,18 +15,18 @@
 mod backlogs;
 mod budget;
 mod credit;
+mod deferred_copies;
 mod limit;
 mod path;
 mod queue;
 mod repairs;
 mod scheduler;
-mod third_copies;
 
 pub use self::backlogs::Backlogs;
 pub use self::budget::{Budget, Memory};
 pub use self::credit::{Credit, FarEnd, PATIENCE_MAX, QUEUED};
+pub use self::deferred_copies::{DeferredCopies, Hedge};
 pub use self::limit::RateLimit;
 pub use self::queue::{Class, Demand};
 pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};
-pub use self::third_copies::{Hedge, ThirdCopies};

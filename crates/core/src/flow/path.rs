@@ -10,8 +10,8 @@ use std::time::Duration;
 use baton_proto::{Time, VolumeId};
 
 use super::credit::{Credit, FarEnd};
+use super::deferred_copies::Promptness;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
-use super::third_copies::Promptness;
 use crate::tuning::LASTING;
 
 /// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.

@@ -368,9 +368,9 @@ impl Replica {
         }
     }
 
-    pub fn send_third_copies(&mut self, cx: &mut Context, path: PathId) {
+    pub fn send_deferred_copies(&mut self, cx: &mut Context, path: PathId) {
         if let Some(target) = &mut self.target {
-            target.send_third_copies(cx, &mut self.group, path);
+            target.send_deferred_copies(cx, &mut self.group, path);
         }
     }
 

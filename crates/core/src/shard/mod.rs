@@ -182,8 +182,8 @@ impl<S: Store + 'static> Shard<S> {
         while let Some(volume) = self.cx.agenda.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
-        while let Some((volume, path)) = self.cx.third_copies.pop_due(self.cx.now) {
-            self.with(volume, |replica, cx| replica.send_third_copies(cx, path));
+        while let Some((volume, path)) = self.cx.deferred_copies.pop_due(self.cx.now) {
+            self.with(volume, |replica, cx| replica.send_deferred_copies(cx, path));
         }
         self.cx.identity.save_ended_doubts(&mut self.cx.store);
     }
@@ -212,7 +212,7 @@ impl<S: Store + 'static> Shard<S> {
         let chore = cx.agenda.quiet_until().unwrap_or_else(|| self.next_chore());
         debug_assert!(chore <= self.next_chore().max(cx.now), "a chore has not stirred the agenda");
         let call = cx.may_call().then_some(cx.now);
-        [call, cx.third_copies.poll_timeout(), cx.store.poll_timeout()]
+        [call, cx.deferred_copies.poll_timeout(), cx.store.poll_timeout()]
             .into_iter()
             .flatten()
             .fold(chore, Time::min)

@@ -282,10 +282,10 @@ impl Target {
     pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
         self.followers.review_if_due(cx, group);
         if group.applied < group.committed() {
-            cx.third_copies.note_committed(group.volume, group.committed());
+            cx.deferred_copies.note_committed(group.volume, group.committed());
         }
         if self.transfer.is_some() {
-            self.followers.send_third_copies(cx, group, None);
+            self.followers.send_deferred_copies(cx, group, None);
         }
         while let Some(outcome) = group.apply_next(cx, Index::MAX) {
             self.acknowledge(cx, group, outcome);
@@ -313,8 +313,8 @@ impl Target {
         self.admit(cx, group);
     }
 
-    pub fn send_third_copies(&mut self, cx: &mut Context, group: &mut Group, path: PathId) {
-        self.followers.send_third_copies(cx, group, Some(path));
+    pub fn send_deferred_copies(&mut self, cx: &mut Context, group: &mut Group, path: PathId) {
+        self.followers.send_deferred_copies(cx, group, Some(path));
         group.send_messages(cx);
     }
 

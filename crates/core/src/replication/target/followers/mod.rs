@@ -157,7 +157,12 @@ impl Followers {
     }
 
     /// Sends what has waited for this path, or with `None` for any.
-    pub fn send_third_copies(&mut self, cx: &mut Context, group: &mut Group, path: Option<PathId>) {
+    pub fn send_deferred_copies(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        path: Option<PathId>,
+    ) {
         for follower in &mut self.all {
             if follower.awaits_company && path.is_none_or(|path| path == follower.sender.path()) {
                 follower.awaits_company = false;
@@ -176,7 +181,7 @@ impl Followers {
         (self.sent_up_to + 1..=last).all(|index| group.log().is_write(index)).then_some(())?;
         // The best costs no packet of its own, or takes the most along.
         let merit = |it: &Follower, time| {
-            let (copies, path) = (&cx.third_copies, it.sender.path());
+            let (copies, path) = (&cx.deferred_copies, it.sender.path());
             let is_quick = time < 2 * a_time.min(b_time);
             (is_quick, copies.has_company(cx.now, path), copies.waiting_bytes(path))
         };
@@ -186,7 +191,11 @@ impl Followers {
         let (at, path) = (cx.now + time.max(own_time), third.sender.path());
         let hedge = Hedge { at, volume: group.volume, index: last, path };
         third.awaits_company = second.progress(group).next > last
-            && cx.third_copies.try_hold(cx.now, hedge, group.log().weight_after(self.sent_up_to));
+            && cx.deferred_copies.try_hold(
+                cx.now,
+                hedge,
+                group.log().weight_after(self.sent_up_to),
+            );
         Some(())
     }
 

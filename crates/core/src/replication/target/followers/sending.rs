@@ -80,7 +80,7 @@ impl Follower {
         }
         let (last, bytes) = group.append_to(cx, self.member.id, bytes);
         cx.scheduler_mut().note_sent(&mut self.sender, &demand, last, bytes);
-        cx.third_copies.release(cx.now, self.sender.path());
+        cx.deferred_copies.release(cx.now, self.sender.path());
         self.has_moved = true;
         if is_idle {
             self.waited_since = cx.now;

@@ -1,4 +1,4 @@
-//! Third copies that wait for company.
+//! Deferred copies: a write's third copy waits for company.
 //!
 //! A small write costs mostly its packets, wake-ups and flushes, and a majority needs only two of its
 //! three copies. So while all is prompt, a target sends it to one follower. The other gets it with the
@@ -22,7 +22,7 @@ const LANE_BYTES_MAX: usize = 2 * LARGE_BYTES;
 const HEDGES_MAX: usize = 64;
 
 #[derive(Default)]
-pub struct ThirdCopies {
+pub struct DeferredCopies {
     /// By path.
     lanes: Vec<Lane>,
     /// The lanes that have any, with since when, oldest first.
@@ -47,7 +47,7 @@ pub struct Hedge {
     pub path: PathId,
 }
 
-impl ThirdCopies {
+impl DeferredCopies {
     /// Whether a copy on this path would go with an append of this turn.
     pub fn has_company(&self, now: Time, path: PathId) -> bool {
         self.lanes.get(path.index()).is_some_and(|lane| lane.used_at == now)
@@ -155,8 +155,8 @@ mod tests {
     const PATH: PathId = PathId::OWN_DRIVE;
     const START: Time = Time(1000);
 
-    fn holding(volumes: &[u64]) -> ThirdCopies {
-        let mut copies = ThirdCopies::default();
+    fn holding(volumes: &[u64]) -> DeferredCopies {
+        let mut copies = DeferredCopies::default();
         copies.release(Time(900), PATH);
         for volume in volumes.iter().map(|&id| VolumeId(id)) {
             let hedge = Hedge { at: Time(1500), volume, index: 9, path: PATH };
@@ -165,7 +165,7 @@ mod tests {
         copies
     }
 
-    fn due(copies: &mut ThirdCopies, now: Time) -> usize {
+    fn due(copies: &mut DeferredCopies, now: Time) -> usize {
         std::iter::from_fn(|| copies.pop_due(now)).count()
     }
 
