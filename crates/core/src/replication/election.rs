@@ -345,7 +345,10 @@ impl Election {
         let choose = || match idle {
             _ if group.epoch() == Epoch(0) => cx.now,
             // The latest used go first. A host that waits asks more often than `SILENCE`.
-            Some(idle) => cx.now + (idle.saturating_sub(SILENCE) / 16).min(HEARTBEAT_INTERVAL),
+            Some(idle) => {
+                cx.now
+                    + ELECTION_TIME.mul_f32(idle.saturating_sub(SILENCE).div_duration_f32(RECENT))
+            }
             None => cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME),
         };
         let at = *self.stand_at.get_or_insert_with(choose);
