@@ -31,9 +31,21 @@ One binary with the change switched off and on, in memory, on eight cores of a b
 | Write p50 | 1,458, 1,110, 1,504 | 1,328, 858, 698 | 1,531, 744, 680 |
 | Write p99 | 21.3, 10.4, 12.3 | 12.3, 8.1, 7.1 | 16.0, 7.5, 7.1 |
 
+On 32 quiet cores, in memory, with a release build. Each run lasted 12 s, and there are only two of each side.
+
+| The drain | At once | Deferred |
+| --- | --- | --- |
+| The nodes' CPU for a request, µs | 339, 321 | 286, 297 |
+| IOPS for each busy core | 2,061, 2,196 | 2,366, 2,255 |
+| Write p50, µs | 758, 686 | 746, 802 |
+| Write p99, µs | 1,667, 1,518 | 1,625, 1,754 |
+
+At the peak, one run with a limit of 10 ms was no different from those with 2. Nothing was compared on a disk.
+
 ## Decision
 
-Defer. It saves about 6% of the CPU, hosts included. A write waits for one chosen follower and not for the quicker of two, which costs 5% of the median at light load.
+Defer. It saves 6 to 8% of the CPU, hosts included. A write waits for one chosen follower and not for the quicker of two, which costs about 6% of the median and of the p99 where CPU is plentiful.
+Where it is short, both get better.
 An answered write has only two copies for up to 10 ms, or 50 ms on a shard that falls idle. No promise counted on more.
 
 ## What went wrong
