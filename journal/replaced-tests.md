@@ -1044,10 +1044,24 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The simulator's progress without one node | It knew of no wait for one of two voters. | It excuses that wait if a shard reports it and the stores bear it out. All must go on after an expulsion, or the node's return. | Not yet reviewed. |
-| The simulator's progress at the end | It gave only `trust-disks`, excused any unfilled clone, and asked the leader's own rule. | It may also approve the write-off of a last copy. It excuses a clone only if its origin lacks blocks, and has its own rule. A dead drive's 10 s count for one of two voters too. | Not yet reviewed. |
-| The simulator's random runs | No operator expelled a lost disk. | One does, at once, if a shard reports the wait and the stores show that it was one of two voters. | Not yet reviewed. |
-| The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Not yet reviewed. |
-| `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | They wanted `trust-disks` to pass over a running node, which is L57. | The node must be named, the word must do nothing while it runs, and must work once it is stopped. | Not yet reviewed. |
-| `a_frozen_replica_that_was_ahead_or_in_doubt…`, `status_says_what_ends_the_wait_for_a_replica_that_was_frozen…` | They demanded waits that are no longer needed. | Those cases must go on with no operator. The wait and its status are demanded of a frozen replica that is ahead, and has restarted. | Not yet reviewed. |
-| The tests of `plan::write_off`, and `unverified_copies` | They called functions that are gone. | The same cases through `may_release`. | Not yet reviewed. |
+| The simulator's progress without one node | It knew of no wait for one of two voters. | It excuses that wait if a shard reports it and the stores bear it out. All must go on after an expulsion, or the node's return. | Model-reviewed: sound. It excuses only the price of demotion, and checks the report against the stores. |
+| The simulator's progress at the end | It gave only `trust-disks`, excused any unfilled clone, and asked the leader's own rule. | It may also approve the write-off of a last copy. It excuses a clone only if its origin lacks blocks, and has its own rule. A dead drive's 10 s count for one of two voters too. | Model-reviewed: **looser** in one way: a running node with a last copy is excused even if no shard of it is stuck. Its rule is no longer the leader's own, which is stricter. |
+| The simulator's random runs | No operator expelled a lost disk. | One does, at once, if a shard reports the wait and the stores show that it was one of two voters. | Model-reviewed: **looser,** by design: a lost disk among two voters now needs an operator. Every answer is still judged. |
+| The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Model-reviewed: **looser.** It never asks whether the voter was away, so only the scenarios on short absences and on one broken link would catch a needless demotion. |
+| `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | They wanted `trust-disks` to pass over a running node, which is L57. | The node must be named, the word must do nothing while it runs, and must work once it is stopped. | Model-reviewed: as strict. The word must now also do nothing while the node runs. |
+| `a_frozen_replica_that_was_ahead_or_in_doubt…`, `status_says_what_ends_the_wait_for_a_replica_that_was_frozen…` | They demanded waits that are no longer needed. | Those cases must go on with no operator. The wait and its status are demanded of a frozen replica that is ahead, and has restarted. | Model-reviewed: stricter. |
+| The tests of `plan::write_off`, and `unverified_copies` | They called functions that are gone. | The same cases through `may_release`. | Model-reviewed: as strict. No case is gone. |
+
+## Rosters, panics and shared slabs
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_confirmed_change_outlasts_a_rebuild…` (W111) | It ran two seeds, which a change of the model can re-roll. | Three unit tests stage the causes. | Model-reviewed: stricter on those causes, but they skip the model's judge. So the two seeds are back beside them. |
+| The simulator's judge of panics | It allowed none, so none could be planted. | A node may have as many as were planted. | Model-reviewed: as strict wherever none is planted. |
+| `a_log_that_uses_their_slabs_again…` | It tore no commit. | It does, and has two more runs with failing writes. | Model-reviewed: stricter. Only the new runs are spared its bound of 20 MiB. |
+
+## Clones that outran their fills
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `nodes_keep_the_guests_room_from_clones…` | It needed five clones to be admitted before the first fills took the room. Under load they did take it, and the 507 was right. | Cold, slow reads hold the fills until all five exist. Any may then finish first, so it waits for three to stall, and not for the last alone. | Not yet reviewed. |

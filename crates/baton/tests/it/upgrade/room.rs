@@ -1,7 +1,7 @@
 //! The account of room, in a cluster that has yet to be finalised.
 
 use super::*;
-use crate::harness::MIB;
+use crate::harness::{MIB, post};
 use crate::room::{CAPACITY, GROWTH, fill, try_to_clone};
 use crate::tight_pools::disk;
 
@@ -19,9 +19,24 @@ fn nodes_keep_the_guests_room_from_clones_and_take_overwrites_before_finalising(
     let (mut image, mut vm) = (disk(cluster, "image", GIB), disk(cluster, "vm", GIB));
     (0..100 * MIB).step_by(64 << 10).for_each(|at| image.write(at, &[1; 4096]).unwrap());
     api.snapshot("base", &["image"]);
+    // Once the first fills have taken the room, a clone is rightly refused. So until all five exist, the
+    // image is in no cache, and the drives read slowly.
+    let nodes = || cluster.with_role(baton_local::Role::Node);
+    let delay_reads = |ms: u32| {
+        nodes().for_each(|it| post(&it.url(&format!("/faults/disk-delay?read_ms={ms}"))));
+    };
+    for node in nodes() {
+        node.stop().unwrap();
+        cluster.revive(node.name());
+    }
+    api.wait_healthy("image");
+    delay_reads(1000);
     (0..5).for_each(|it| _ = try_to_clone(api, &format!("c{it}")).ok::<Volume>());
+    delay_reads(0);
     wait_until("the fills had stalled", || {
-        api.volume("c4").reason.is_some_and(|it| it.contains("the rest of the snapshot"))
+        let reasons = (0..5).filter_map(|it| api.volume(&format!("c{it}")).reason);
+        // Any two may fit.
+        reasons.filter(|it| it.contains("the rest of the snapshot")).count() >= 3
     });
     fill(&mut vm, 0, GROWTH);
     assert!(
