@@ -115,6 +115,12 @@ mod tests {
         }
     }
 
+    /// With another CPU or release of the library, a sum that changed would damage every stored block.
+    #[test]
+    fn a_blocks_sum_never_changes() {
+        assert_eq!(SumKey::new(1, Version::FAST_SUMS).sum(&[7; BLOCK_BYTES]), 0x0169_5ec8);
+    }
+
     #[test]
     fn a_block_passes_whichever_version_summed_it() {
         let (block, keys) = ([7; BLOCK_BYTES], VERSIONS.map(|it| SumKey::new(1, it)));

@@ -38,3 +38,11 @@ fn a_rebuild_from_a_mere_quorum_is_caught() {
 fn a_minority_that_goes_on_as_the_same_incarnation_is_caught() {
     assert_caught(Bug::MinorityKeepsIncarnation);
 }
+
+/// W111.
+#[test]
+fn a_confirmed_change_outlasts_a_rebuild_beside_an_old_disk_and_an_unconfirmed_expulsion() {
+    for seed in [8801191, 3000013914] {
+        membership::run(seed).unwrap();
+    }
+}

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::failure_domains::delay_disk;
-use crate::harness::MIB;
+use crate::harness::{MIB, post};
 
 const BYTES: usize = 16 * MIB as usize;
 
@@ -63,4 +63,36 @@ fn count(site: &Site, node: &str, name: &str) -> u64 {
     let text = fetch(&site.cluster.process(node).url("/metrics")).unwrap();
     let samples = text.lines().filter(|line| line.starts_with(&format!("baton_node_{name}_total")));
     samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64).sum()
+}
+
+#[test]
+fn each_build_gives_the_other_a_reads_blocks() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::with_flags(folder.path(), &etcd, "--nodes 3");
+    let (cluster, api) = (&site.cluster, &site.cluster.api);
+    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    let mut expected = noise(1, BYTES);
+    disk.write(0, &expected).unwrap();
+    expected.resize(2 * BYTES, 0);
+    disk.write(BYTES as u64 + 8192, &[7; 4096]).unwrap();
+    expected[BYTES + 8192..][..4096].fill(7);
+    // The target is killed after each round, so the next is of the build that its followers had.
+    for build in [NEW, OLD] {
+        api.wait_healthy("disk");
+        let target = api.volume("disk").target.unwrap();
+        site.install(build);
+        for node in cluster.with_role(Role::Node).filter(|it| it.name() != target) {
+            node.stop().unwrap();
+            cluster.revive(node.name());
+            api.wait_healthy("disk");
+        }
+        post(&cluster.process(&target).url("/faults/disk-delay?read_ms=4000"));
+        for at in [BYTES - 40960, 3 << 20, (5 << 20) + 512] {
+            let began = Instant::now();
+            assert!(disk.read(at as u64, 1 << 17).unwrap() == expected[at..][..1 << 17]);
+            assert!(began.elapsed() < Duration::from_secs(4), "it waited for the target's drive");
+        }
+        cluster.process(&target).kill().unwrap();
+        cluster.revive(&target);
+    }
 }
