@@ -70,6 +70,8 @@ pub fn run(config: Config) -> Result<(), Error> {
     folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
     folder.label()?;
     let mut server = Server::new(&config, &credentials, &folder.cluster_version(None))?;
+    // Only now, so that the other threads keep long ones.
+    baton_net::ask_for_short_slices();
     baton_daemon::announce_start();
     loop {
         server.turn()?;

@@ -18,6 +18,7 @@ mod loss;
 mod pki;
 mod poller;
 mod records;
+mod slice;
 mod socket;
 mod tls;
 
@@ -27,6 +28,7 @@ pub use endpoint::{Endpoint, Event, FIRST_TOKEN, Place, Stats};
 pub use pki::{Authority, CERTIFICATE_LIFE, Certificate, ClusterId, Credentials, Fingerprint};
 pub use pki::{Key, PkiError, PublicKey, Trust, serial_after, trusting_only, unix_s};
 pub use poller::Poller;
+pub use slice::ask_for_short_slices;
 
 #[cfg(test)]
 mod tests;
