@@ -51,6 +51,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
 - [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
+- [The host and the wire](the-wire.md): TLS records in place, and why pools and a faster cipher lost.
 - [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.

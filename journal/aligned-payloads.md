@@ -1,6 +1,6 @@
 # Large payloads: copied, or received into aligned memory
 
-**Status:** current. A payload of 64 KiB or more is received into aligned memory, and the drive writes from there.
+**Status:** current. A payload of 64 KiB or more is received into aligned memory, and the drive writes from there. rustls's copies have [since gone](the-wire.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Connections: one non-blocking endpoint for each thread
 
-**Status:** current, but for its certificates, which [keys](keys.md) replaces.
+**Status:** current, but for its certificates, which [keys](keys.md) replaces, and its records, which are now [sealed in place](the-wire.md).
 
 ## Problem
 
