@@ -21,7 +21,7 @@ So the protocol's code could give 5% at most. With warm caches, on one busy volu
 | --- | --- |
 | Appends and acknowledgements [make no message of the library's](../crates/core/src/replication/group/stream.rs), and judgements run on their inputs or a timer | `raft` fell from 4.1 to 1.7 µs. With `core`, it fell from 0.78 of the store's time in the same profile to 0.58, which is about 1.3% of a request. Copies were deferred in the second profile |
 | [One comparison](../crates/core/src/agenda.rs) skips a turn's chores | Too little to measure by itself |
-| The store finds a volume by its hash, and a delta from where it should lie | One volume: 60,400 to 72,400 writes a second, one run each, the first under the profiler |
+| The store finds a volume by its hash, and a delta from where it should lie | Not shown. One volume took 60,400 writes a second before, and 52,500 to 76,600 in eight runs after, on a busy machine |
 | [Deferred copies](deferred-copies.md) | 6 to 8% |
 | A Raft of our own | Not built. It could save about 3 µs more, and every promise rests on the library's part |
 | No wake-up for a target's own flush | Not built. The kernel wakes the thread to post a completion, unless the ring has only one thread, and shards move between threads |
@@ -30,8 +30,8 @@ So the protocol's code could give 5% at most. With warm caches, on one busy volu
 
 Keep the library, and take its messages off the path. It still decides epochs, conflicts and what is committed.
 
-One volume went from 39,600 to between 57,500 and 72,400 random writes of 4 KiB a second at depth 128, mostly by [the store's](log-with-homes.md) quicker sums. At best its three shards are each
-busy for all of the 14 µs that a write has. The protocol takes 0.4 of those, the store's map and write-back 3 or 4, and the kernel 5, spinning included.
+One volume went from 39,600 to between 52,500 and 76,600 random writes of 4 KiB a second at depth 128, mostly by [the store's](log-with-homes.md) quicker sums. At best its three shards are each
+busy for all of the 13 µs that a write has. The protocol takes 0.4 of those, the store's map and write-back 3 or 4, and the kernel 5, spinning included.
 
 ## What went wrong
 
