@@ -43,4 +43,5 @@ An expulsion is no word about a reboot. If the remaining survivor is in doubt, i
 - The first rule wanted the heir in another rack than the survivor. A volume that was being spread over racks then passed for ended. Now an heir that is apart is only preferred.
 - A replica in doubt that had yet to apply the joint configuration never said whom it waited for, so it never heard of the expulsion (seed 213).
 - A write-off waited for a target, which two voters can't have without the node. See [the rule that replaced it](letting-a-copy-go.md).
+- The status and the command said that an expulsion loses no write, even beside a survivor that knew it was damaged (W116). Shards now report that, and the command then needs `--accept-data-loss`. Rot that nobody has found is still a risk.
 - The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.

@@ -393,8 +393,16 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/remove", name)).await
     }
 
-    pub async fn expel_lost(&self, node: &str) -> Result<crate::Expelled, Error> {
-        self.call(Method::POST, &path!("nodes/{}/expel-lost", node)).await
+    pub async fn expel_lost(
+        &self,
+        node: &str,
+        accept_data_loss: bool,
+    ) -> Result<crate::Expelled, Error> {
+        self.post(&path!("nodes/{}/expel-lost", node), &crate::ExpelLost { accept_data_loss }).await
+    }
+
+    pub async fn plan_expulsion(&self, node: &str) -> Result<crate::ExpulsionPlan, Error> {
+        self.call(Method::GET, &path!("nodes/{}/expulsion", node)).await
     }
 
     pub async fn drives(&self, node: &str) -> Result<Vec<Drive>, Error> {

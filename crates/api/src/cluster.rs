@@ -164,6 +164,22 @@ pub struct Expelled {
     pub replicas: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpelLost {
+    /// Without it, a replica that may have had the last good copy of something is not given up.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ExpulsionPlan {
+    /// How many volumes wait for the node's vote.
+    pub waiting: u64,
+    /// The volumes of which it may have the last good copy.
+    pub at_risk: Sample,
+}
+
 /// Names one of a node's drives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -76,9 +76,14 @@ enum ClusterVerb {
     /// Give up a node that is down for good, or a disk that it has lost, so that no volume waits for its vote
     ///
     /// A replica that has been away for 30 s loses its vote, and its volume then needs both of the other
-    /// two. This passes the node's votes to such replicas, and loses no write. A node that is down is revoked,
+    /// two. This passes the node's votes to such replicas. A node that is down is revoked,
     /// and its name can't be used again. One that is up stays, and is given new replicas.
-    Expel { name: String },
+    Expel {
+        name: String,
+        /// Go ahead though it may have the last good copy of something
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Let the volumes go on that wait because a node has rebooted while another is away
     ///
     /// Their VMs stay attached. If a rebooted node's disk has lost writes, acknowledged writes are
@@ -109,15 +114,9 @@ impl ClusterVerb {
             Self::Drive(verb) => verb.run(api, out).await,
             Self::TrustDisks { accept_data_loss } => trust_disks(api, out, accept_data_loss).await,
             Self::Show { name } => out.one(api.node(&name).await?),
-            Self::Expel { name } if api.node(&name).await?.up => match api.expel_lost(&name).await?
-            {
-                Expelled { replicas: 0 } => Err(Error::Conflict(format!(
-                    "node {name} is up, and no volume waits for a replica that it has lost. \
-                     Stop it first, or move its replicas away with `baton node remove {name}`"
-                ))),
-                expelled => out.one(expelled),
-            },
-            Self::Expel { name } => out.one(api.revoke(Role::Node.into(), &name).await?),
+            Self::Expel { name, accept_data_loss } => {
+                expel(api, out, &name, accept_data_loss).await
+            }
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;
                 let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
@@ -157,6 +156,29 @@ async fn check_again(api: &Client, name: &str) -> Result<Node, Error> {
         }
     }
     Ok(api.check_drain(name).await?)
+}
+
+async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) -> Result<(), Error> {
+    let (is_up, plan) = (api.node(name).await?.up, api.plan_expulsion(name).await?);
+    if plan.at_risk.count > 0 && !accept_data_loss {
+        return Err(Error::Conflict(format!(
+            "node {name} may have the last good copy of data in {} volumes: {}. Bring it back if you \
+             can. To give that up, repeat this with --accept-data-loss",
+            plan.at_risk.count,
+            plan.at_risk.first.join(", ")
+        )));
+    }
+    if !is_up && plan.waiting > 0 {
+        return out.one(api.revoke(Role::Node.into(), name).await?);
+    }
+    match api.expel_lost(name, accept_data_loss).await? {
+        Expelled { replicas: 0 } => Err(Error::Conflict(format!(
+            "node {name} is {}, and no volume waits for a replica that it has lost. \
+             `baton node remove {name}` moves its replicas away",
+            if is_up { "up" } else { "down" }
+        ))),
+        expelled => out.one(expelled),
+    }
 }
 
 async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Result<(), Error> {

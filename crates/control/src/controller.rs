@@ -262,7 +262,7 @@ impl Controller {
             &stakes,
             &leftovers,
         );
-        let votes = Votes::new(&links, &fleet);
+        let votes = Votes::new(&catalog, &links, &fleet);
         let leadership = Leadership::new(
             &name,
             &catalog,

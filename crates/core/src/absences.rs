@@ -72,6 +72,10 @@ impl Absences {
         self.expelled.extend(members);
     }
 
+    pub fn forget_expelled(&mut self, volume: VolumeId, member: ReplicaId) {
+        self.expelled.remove(&(volume, member));
+    }
+
     pub fn is_expelled(&self, volume: VolumeId, member: ReplicaId) -> bool {
         self.expelled.contains(&(volume, member))
     }

@@ -315,6 +315,8 @@ pub struct AwaitedVoter {
     pub shard: ShardId,
     /// The shard runs, with another disk; or has frozen or erased them.
     pub is_lost: bool,
+    /// The reporter's own copies are not whole, or are in doubt.
+    pub may_have_last_copy: bool,
     pub members: Vec<(VolumeId, ReplicaId)>,
 }
 
@@ -350,11 +352,11 @@ impl Report {
         self.served.0.push(served);
     }
 
-    pub fn add_awaited_voter(&mut self, volume: VolumeId, voter: &crate::Member, is_lost: bool) {
-        let (all, shard, member) = (&mut self.awaited_voters.0, voter.shard, (volume, voter.id));
-        match all.iter_mut().find(|it| (it.shard, it.is_lost) == (shard, is_lost)) {
-            Some(awaited) => awaited.members.push(member),
-            None => all.push(AwaitedVoter { shard, is_lost, members: vec![member] }),
+    pub fn add_awaited_voter(&mut self, new: AwaitedVoter) {
+        let kind = |it: &AwaitedVoter| (it.shard, it.is_lost, it.may_have_last_copy);
+        match self.awaited_voters.0.iter_mut().find(|it| kind(it) == kind(&new)) {
+            Some(awaited) => awaited.members.extend(new.members),
+            None => self.awaited_voters.0.push(new),
         }
     }
 

@@ -54,6 +54,10 @@ fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_i
     wait_until("n2 had reported", || cluster.api.get("nodes/n2").body["up"] == true);
     cluster.baton("node expel n2").failed(4, "is up");
     kill(&cluster, &["n2"]);
+    wait_until("it had no majority", || {
+        cluster.api.get("status").ok::<Status>().unavailable.count == 1
+    });
+    cluster.baton("node expel n2").failed(4, "last good copy");
     cluster.forget_boot("n3");
     cluster.revive("n3");
     let read = begin_read(&uri);

@@ -67,6 +67,7 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(catch_up))
             .routes(routes!(remove_node))
             .routes(routes!(expel_lost))
+            .routes(routes!(plan_expulsion))
             .routes(routes!(add_drive, drives))
             .routes(routes!(drain_drive))
             .routes(routes!(undrain_drive))
@@ -545,12 +546,23 @@ async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result
 /// Passes the votes of the replicas that a running node has lost to demoted replicas, where volumes
 /// wait for that. For a node that is down, revoking it does the same.
 #[utoipa::path(post, path = "/v1/nodes/{name}/expel-lost", params(("name" = String, Path)),
-    responses((status = OK, body = baton_api::Expelled)))]
+    request_body = baton_api::ExpelLost, responses((status = OK, body = baton_api::Expelled)))]
 async fn expel_lost(
     State(control): Control,
     Names([name]): Names<1>,
+    Body(order): Body<baton_api::ExpelLost>,
 ) -> Result<Json<baton_api::Expelled>> {
-    control.votes.expel_lost(&name).await.map(Json)
+    control.votes.expel_lost(&name, &order).await.map(Json)
+}
+
+/// Says how many volumes wait for a node's vote, and which might lose data without it.
+#[utoipa::path(get, path = "/v1/nodes/{name}/expulsion", params(("name" = String, Path)),
+    responses((status = OK, body = baton_api::ExpulsionPlan)))]
+async fn plan_expulsion(
+    State(control): Control,
+    Names([name]): Names<1>,
+) -> Result<Json<baton_api::ExpulsionPlan>> {
+    control.votes.plan_expulsion(&name).await.map(Json)
 }
 
 /// Lists all of a node's drives, and so the progress of a drive's drain. The node must answer.

@@ -29,7 +29,9 @@ impl Holdups {
         for (_, sighting) in self.fleet.sightings() {
             stuck.extend(sighting.report.stuck_peers.0.iter().map(|&it| roster.node_name(it)));
             for it in &sighting.report.awaited_voters.0 {
-                let volumes = voters.entry((roster.node_name(it.shard), it.is_lost)).or_default();
+                let volumes = voters
+                    .entry((roster.node_name(it.shard), it.is_lost, it.may_have_last_copy))
+                    .or_default();
                 volumes.extend(it.members.iter().map(|&(volume, _)| volume));
             }
         }
@@ -40,8 +42,18 @@ impl Holdups {
         stuck.into_iter().map(of_stuck_node).chain(voters).chain(write_offs).collect()
     }
 
-    async fn of_voter(&self, (name, is_lost): (String, bool), volumes: Tally) -> Problem {
+    async fn of_voter(
+        &self,
+        (name, is_lost, is_at_risk): (String, bool, bool),
+        volumes: Tally,
+    ) -> Problem {
         let api::Sample { count, first } = named(&self.catalog, &volumes).await;
+        let cost = match is_at_risk {
+            true => {
+                "but may lose data, since the other copy is damaged, behind, or has just rebooted"
+            }
+            false => "and loses nothing that is known of, since the other copy is whole",
+        };
         let what = if is_lost { "the replicas that were on node" } else { "node" };
         critical(
             format!(
@@ -51,7 +63,7 @@ impl Holdups {
             ),
             format!(
                 "Bring back {what} {name}, and they go on by themselves. If that can't be done, \
-                 `baton node expel {name}` gives that vote back, and loses no write."
+                 `baton node expel {name}` gives that vote back, {cost}."
             ),
         )
     }

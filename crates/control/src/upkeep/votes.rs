@@ -13,12 +13,15 @@ use baton_proto::{NodeId, Party};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
+use crate::catalog::Catalog;
 use crate::failure::{Failure, Result, known};
 use crate::members::{Fleet, Links};
 use crate::part::part;
+use crate::problems::named;
 
 part! {
     pub struct Votes {
+        catalog: Catalog,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
     }
@@ -36,10 +39,35 @@ impl Votes {
         }
     }
 
+    /// What expelling the node would end, and what it might cost.
+    pub async fn plan_expulsion(&self, name: &str) -> Result<api::ExpulsionPlan> {
+        let roster = self.fleet.roster();
+        let node = known(roster.nodes.get(&NodeId::named(name)), "node", name)?;
+        let (mut waiting, mut at_risk) = (BTreeSet::new(), BTreeSet::new());
+        for (_, sighting) in self.fleet.sightings() {
+            for it in
+                sighting.report.awaited_voters.0.iter().filter(|it| it.shard.node == node.id())
+            {
+                let volumes = it.members.iter().map(|&(volume, _)| volume);
+                at_risk.extend(volumes.clone().filter(|_| it.may_have_last_copy));
+                waiting.extend(volumes);
+            }
+        }
+        if !node.running_shards().all(|shard| self.fleet.is_up(shard)) {
+            // Any other volume that has no majority, or lacks blocks, may need the node too.
+            let reports = self.fleet.reports();
+            at_risk.extend(reports.service(BTreeSet::new()).unavailable.listed() - &waiting);
+            at_risk.extend(reports.by_targets(|it| &it.unreadable).listed());
+        }
+        let at_risk = named(&self.catalog, &at_risk.into()).await;
+        Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, at_risk })
+    }
+
     /// Gives up the voters that a running node has lost, and that volumes now wait for.
-    pub async fn expel_lost(&self, name: &str) -> Result<api::Expelled> {
+    pub async fn expel_lost(&self, name: &str, order: &api::ExpelLost) -> Result<api::Expelled> {
         let node = known(self.fleet.roster().nodes.get(&NodeId::named(name)), "node", name)?.id();
-        let told = self.tell(|awaited| awaited.is_lost && awaited.shard.node == node).await;
+        let is_accepted = |it: &AwaitedVoter| order.accept_data_loss || !it.may_have_last_copy;
+        let told = self.tell(|it| it.is_lost && it.shard.node == node && is_accepted(it)).await;
         told.map(|replicas| api::Expelled { replicas })
             .ok_or_else(|| Failure::Silent("a node that waits for it".into()))
     }

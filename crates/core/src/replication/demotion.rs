@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use baton_proto::admin::Report;
+use baton_proto::admin::{AwaitedVoter, Report};
 use baton_proto::peer::Body;
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, Succession, Time};
@@ -122,11 +122,21 @@ impl Reinstatement {
     ) {
         let is_lost = |it: &Member| self.ended == Some(it.id) || cx.peers.has_lost_disk(it);
         let is_down = |it: &Member| is_lost(it) || cx.peers.reach(it).is_none() || is_stuck(cx, it);
+        // A word that was overtaken by the member's return must not decide a later wait.
+        let is_back = |it: &&Member| cx.absences.is_expelled(group.volume, it.id) && !is_down(it);
+        if let Some(member) = group.members.iter().find(is_back) {
+            return cx.absences.forget_expelled(group.volume, member.id);
+        }
         let members = latest.unwrap_or(&group.members);
         if succession(cx, group, members, |it| is_gone(cx, group, it)).is_some() {
             group.wake_now(cx);
         } else if let Some(Succession { gone, .. }) = succession(cx, group, members, is_down) {
-            report.add_awaited_voter(group.volume, &gone, is_lost(&gone));
+            report.add_awaited_voter(AwaitedVoter {
+                shard: gone.shard,
+                is_lost: is_lost(&gone),
+                may_have_last_copy: !group.is_whole || cx.identity.doubts(group.volume),
+                members: vec![(group.volume, gone.id)],
+            });
         }
     }
 
@@ -187,6 +197,7 @@ fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
     }
     tracing::warn!(%volume, ?succession, "a voter is expelled; a demoted member takes its vote");
     cx.stats.reinstatements += 1;
+    cx.absences.forget_expelled(volume, succession.gone.id);
     // Nobody can have led in this epoch without our vote.
     let epoch = Epoch(group.epoch().0 + 1);
     cx.store.save_vote(volume, Vote { me, epoch, voted_for: Some(me) });

@@ -138,6 +138,31 @@ fn a_volume_waits_for_a_survivor_that_is_down_until_an_operator_expels_it() {
     }
 }
 
+/// W116.
+#[test]
+fn a_survivor_that_is_damaged_or_in_doubt_says_that_the_other_may_have_the_last_copy() {
+    for trouble in ["none", "rot", "reboot"] {
+        tell_of_one(|world| {
+            demote(world, ms(37_000))?;
+            world.run_for(ms(2000))?;
+            world.inflict(Fault::PowerOff(SURVIVOR), FOREVER);
+            match trouble {
+                "rot" => {
+                    world.spoil(&[TARGET], LEAD, BLOCK.start);
+                    world.scrub(TARGET, LEAD, Blocks { first: 100, count: 1 });
+                }
+                "reboot" => world.inflict(Fault::PowerOff(TARGET), ms(100)),
+                _ => {}
+            }
+            world.run_for(ms(6000))?;
+            let said = &world.shard(TARGET).expect("it runs").report().awaited_voters.0;
+            let said = Vec::from_iter(said.iter().map(|it| it.may_have_last_copy));
+            assert_eq!(said, [trouble != "none"], "{trouble}");
+            Ok(())
+        });
+    }
+}
+
 /// Only the expelled node could tell whether this disk has kept its writes.
 #[test]
 fn an_expulsion_is_no_word_for_a_survivor_that_has_rebooted() {
