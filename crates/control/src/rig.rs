@@ -122,7 +122,15 @@ impl Members {
             (Party::Shard(shard), ControlMessage::Request(request)) => {
                 let (tag, volume, target) = (request.tag, request.volume, Some(shard));
                 let answer = self.serve(volume, request.op)?;
-                let reply = Reply { tag, volume, epoch: Epoch(1), target, late_ms: 0, answer };
+                let reply = Reply {
+                    tag,
+                    volume,
+                    epoch: Epoch(1),
+                    target,
+                    late_ms: 0,
+                    share: Default::default(),
+                    answer,
+                };
                 Some(ControlMessage::Reply(reply))
             }
             (Party::Host(host), ControlMessage::Admin(AdminMessage::Command { tag, command })) => {

@@ -15,7 +15,7 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::absences::Absences;
 use crate::agenda::Agenda;
-use crate::flow::{Backlogs, Budget, DeferredCopies, FarEnd, Memory, Repairs, Scheduler};
+use crate::flow::{Backlogs, Budget, DeferredCopies, FarEnd, Memory, Repairs, Scheduler, Sharing};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
 use crate::outlook::Outlook;
@@ -84,6 +84,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub agenda: Agenda,
     pub absences: Absences,
     pub outlook: Outlook,
+    pub sharing: Sharing,
     pub stats: Stats,
     pub deferred_copies: DeferredCopies,
     scheduler: Scheduler,
@@ -123,6 +124,7 @@ impl<S: Store> Context<S> {
             peers: Peers::default(),
             absences: Absences::new(now),
             outlook: Outlook::default(),
+            sharing: Sharing::new(now),
             budget: Budget::new(memory),
             backlogs: Backlogs::new(memory),
             repairs: Repairs::default(),
@@ -180,7 +182,8 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     /// The shard has taken a read as a target, or a write as any member.
-    pub fn note_request(&mut self, bytes: usize) {
+    pub fn note_request(&mut self, volume: VolumeId, bytes: usize) {
+        self.sharing.note_request(volume, bytes);
         self.scheduler.note_request(bytes);
         self.peers.note_request(bytes);
     }
@@ -234,9 +237,19 @@ impl<S: Store + ?Sized> Context<S> {
         }
     }
 
+    /// The least share of this shard and these members. One that is slow sets nobody's pace.
+    pub fn share(&self, members: &[Member]) -> Option<u16> {
+        let members = if self.peers.has_any_share() { members } else { &[] };
+        let peers = members.iter().filter_map(|member| self.peers.reach(member));
+        let shares = peers.filter(|peer| !peer.verdict().is_slow()).filter_map(|peer| peer.share());
+        shares.chain(self.sharing.share()).min()
+    }
+
     /// Called at each heartbeat.
     pub fn tick_scheduler(&mut self) {
-        self.scheduler.tick(FarEnd::new(self.health, Duration::ZERO), |shard| {
+        self.sharing.tick(self.now);
+        let own = FarEnd::new(self.health, Duration::ZERO);
+        self.scheduler.tick(self.sharing.is_full_of_small(), own, |shard| {
             self.peers.get(shard).map(|peer| FarEnd::new(peer.health(), peer.round_trip()))
         });
     }

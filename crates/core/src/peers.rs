@@ -18,7 +18,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use crate::health::{FAR_SLOWER, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
+use crate::health::{CpuMonitor, FAR_SLOWER, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, LASTING, RECENT, STUCK_AFTER};
 
@@ -62,6 +62,7 @@ pub struct Peer {
     latency: Duration,
     best_links: Duration,
     is_overloaded: bool,
+    share: Option<u16>,
     /// Its latency when the replicas last weighed its sickness.
     reviewed_latency: Duration,
     link: LinkMonitor,
@@ -112,6 +113,10 @@ impl Peer {
 
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded
+    }
+
+    pub fn share(&self) -> Option<u16> {
+        self.share
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -170,6 +175,7 @@ pub struct Peers {
     peers: BTreeMap<ShardId, Peer>,
     changed: Vec<ShardId>,
     steadied: bool,
+    has_any_share: bool,
     monitor: Monitor,
     /// The longest wait lately for any peer's next heartbeat, and when that ended.
     longest_gap: (Duration, Time),
@@ -205,9 +211,18 @@ impl Peers {
         std::mem::take(&mut self.steadied)
     }
 
+    /// Whether some peer may have set a share.
+    pub fn has_any_share(&self) -> bool {
+        self.has_any_share
+    }
+
     /// How this shard itself is doing.
     pub fn monitor(&self) -> &Monitor {
         &self.monitor
+    }
+
+    pub fn cpu_mut(&mut self) -> &mut CpuMonitor {
+        self.monitor.cpu_mut()
     }
 
     pub fn note_request(&mut self, bytes: usize) {
@@ -288,7 +303,8 @@ impl Peers {
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());
             peer.best_links = Duration::from_micros(heartbeat.link_us.into());
-            peer.is_overloaded = heartbeat.is_overloaded;
+            (peer.is_overloaded, peer.share) = (heartbeat.is_overloaded, heartbeat.share.0);
+            self.has_any_share |= peer.share.is_some();
             peer.complete_round_trip(now, life, sent, self.monitor.slack());
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
@@ -346,6 +362,7 @@ impl Peers {
     /// Called for each heartbeat, with how late it is.
     pub fn tick(&mut self, now: Time, own: NodeId, lateness: Duration, drive: DriveSample) {
         self.peers.values_mut().for_each(|peer| peer.link.tick());
+        self.has_any_share = self.peers.values().any(|peer| peer.share.is_some());
         let comparable =
             self.peers.iter().filter(|(shard, peer)| shard.node != own && peer.touch > Touch::Lost);
         let samples: Vec<_> = comparable

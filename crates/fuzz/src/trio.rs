@@ -213,6 +213,7 @@ pub fn opened(&Request { tag, volume, .. }: &Request) -> Message {
         epoch: Epoch(1),
         target: Some(shard_id(0)),
         late_ms: 0,
+        share: Default::default(),
         answer,
     })
 }

@@ -241,6 +241,7 @@ mod tests {
             epoch: Epoch(1),
             target: None,
             late_ms: 0,
+            share: Default::default(),
             answer,
         })
     }

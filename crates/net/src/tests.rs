@@ -171,6 +171,7 @@ fn data(tag: u64, blocks: usize) -> Message {
         epoch: Epoch(1),
         target: None,
         late_ms: 0,
+        share: Default::default(),
         answer,
     })
 }

@@ -17,6 +17,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{Span, info, info_span};
 
 use crate::bookmark::BookmarkFile;
+use crate::cpu_clock::CpuClock;
 use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
 use crate::stop::Stop;
@@ -44,6 +45,7 @@ pub struct Driver {
     /// Those that it has reported to, over connections that are still up.
     controllers: BTreeSet<Party>,
     gauge: Gauge,
+    cpu_clock: CpuClock,
     keeper: Keeper,
     /// The keeper's answers to the commands that came by this shard. Any turn will do for them.
     answers: (Sender<Answer>, Receiver<Answer>),
@@ -130,6 +132,7 @@ impl Driver {
             poll,
             endpoint,
             gauge: Gauge::default(),
+            cpu_clock: CpuClock::default(),
             keeper: keeper.clone(),
             answers: mpsc::channel(),
             turns: 0,
@@ -199,6 +202,7 @@ impl Driver {
         }
         self.endpoint.flush(now);
         shard.submit();
+        shard.note_turn(baton_net::now() - now, self.cpu_clock.running(now));
         Ok(())
     }
 

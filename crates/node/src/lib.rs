@@ -7,6 +7,7 @@
 mod approval;
 mod bookmark;
 mod config;
+mod cpu_clock;
 mod driver;
 mod drives;
 mod keeper;

@@ -83,6 +83,8 @@ pub struct Heartbeat {
     pub queue_us: u32,
     /// The sender has a volume in common with the receiver, and so wants heartbeats in return.
     pub needed: bool,
+    /// How many small requests a volume may keep in flight, while busy ones crowd the sender's CPU.
+    pub share: crate::Since<19, Option<u16>>,
 }
 
 /// What the sender of a heartbeat knows of its receiver.

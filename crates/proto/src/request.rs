@@ -91,6 +91,8 @@ pub struct Reply {
     pub target: Option<ShardId>,
     /// [`Health::late_ms`](crate::peer::Health::late_ms) of the drives that the volume's majority needs.
     pub late_ms: u16,
+    /// The least [`share`](crate::peer::Heartbeat::share) of the volume's shards.
+    pub share: crate::Since<19, Option<u16>>,
     pub answer: Answer,
 }
 

@@ -333,6 +333,12 @@ impl Node {
         }
     }
 
+    pub fn note_turn(&mut self, index: u16, took: std::time::Duration, running: f32) {
+        if let Some(shard) = self.shards.get_mut(usize::from(index)) {
+            shard.note_turn(took, running);
+        }
+    }
+
     pub fn handle_tcp_sample(&mut self, index: u16, peer: ShardId, sample: TcpSample) {
         if let Some(shard) = self.shards.get_mut(usize::from(index)) {
             shard.handle_tcp_sample(peer, sample);

@@ -1,6 +1,7 @@
 //! Messages by kind: to count them, and to time a fault to one.
 
 use baton_proto::fetch::{Step, View};
+use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Body, Content, PeerMessage};
 use baton_proto::{Answer, Message, Op, ROUND_BITS, Record};
 
@@ -75,6 +76,11 @@ impl Kind {
             _ => Self::Other,
         }
     }
+}
+
+/// What a message takes of its receiver's CPU: a unit for each block, and one for a request.
+pub fn work(message: &Message) -> u32 {
+    (data_bytes(message) / BLOCK_BYTES) as u32 + u32::from(matches!(message, Message::Request(_)))
 }
 
 /// The tenants' data that a message carries.

@@ -280,7 +280,9 @@ impl Run {
         let (end, share) = (self.end_of(scene.event), (period as f64 * percent / 100.0) as Micros);
         while self.clock.now() < end {
             self.hold(Role::Node, &scene.nodes, Hold::Stop).await?;
+            self.hold(Role::Host, &scene.hosts, Hold::Stop).await?;
             self.clock.sleep_until(end.min(self.clock.now() + period - share)).await;
+            self.release(Role::Host, &scene.hosts, Hold::Stop).await?;
             self.release(Role::Node, &scene.nodes, Hold::Stop).await?;
             self.clock.sleep_until(self.clock.now() + share).await;
         }

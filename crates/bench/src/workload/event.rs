@@ -76,9 +76,11 @@ pub enum Action {
         iops: Option<NonZeroU32>,
     },
     SlowCpu {
+        #[serde(default)]
+        hosts: usize,
         nodes: Option<usize>,
         pick: Option<Pick>,
-        /// The share of each period in which the nodes may run.
+        /// The share of each period in which they may run.
         percent: f64,
         #[serde(default = "usual_period_ms")]
         period_ms: f64,
@@ -197,7 +199,7 @@ impl Event {
         let part = |it| require(0.0 < it && it <= 100.0, "percent must be over 0 and at most 100");
         match *action {
             Action::Loss { percent, .. } => touches(hosts + nodes > 0).and(part(percent)),
-            Action::SlowCpu { percent, period_ms, .. } => touches(nodes > 0)
+            Action::SlowCpu { percent, period_ms, .. } => touches(hosts + nodes > 0)
                 .and(part(percent))
                 .and(amount("period_ms", period_ms))
                 .and(require(period_ms >= 1.0, "period_ms must be at least 1")),
@@ -240,6 +242,7 @@ impl Action {
             | Self::Glitch { hosts, .. }
             | Self::Cut { hosts, .. }
             | Self::Loss { hosts, .. }
+            | Self::SlowCpu { hosts, .. }
             | Self::KillAgent { hosts } => hosts,
             _ => 0,
         }

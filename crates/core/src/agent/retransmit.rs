@@ -22,7 +22,7 @@ use rand::RngExt;
 use super::Context;
 use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES, VM_QUEUE_DEPTH};
 use super::route::{Leg, Route};
-use crate::flow::{Credit, FarEnd, Memory, PATIENCE_MAX};
+use crate::flow::{Allowance, Credit, FarEnd, Memory, PATIENCE_MAX, cost};
 use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
@@ -50,6 +50,9 @@ pub struct RetransmitQueue<T> {
     /// Of those bytes, the reads that wait for a replica, and so take no credit.
     held_bytes: usize,
     credit: Credit,
+    /// What the flights cost their shards' CPUs, and what they may.
+    flight_cost: u32,
+    allowance: Allowance,
     /// How long the oldest of the other flights has waited.
     waited: Duration,
     /// Since when the VM has had requests waiting.
@@ -79,6 +82,8 @@ impl<T> RetransmitQueue<T> {
             flight_bytes: 0,
             held_bytes: 0,
             credit: Credit::new(Memory::DEFAULT.burst_bytes()),
+            flight_cost: 0,
+            allowance: Allowance::default(),
             waited: Duration::ZERO,
             backlogged_since: cx.now,
             next_number: first,
@@ -95,7 +100,13 @@ impl<T> RetransmitQueue<T> {
 
     pub fn has_room(&self, now: Time) -> bool {
         self.flights.len() < FLIGHTS_MIN
-            || (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes()
+            || ((self.held_bytes > 0 || self.allowance.has_room(self.flight_cost))
+                && (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes())
+    }
+
+    /// So many more requests are waiting for room.
+    pub fn note_unsent(&mut self, now: Time, count: usize) {
+        self.allowance.note_demand(now, self.flight_cost + count as u32);
     }
 
     /// The room that a paced disk has, whatever its credit.
@@ -140,6 +151,7 @@ impl<T> RetransmitQueue<T> {
 
     pub fn post(&mut self, op: Op, errand: T) {
         self.flight_bytes += weight(&op);
+        self.flight_cost += cost(weight(&op));
         let (number, sent_at) = (self.next_number, Time(0));
         self.flights.push_back(Flight {
             number,
@@ -206,6 +218,7 @@ impl<T> RetransmitQueue<T> {
         let late = Duration::from_millis(reply.late_ms.into());
         self.credit.set_far_end(now, FarEnd { late, flush: late, link: cx.paths.ping_trip(from) });
         self.time(cx, from, reply, &self.flights[position]);
+        self.allowance.set_share(reply.share.0, self.credit.distance());
         let flight = self.remove(position);
         // The answer to a resend may be the answer to any copy, and so times nothing.
         if !flight.is_resent {
@@ -309,6 +322,7 @@ impl<T> RetransmitQueue<T> {
     fn remove(&mut self, position: usize) -> Flight<T> {
         let flight = self.flights.remove(position).expect("the position was just found");
         self.flight_bytes -= weight(&flight.op);
+        self.flight_cost -= cost(weight(&flight.op));
         flight
     }
 }

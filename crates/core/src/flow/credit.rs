@@ -141,6 +141,11 @@ impl Credit {
         measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
     }
 
+    /// The part of a round trip that is no queue.
+    pub fn distance(&self) -> Duration {
+        self.base.unwrap_or_default().max(self.far_end.late)
+    }
+
     pub fn set_far_end(&mut self, now: Time, far_end: FarEnd) {
         self.far_end = far_end;
         if far_end.link > PATIENCE_MAX {

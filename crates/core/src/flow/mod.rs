@@ -21,6 +21,7 @@ mod path;
 mod queue;
 mod repairs;
 mod scheduler;
+mod share;
 
 pub use self::backlogs::Backlogs;
 pub use self::budget::{Budget, Memory};
@@ -30,3 +31,4 @@ pub use self::limit::RateLimit;
 pub use self::queue::{Class, Demand};
 pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};
+pub use self::share::{Allowance, REQUEST_COST_BYTES, Sharing, cost};

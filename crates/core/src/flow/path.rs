@@ -192,7 +192,8 @@ impl Path {
     }
 
     /// Called at each heartbeat.
-    pub fn tick(&mut self, now: Time, slack: Duration) {
+    pub fn tick(&mut self, now: Time, slack: Duration, ignores_size: bool) {
+        self.queue.set_ignores_size(ignores_size);
         if let Some((_, claim)) = self.queue.next(now)
             && !self.pipe.grants(now, slack, claim)
         {

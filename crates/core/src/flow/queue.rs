@@ -3,21 +3,24 @@
 //! | Class | Goes | Patience |
 //! | --- | --- | --- |
 //! | Heartbeats, votes, changes of owner, repairs that a read waits for | At once: they never ask | |
-//! | [`Class::Write`] | In the order in which they are due | Grows as they wait |
+//! | [`Class::Write`] | Light users first | Grows as they wait |
 //! | [`Class::ThirdCopy`], then [`Class::Repair`] | When no write waits; and each has a small share | Little |
 //!
 //! A small write is due at once. A large one is due some time after the volume's last, and until then
 //! goes only if the path has little queue. So when a path is just too slow, bulk writers wait and small
 //! writes don't. A volume has one place in the queue, and goes to the back after each turn. So in deep
 //! overload all get equal turns, which is what P4 needs: a VM queues so many requests, not so many bytes.
+//!
+//! Writes that are due at once share the path by cost, as in self-clocked fair queueing. So a volume that
+//! has had less than the others goes ahead of them.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
 use super::credit::{PATIENCE, PATIENCE_MAX, QUEUED};
+use super::share::REQUEST_COST_BYTES;
 
 /// A request of this size is large.
 pub const LARGE_BYTES: usize = 32 * 1024;
@@ -25,6 +28,8 @@ pub const LARGE_BYTES: usize = 32 * 1024;
 const LARGE_INTERVAL: Duration = Duration::from_millis(200);
 /// until its VM has had a queue for this long. They are then due sixteen times as often.
 const OVERDUE_AFTER: Duration = Duration::from_millis(2000);
+/// How much of its share a volume may save up, to go ahead with.
+const SAVED_BYTES_MAX: u64 = 4 * REQUEST_COST_BYTES as u64;
 /// Each background class is sure of one byte for every so many that the classes above it send.
 const BACKGROUND_SHARE: isize = 16;
 
@@ -56,6 +61,8 @@ pub struct Ticket(u64);
 pub struct Place {
     stage: Stage,
     large_sent_at: Time,
+    /// How far it has used its share, on the scale of [`Queue::served`].
+    served: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -88,9 +95,9 @@ impl Place {
         }
     }
 
-    fn urgency(&self, now: Time, demand: &Demand) -> Urgency {
+    fn urgency(&self, now: Time, demand: &Demand, ignores_size: bool) -> Urgency {
         let interval = match now - demand.backlogged_since >= OVERDUE_AFTER {
-            _ if demand.bytes < LARGE_BYTES => Duration::ZERO,
+            _ if ignores_size || demand.bytes < LARGE_BYTES => Duration::ZERO,
             true => LARGE_INTERVAL / 16,
             false => LARGE_INTERVAL,
         };
@@ -146,19 +153,23 @@ impl Claim {
 
 #[derive(Default)]
 pub struct Queue {
-    writes: BinaryHeap<Reverse<Waiter>>,
+    /// In the order in which they are due.
+    writes: BTreeMap<(Time, Ticket), Waiter>,
+    /// Those that were due at once, and when, in the order in which their shares cover them.
+    fair_order: BTreeMap<(u64, Ticket), Time>,
+    /// The cost that a volume would have been served by now, had it always been waiting.
+    served: u64,
     /// What those cost in all.
     waiting_bytes: usize,
     /// Third copies, and repairs.
     background: [Background; 2],
     tickets: u64,
+    ignores_size: bool,
 }
 
-/// The first two fields give the order.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Waiter {
-    due: Time,
-    ticket: Ticket,
+    /// What [`Queue::served`] will be once its share covers it.
+    covered_at: u64,
     since: Time,
     volume: VolumeId,
     cost_bytes: usize,
@@ -174,6 +185,11 @@ struct Background {
 impl Queue {
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty() && self.background.iter().all(|class| class.waiting.is_empty())
+    }
+
+    /// While this is set, large writes are due at once too.
+    pub fn set_ignores_size(&mut self, ignores_size: bool) {
+        self.ignores_size = ignores_size;
     }
 
     pub fn has_waiting(&self, class: Class) -> bool {
@@ -197,7 +213,7 @@ impl Queue {
             Stage::Waiting(_, class) if class <= demand.class => return false,
             _ => {}
         }
-        let urgency = place.urgency(now, demand);
+        let urgency = place.urgency(now, demand, self.ignores_size);
         let may_pass = match demand.class {
             Class::Write => {
                 self.first().is_none_or(|first| urgency.due < first.due)
@@ -211,9 +227,14 @@ impl Queue {
             match demand.class {
                 Class::Write => {
                     let (Urgency { due, since }, volume) = (urgency, demand.volume);
-                    let cost_bytes = demand.bytes + LARGE_BYTES / 2;
+                    let cost_bytes = demand.bytes + REQUEST_COST_BYTES;
                     self.waiting_bytes += cost_bytes;
-                    self.writes.push(Reverse(Waiter { due, ticket, since, volume, cost_bytes }));
+                    let covered_at = self.covered_at(place, demand.bytes);
+                    if due <= now {
+                        self.fair_order.insert((covered_at, ticket), due);
+                    }
+                    self.writes
+                        .insert((due, ticket), Waiter { covered_at, since, volume, cost_bytes });
                 }
                 class => self.of(class).waiting.push_back((ticket, demand.volume)),
             }
@@ -242,10 +263,7 @@ impl Queue {
 
     pub fn pop(&mut self, class: Class) -> (Ticket, VolumeId) {
         let first = match class {
-            Class::Write => self.writes.pop().map(|Reverse(waiter)| {
-                self.waiting_bytes -= waiter.cost_bytes;
-                (waiter.ticket, waiter.volume)
-            }),
+            Class::Write => self.pop_write(),
             _ => self.of(class).waiting.pop_front(),
         };
         first.expect("only a class that waits has a turn")
@@ -254,6 +272,7 @@ impl Queue {
     /// The volume has used its turn, to send so many bytes.
     pub fn note_sent(&mut self, now: Time, place: &mut Place, demand: &Demand, bytes: usize) {
         place.stage = Stage::Outside;
+        place.served = self.covered_at(place, bytes).min(self.served);
         if demand.bytes >= LARGE_BYTES {
             place.large_sent_at = now;
         }
@@ -271,7 +290,27 @@ impl Queue {
     }
 
     fn first(&self) -> Option<Urgency> {
-        self.writes.peek().map(|&Reverse(Waiter { due, since, .. })| Urgency { due, since })
+        self.writes.first_key_value().map(|(&(due, _), it)| Urgency { due, since: it.since })
+    }
+
+    fn covered_at(&self, place: &Place, bytes: usize) -> u64 {
+        let start = place.served.max(self.served.saturating_sub(SAVED_BYTES_MAX));
+        start + (bytes + REQUEST_COST_BYTES) as u64
+    }
+
+    /// A large write that has been due the longest doesn't wait for its share.
+    fn pop_write(&mut self) -> Option<(Ticket, VolumeId)> {
+        let (&earliest, waiter) = self.writes.first_key_value()?;
+        let fairest = self.fair_order.first_key_value().map(|(&(covered_at, ticket), &due)| {
+            self.served = self.served.max(covered_at);
+            (due, ticket)
+        });
+        let is_large = waiter.cost_bytes >= LARGE_BYTES + REQUEST_COST_BYTES;
+        let (due, ticket) = fairest.filter(|_| self.ignores_size || !is_large).unwrap_or(earliest);
+        let waiter = self.writes.remove(&(due, ticket)).expect("it is waiting");
+        self.fair_order.remove(&(waiter.covered_at, ticket));
+        self.waiting_bytes -= waiter.cost_bytes;
+        Some((ticket, waiter.volume))
     }
 
     fn of(&mut self, class: Class) -> &mut Background {
@@ -289,7 +328,16 @@ mod tests {
     /// Volumes that always have more to send, on a path that takes one turn at each `interval`.
     /// Returns how many of a thousand turns each had.
     fn turns(volumes: &[(Class, usize)], interval: Duration, has_backlog: bool) -> Vec<usize> {
-        let (mut queue, mut now) = (Queue::default(), START);
+        turns_in(Queue::default(), volumes, interval, has_backlog)
+    }
+
+    fn turns_in(
+        mut queue: Queue,
+        volumes: &[(Class, usize)],
+        interval: Duration,
+        has_backlog: bool,
+    ) -> Vec<usize> {
+        let mut now = START;
         let mut places: Vec<_> = volumes.iter().map(|_| Place::default()).collect();
         let mut turns = vec![0; volumes.len()];
         let demand = |at: usize, now| {
@@ -320,6 +368,35 @@ mod tests {
         let volumes = [(Class::Write, SMALL), (Class::Write, LARGE_BYTES)];
         assert_eq!(turns(&volumes, Duration::from_millis(1), false), [995, 5]);
         assert!((65..=80).contains(&turns(&volumes, Duration::from_millis(1), true)[1]));
+    }
+
+    #[test]
+    fn writes_that_are_all_due_get_turns_of_equal_cost() {
+        let queue = Queue { ignores_size: true, ..Queue::default() };
+        let volumes = [(Class::Write, SMALL), (Class::Write, 2 * LARGE_BYTES)];
+        assert_eq!(turns_in(queue, &volumes, Duration::from_millis(1), false), [800, 200]);
+    }
+
+    #[test]
+    fn a_light_user_goes_ahead_of_those_that_always_wait() {
+        let (mut queue, mut places) = (Queue::default(), [(); 20].map(|()| Place::default()));
+        let demand = |at: usize, bytes| Demand {
+            volume: VolumeId(at as u64),
+            class: Class::Write,
+            bytes,
+            backlogged_since: START,
+        };
+        for _ in 0..200 {
+            (0..20).for_each(|at| {
+                _ = queue.ask(START, &mut places[at], &demand(at, SMALL), |_| false)
+            });
+            let at = queue.pop(Class::Write).1.0 as usize;
+            queue.note_sent(START, &mut places[at], &demand(at, SMALL), SMALL);
+        }
+        for bytes in [SMALL, LARGE_BYTES] {
+            assert!(!queue.ask(START, &mut Place::default(), &demand(99, bytes), |_| false));
+            assert_eq!(queue.pop(Class::Write).1, VolumeId(99));
+        }
     }
 
     #[test]

@@ -98,7 +98,13 @@ impl Scheduler {
     }
 
     /// Called at each heartbeat, with what is known of the shard's own drives and of each peer.
-    pub fn tick(&mut self, own: FarEnd, peer: impl Fn(ShardId) -> Option<FarEnd>) {
+    /// With `ignores_size`, large writes make no way for small ones.
+    pub fn tick(
+        &mut self,
+        ignores_size: bool,
+        own: FarEnd,
+        peer: impl Fn(ShardId) -> Option<FarEnd>,
+    ) {
         self.paths[0].set_far_end(self.now, own);
         self.is_any_late = !own.late.is_zero();
         for (&shard, id) in &self.ids {
@@ -110,11 +116,11 @@ impl Scheduler {
         self.slack = gap.clamp(PATIENCE_MIN, QUEUED);
         self.is_congested = self.paths.iter().any(|path| path.is_congested(self.now));
         let slack = self.slack;
-        self.paths[0].tick(self.now, slack);
+        self.paths[0].tick(self.now, slack, ignores_size);
         for id in (1..self.paths.len() as u32).map(PathId) {
             self.free_credit(id, |path, now| {
                 path.give_up_on_silence(now);
-                path.tick(now, slack);
+                path.tick(now, slack, ignores_size);
             });
         }
     }

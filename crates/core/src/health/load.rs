@@ -4,10 +4,9 @@
 
 use std::time::Duration;
 
+use crate::flow::REQUEST_COST_BYTES;
 use crate::tuning::{LASTING, STUCK_AFTER};
 
-/// What a request costs beside its data.
-const REQUEST_BYTES: f64 = (16 << 10) as f64;
 /// Any sound drive does this much: about a hundred small requests a second.
 const LIGHT_BYTES_PER_S: f64 = (2 << 20) as f64;
 /// A smaller rise is noise.
@@ -26,7 +25,7 @@ pub struct LoadMonitor {
 
 impl LoadMonitor {
     pub fn note_request(&mut self, bytes: usize) {
-        self.bytes += REQUEST_BYTES + bytes as f64;
+        self.bytes += (REQUEST_COST_BYTES + bytes) as f64;
     }
 
     /// Takes in how the shard was in the `span` just past. If it was not slow, it may have been lately.

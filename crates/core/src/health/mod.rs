@@ -14,6 +14,7 @@
 //! The followers of a sick target count it as lost (`replication::election`). A verdict never removes
 //! a voter or starts a rebuild, and no answer depends on one.
 
+mod cpu;
 mod drive;
 mod judge;
 mod link;
@@ -25,6 +26,7 @@ use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::HICCUP;
 use baton_proto::{NodeId, Time};
 
+pub use self::cpu::CpuMonitor;
 use self::drive::DriveMonitor;
 use self::judge::Judge;
 pub use self::judge::{FAR_SLOWER, is_far_slower};
@@ -56,6 +58,13 @@ impl Latency {
 
     fn total(self) -> Duration {
         self.round_trip + self.loss + self.cpu + self.flush.max(self.read)
+    }
+
+    /// Every other measurement waits for the shard's turns too.
+    fn without(self, own_queue: Duration) -> Self {
+        let [round_trip, cpu, flush, read] = [self.round_trip, self.cpu, self.flush, self.read]
+            .map(|it| it.saturating_sub(own_queue));
+        Self { round_trip, cpu, flush, read, ..self }
     }
 
     fn worst_symptom(self) -> Symptom {
@@ -109,6 +118,7 @@ pub struct PeerSample<'a> {
 
 #[derive(Default)]
 pub struct Monitor {
+    cpu: CpuMonitor,
     drive: DriveMonitor,
     judge: Judge,
     load: LoadMonitor,
@@ -137,7 +147,10 @@ impl Monitor {
         let (flush, read) = self.drive.tick(elapsed, drive);
         // A write may wait for two flushes, and for a late shard before and after.
         self.flush.add(drive.flush);
-        let explained = 2 * (drive.flush.max(self.flush.0) + lateness);
+        let own_queue = self.cpu.tick(elapsed);
+        // A shard with a queue of its own also leaves in its sockets all that peers have credit for.
+        let unread = if own_queue.is_zero() { Duration::ZERO } else { HICCUP };
+        let explained = 2 * (drive.flush.max(self.flush.0) + lateness) + unread;
         let best = link::own_share(peers.iter().map(|peer| peer.link).collect(), explained);
         self.best_links.add(best.0 + best.1);
         self.unrefuted_delay = link::unrefuted_delay(peers);
@@ -153,7 +166,7 @@ impl Monitor {
             let typical = typical_latency(peers.iter()).map_or(fresh, |all| all.max(fresh));
             // One long pause or silence is no pattern.
             let span = std::mem::take(&mut self.unjudged);
-            self.judge.weigh(span.min(HICCUP), latency, typical);
+            self.judge.weigh(span.min(HICCUP), latency.without(own_queue), typical);
             let is_slow = is_far_slower(latency.total(), typical);
             self.load.weigh(span, is_slow, self.judge.has_evidence());
         }
@@ -162,6 +175,10 @@ impl Monitor {
     /// The shard has taken a read as a target, or a write as any member.
     pub fn note_request(&mut self, bytes: usize) {
         self.load.note_request(bytes);
+    }
+
+    pub fn cpu_mut(&mut self) -> &mut CpuMonitor {
+        &mut self.cpu
     }
 
     /// Whether it has been slow only while it was given more work than before.

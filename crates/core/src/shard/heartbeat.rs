@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Echo, Heartbeat, PeerMessage};
-use baton_proto::{Mark, Message, ShardId, Time};
+use baton_proto::{Mark, Message, ShardId, Since, Time};
 
 use super::Shard;
 use crate::identity::Witness;
@@ -88,6 +88,7 @@ impl<S: Store + 'static> Shard<S> {
             is_overloaded: monitor.is_overloaded(),
             segments,
             needed: peer.is_needed(),
+            share: Since(cx.sharing.share()),
         };
         cx.send_peer(to, PeerMessage::Heartbeat(heartbeat));
     }

@@ -192,6 +192,13 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.store.submit(self.cx.now);
     }
 
+    /// The driver's whole turn took this long, with its reading and sending. Its thread has lately been
+    /// `running` on a core for that part of the time.
+    pub fn note_turn(&mut self, took: Duration, running: f32) {
+        self.cx.peers.cpu_mut().note_turn(took, running);
+        self.cx.sharing.note_turn(took);
+    }
+
     /// The driver must have kept this before it sends anything that [`Self::poll_output`] yields.
     pub fn bookmark(&self) -> Option<Bookmark> {
         self.cx.identity.bookmark(self.cx.store.flushed())
@@ -316,6 +323,7 @@ impl<S: Store + 'static> Shard<S> {
                 epoch: Epoch(0),
                 target: None,
                 late_ms: 0,
+                share: Default::default(),
                 answer,
             };
             self.cx().reply(caller, reply);

@@ -159,6 +159,17 @@ impl<S: Store + 'static> Shard<S> {
     /// To a host, a remnant is a volume that has one target for good.
     fn answer_for_remnant(&mut self, caller: Caller, volume: VolumeId, answer: Answer) {
         let (tag, target) = (caller.tag, Some(self.cx.id));
-        self.cx().reply(caller, Reply { tag, volume, epoch: Epoch(1), target, late_ms: 0, answer });
+        self.cx().reply(
+            caller,
+            Reply {
+                tag,
+                volume,
+                epoch: Epoch(1),
+                target,
+                late_ms: 0,
+                share: Default::default(),
+                answer,
+            },
+        );
     }
 }

@@ -19,8 +19,15 @@ fn messages_match_the_samples() {
 /// A ping, and a reply with bulk: the two ends of that stream, and the checksum of it all.
 fn frames(version: Version) -> String {
     let answer = Answer::Data(Payload::new(vec![7; BULK_BYTES_MIN].into()));
-    let reply =
-        Reply { tag: 1, volume: VolumeId(2), epoch: Epoch(3), target: None, late_ms: 0, answer };
+    let reply = Reply {
+        tag: 1,
+        volume: VolumeId(2),
+        epoch: Epoch(3),
+        target: None,
+        late_ms: 0,
+        share: Default::default(),
+        answer,
+    };
     let (mut framer, mut stream) = (Framer::default(), Vec::new());
     framer.push(version, Message::Ping).unwrap();
     framer.push(version, Message::Reply(reply)).unwrap();

@@ -280,7 +280,15 @@ impl Story {
         let target = Some(self.target).filter(|&target| target != shard(0));
         self.receive(
             from,
-            Message::Reply(Reply { tag, volume, epoch, target, late_ms: 0, answer }),
+            Message::Reply(Reply {
+                tag,
+                volume,
+                epoch,
+                target,
+                late_ms: 0,
+                share: Default::default(),
+                answer,
+            }),
         );
     }
 
@@ -341,7 +349,15 @@ impl Story {
     /// News from the lead's target.
     fn hear(&mut self, answer: Answer) {
         let (volume, epoch, target) = (VolumeId(1), self.epoch, Some(self.target));
-        let reply = Reply { tag: UNASKED, volume, epoch, target, late_ms: 0, answer };
+        let reply = Reply {
+            tag: UNASKED,
+            volume,
+            epoch,
+            target,
+            late_ms: 0,
+            share: Default::default(),
+            answer,
+        };
         self.receive(self.target, Message::Reply(reply));
     }
 

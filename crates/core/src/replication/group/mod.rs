@@ -391,7 +391,7 @@ impl Group {
                 self.apply_up_to(cx, entry.stamp.index - 1);
             }
             if let Record::Write { blocks, .. } = entry.record {
-                cx.note_request(blocks.bytes());
+                cx.note_request(self.volume, blocks.bytes());
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             Tripwire::cross(self.volume, self.me);

@@ -69,7 +69,8 @@ impl Group {
     fn reply(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>, answer: Answer) {
         let (volume, epoch) = (self.volume, self.epoch());
         Tripwire::cross(self.volume, self.me);
-        let late_ms = cx.late_ms(&self.members);
-        cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, late_ms, answer });
+        let (late_ms, share) =
+            (cx.late_ms(&self.members), baton_proto::Since(cx.share(&self.members)));
+        cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, late_ms, share, answer });
     }
 }

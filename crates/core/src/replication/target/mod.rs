@@ -171,7 +171,7 @@ impl Target {
             Op::Read { grant, blocks } => {
                 self.count_request(cx, group);
                 cx.stats.reads += 1;
-                cx.note_request(blocks.bytes());
+                cx.note_request(group.volume, blocks.bytes());
                 self.ask(cx, group, caller, Question::Read { grant, blocks });
             }
             Op::Allocation { grant, blocks } => {

@@ -1,0 +1,31 @@
+//! The queue that a shard puts on its own CPU.
+//!
+//! A shard that has a whole core and uses all of it is late because it is busy. That is no sickness: its
+//! load would follow its targets. One that is late because its core is taken has no such excuse.
+
+use std::time::Duration;
+
+/// A shard is saturated if its turns take this much of the time, and its thread runs for as much.
+const SATURATED: f32 = 0.8;
+
+#[derive(Default)]
+pub struct CpuMonitor {
+    /// Since the last heartbeat.
+    busy: Duration,
+    longest_turn: Duration,
+    running: f32,
+}
+
+impl CpuMonitor {
+    pub fn note_turn(&mut self, took: Duration, running: f32) {
+        (self.busy, self.longest_turn) = (self.busy + took, self.longest_turn.max(took));
+        self.running = running;
+    }
+
+    /// What its own work adds to anything that it measures: the turns that begin it, miss it and see it.
+    pub fn tick(&mut self, elapsed: Duration) -> Duration {
+        let Self { busy, longest_turn, running } = std::mem::take(self);
+        let is_saturated = running >= SATURATED && busy >= elapsed.mul_f32(SATURATED);
+        if is_saturated { 3 * longest_turn } else { Duration::ZERO }
+    }
+}
