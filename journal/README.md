@@ -48,6 +48,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
 - [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
+- [Sharing a shard's CPU](cpu-shares.md): a window for greedy volumes, set by their shards.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
 - [Large payloads](aligned-payloads.md): copied, or received into aligned memory.

@@ -1,0 +1,56 @@
+# Sharing a shard's CPU
+
+## Status
+
+Current. It adds to [the scheduler](scheduler.md) and to [health](health.md).
+
+## Problem
+
+In `noisy.toml`, eight greedy VMs raised the others' write p99 to between 23 and 156 ms. Credit counts bytes, and 128 small writes are few bytes.
+They made every turn long, at their target and at both followers. Under overload a light user's large writes starved too, and a shard that was only busy lost its targets.
+
+## Options
+
+Two were only reasoned about. An order within the shard comes too late, since the requests are ahead in the sockets and at followers.
+A rate for each volume leaves the CPU idle when it is too low, and lets the whole queue in after a hiccup. A window clocks itself, so that was built.
+
+`noisy.toml` in memory on 32 cores, in turns, with every run:
+
+| | The databases' write p99, ms | The web servers' | The logs' | Thousands of IOPS in all |
+| --- | --- | --- | --- | --- |
+| d2047c4 | 60, 23, 24 | 68, 23, 52 | 143, 41, 51 | 107, 124, 132 |
+| This build without shares | 26, 14, 16 | 33, 14, 16 | 43, 18, 21 | 134, 140, 141 |
+| **A share of 8 or more, from 75% busy** | 3.5, 5.0, 4.4 | 3.6, 4.8, 4.4 | 4.2, 5.6, 5.1 | 100, 129, 124 |
+| 16, from 85% | 4.7 | 4.9 | 5.6 | 124 |
+| 4, from 60%, with a third of the wait | 3.0, 2.8 | 2.9, 2.6 | 3.8, 3.4 | 96, 89 |
+
+Twelve seconds of `peak.toml` had a p99 of 6.7, 4.1 and 3.7 ms with shares, and 4.7 and 4.8 without. All of these runs were before shards shared threads.
+In the simulator the neighbours' p99 fell from 61 to 9 ms, against 4 in the calm, and the greedy lost 5%.
+The floor is the calm drain's 1.7 ms. A write meets about five turns, and each still holds eight requests of each greedy volume there.
+
+## Decision
+
+- [Each shard sets a share](../crates/core/src/flow/share.rs): what a volume may keep in flight, where a request costs as much as 16 KiB. It falls only while the CPU is busy,
+  heavy volumes are most of the load, and the wait for a turn is longer than the time between two light requests. So a hot volume that is alone has none.
+- Heartbeats carry it to targets, and replies to hosts, from version 19. A host applies it only to a disk that has wanted more for 125 ms.
+- Writes that are due share a path by cost, light users first. While small requests fill the CPU, large writes are due at once too.
+- [A shard that uses a whole core](../crates/core/src/health/cpu.rs) leaves its own turns out of its health.
+
+| `neighbours/overload.toml`, eight cores, one run each | Light users' p99, ms: small; large | Served |
+| --- | --- | --- |
+| Before | 62; 1,739 | 63,700 IOPS, 520 MiB/s |
+| With the order by cost, and other speed work | 65; 182 | 62,300 IOPS, 541 MiB/s |
+| With shares, and large writes due at once | 41; 40 | **35,500 IOPS,** 491 MiB/s |
+
+## What went wrong
+
+- **Greedy VMs pay:** 8 to 25% of all IOPS in `noisy.toml`, and 29% with two far greedier ones on three shards.
+- **Heavy writers of large requests now take too much,** as the last row shows. The likely cause is that a disk may always have four requests in flight, whatever they cost.
+- The share was first scaled by the mean round trip. The queue then passed for distance, and on a slow CPU the share did nothing.
+- Large writes that were not due first joined the fair order. On disks that were just too slow, small writes' p99 rose from 37 to 232 ms.
+- Moving a busy shard's targets had cured its overload in the simulator. That is now left to the balancer.
+- A shard that was stopped for 2 s catches up in 7 s at three quarters of the capacity. At nine tenths the other two are overloaded, repair gets its sixteenth,
+  and half of the volumes were still degraded after 16 s. That is not mended.
+- **One estimator has not replaced the rules for T5 to T8, T17, T24, T26 and T30.** The first step merged the host's and the credit's averages into one type.
+  With it, `a_link_that_every_majority_needs_is_kept_full_of_useful_work` waited 5.4 s where 5 are allowed, and other builds wait 3.8 to 4.2. Only rounding was meant to differ. It was left out.
+- Granting overdue writes at least 1 MiB a second took T38 from about 20 s to 15, which is no cure. It was left out too.
