@@ -33,7 +33,7 @@ The floor is the calm drain's 1.7 ms. A write meets about five turns, and each s
 - [Each shard sets a share](../crates/core/src/flow/share.rs): what a volume may keep in flight, where a request costs as much as 16 KiB. It falls only while the CPU is busy,
   heavy volumes are most of the load, and the wait for a turn is longer than the time between two light requests. So a hot volume that is alone has none.
 - Heartbeats carry it to targets, and replies to hosts, from version 19. A host applies it only to a disk that has wanted more for 125 ms.
-- Writes that are due share a path by cost, light users first. While small requests fill the CPU, large writes are due at once too.
+- While small requests fill the CPU, large writes are due at once too, and all share a path by cost, light users first.
 - [A shard that uses a whole core](../crates/core/src/health/cpu.rs) leaves its own turns out of its health.
 
 | `neighbours/overload.toml`, eight cores, one run each | Light users' p99, ms: small; large | Served |
@@ -48,6 +48,7 @@ The floor is the calm drain's 1.7 ms. A write meets about five turns, and each s
 - **Heavy writers of large requests now take too much,** as the last row shows. The likely cause is that a disk may always have four requests in flight, whatever they cost.
 - The share was first scaled by the mean round trip. The queue then passed for distance, and on a slow CPU the share did nothing.
 - Large writes that were not due first joined the fair order. On disks that were just too slow, small writes' p99 rose from 37 to 232 ms.
+  With only the due ones in it, T8's waits were 14.2 and 18.1 s, against 12.3 and 16.9. So slow drives and links keep their old order. The runs above were before that last change.
 - Moving a busy shard's targets had cured its overload in the simulator. That is now left to the balancer.
 - A shard that was stopped for 2 s catches up in 7 s at three quarters of the capacity. At nine tenths the other two are overloaded, repair gets its sixteenth,
   and half of the volumes were still degraded after 16 s. That is not mended.

@@ -11,8 +11,8 @@
 //! writes don't. A volume has one place in the queue, and goes to the back after each turn. So in deep
 //! overload all get equal turns, which is what P4 needs: a VM queues so many requests, not so many bytes.
 //!
-//! Writes that are due at once share the path by cost, as in self-clocked fair queueing. So a volume that
-//! has had less than the others goes ahead of them.
+//! When it is the CPU that is short, all writes are due at once, and share the path by cost, as in
+//! self-clocked fair queueing. So a volume that has had less than the others goes ahead of them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -155,7 +155,7 @@ impl Claim {
 pub struct Queue {
     /// In the order in which they are due.
     writes: BTreeMap<(Time, Ticket), Waiter>,
-    /// Those that were due at once, and when, in the order in which their shares cover them.
+    /// Those that came while size was ignored, and when, in the order in which their shares cover them.
     fair_order: BTreeMap<(u64, Ticket), Time>,
     /// The cost that a volume would have been served by now, had it always been waiting.
     served: u64,
@@ -230,7 +230,7 @@ impl Queue {
                     let cost_bytes = demand.bytes + REQUEST_COST_BYTES;
                     self.waiting_bytes += cost_bytes;
                     let covered_at = self.covered_at(place, demand.bytes);
-                    if due <= now {
+                    if self.ignores_size {
                         self.fair_order.insert((covered_at, ticket), due);
                     }
                     self.writes
@@ -298,15 +298,15 @@ impl Queue {
         start + (bytes + REQUEST_COST_BYTES) as u64
     }
 
-    /// A large write that has been due the longest doesn't wait for its share.
+    /// The write that has been due the longest goes, unless it is among those that share by cost.
     fn pop_write(&mut self) -> Option<(Ticket, VolumeId)> {
         let (&earliest, waiter) = self.writes.first_key_value()?;
         let fairest = self.fair_order.first_key_value().map(|(&(covered_at, ticket), &due)| {
             self.served = self.served.max(covered_at);
             (due, ticket)
         });
-        let is_large = waiter.cost_bytes >= LARGE_BYTES + REQUEST_COST_BYTES;
-        let (due, ticket) = fairest.filter(|_| self.ignores_size || !is_large).unwrap_or(earliest);
+        let is_shared = self.fair_order.contains_key(&(waiter.covered_at, earliest.1));
+        let (due, ticket) = fairest.filter(|_| is_shared).unwrap_or(earliest);
         let waiter = self.writes.remove(&(due, ticket)).expect("it is waiting");
         self.fair_order.remove(&(waiter.covered_at, ticket));
         self.waiting_bytes -= waiter.cost_bytes;
@@ -379,7 +379,8 @@ mod tests {
 
     #[test]
     fn a_light_user_goes_ahead_of_those_that_always_wait() {
-        let (mut queue, mut places) = (Queue::default(), [(); 20].map(|()| Place::default()));
+        let mut queue = Queue { ignores_size: true, ..Queue::default() };
+        let mut places = [(); 20].map(|()| Place::default());
         let demand = |at: usize, bytes| Demand {
             volume: VolumeId(at as u64),
             class: Class::Write,
