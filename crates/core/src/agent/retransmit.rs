@@ -250,9 +250,9 @@ impl<T> RetransmitQueue<T> {
     /// to an earlier round shows that the resend was needless, and stretches them by the whole wait.
     fn time(&self, cx: &mut Context, from: ShardId, reply: &Reply, flight: &Flight<T>) {
         let is_latest = reply.tag as u8 == self.round;
-        let took = cx.now - if is_latest { flight.sent_at } else { flight.first_sent_at };
+        let sent_at = if is_latest { flight.sent_at } else { flight.first_sent_at };
         for shard in reply.target.filter(|&target| target != from).into_iter().chain([from]) {
-            cx.paths.note_round_trip(cx.now, shard, took);
+            cx.paths.note_round_trip(cx.now, shard, sent_at);
         }
     }
 

@@ -15,6 +15,7 @@ use baton_proto::Time;
 use baton_proto::limits::{HICCUP, SILENCE};
 use baton_proto::peer::Health;
 
+use super::estimate::Estimate;
 use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
@@ -36,17 +37,11 @@ pub struct Credit {
     /// What due requests may always have in flight on a path that is not congested, so that an
     /// ordinary burst takes one round trip.
     burst_bytes: usize,
-    /// What has been delivered lately.
-    bytes_per_us: f32,
+    estimate: Estimate,
     /// `None` until the first round trip.
     base: Option<Duration>,
     spell: Spell,
-    acknowledged_at: Time,
     backoff: Backoff,
-    /// What was acknowledged within about the last round trip.
-    recent_bytes: f32,
-    /// The last round trip.
-    latest: Duration,
     far_end: FarEnd,
     /// Until then, the link is taken to have no room for larger bursts.
     link_full_until: Time,
@@ -119,13 +114,10 @@ impl Credit {
     pub fn new(burst_bytes: usize) -> Self {
         Self {
             burst_bytes,
-            bytes_per_us: 0.0,
+            estimate: Estimate::default(),
             base: None,
             spell: Spell::new(Time(0)),
-            acknowledged_at: Time(0),
             backoff: Backoff::default(),
-            recent_bytes: 0.0,
-            latest: Duration::ZERO,
             far_end: FarEnd::default(),
             link_full_until: Time(0),
         }
@@ -136,7 +128,7 @@ impl Credit {
         if self.is_late(waited, patience) {
             return self.least_bytes();
         }
-        let measured = (self.bytes_per_us * self.round_trip(patience).as_micros() as f32) as usize;
+        let measured = self.estimate.bytes_in(self.round_trip(patience));
         let may_burst = patience >= PATIENCE && self.standing_queue(now).is_zero();
         measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
     }
@@ -164,9 +156,9 @@ impl Credit {
             round_trip.saturating_sub(2 * self.far_end.late).max(PATIENCE_MIN)
         };
         let growth = transfer(self.late_round_trip())
-            .div_duration_f32(transfer(self.latest.max(waited)))
+            .div_duration_f32(transfer(self.estimate.latest().max(waited)))
             / 1.5;
-        let grown = (growth.min(LATE_GROWTH) * self.recent_bytes) as usize;
+        let grown = (growth.min(LATE_GROWTH) * self.estimate.round_bytes()) as usize;
         (grown + self.burst_bytes).min(32 * self.burst_bytes)
     }
 
@@ -191,8 +183,8 @@ impl Credit {
             return shares;
         }
         let urged = (waiting_bytes / 4) as f32 * overdue.div_duration_f32(2 * PATIENCE).powi(2);
-        let most = self.bytes_per_us * (2 * self.far_end.flush).min(LASTING).as_micros() as f32;
-        shares.max(urged.min(most) as usize)
+        let most = self.estimate.bytes_in((2 * self.far_end.flush).min(LASTING));
+        shares.max(most.min(urged as usize))
     }
 
     /// Whether a queue has been met so lately that background work must make way.
@@ -236,7 +228,7 @@ impl Credit {
             self.backoff.strike(now, sent_at, took - self.round_trip(work));
         }
         self.measure_base(now, took);
-        self.measure_rate(now, took, bytes);
+        self.estimate.sample(now, sent_at, bytes);
     }
 
     /// A request with this patience is waiting for credit.
@@ -253,7 +245,7 @@ impl Credit {
 
     /// Something has gone unanswered for so long that it is no longer waited for.
     pub fn give_up(&mut self) {
-        self.bytes_per_us /= 2.0;
+        self.estimate.note_loss();
     }
 
     /// A write that just misses a drive's flush waits for that one and its own, so the base counts
@@ -274,17 +266,6 @@ impl Credit {
         self.spell.shortest = self.spell.shortest.min(took);
         (self.spell.total, self.spell.count) = (self.spell.total + took, self.spell.count + 1);
         self.base = Some(self.base.unwrap_or(took).min(took).min(SILENCE));
-    }
-
-    /// A moving average over a few round trips, since acknowledgements come in bursts.
-    fn measure_rate(&mut self, now: Time, took: Duration, bytes: usize) {
-        let gap = now - std::mem::replace(&mut self.acknowledged_at, now);
-        let micros = |span: Duration| span.as_micros().max(1) as f32;
-        let kept = micros(took) / (micros(took) + micros(gap));
-        self.recent_bytes = self.recent_bytes * kept + bytes as f32;
-        self.latest = took;
-        let span = micros(QUEUED.max(3 * took));
-        self.bytes_per_us = (self.bytes_per_us * span + bytes as f32) / (span + micros(gap));
     }
 }
 
