@@ -78,6 +78,7 @@ impl Checkpointer {
         &mut self,
         now: Time,
         engine: &mut Engine<Q>,
+        is_wanted: bool,
         has_lost_writes: bool,
     ) -> Option<Time> {
         let geometry = engine.lease().geometry();
@@ -86,7 +87,7 @@ impl Checkpointer {
         }
         leave_inactive_drives(engine);
         self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Resting if self.is_due(engine) => {
+            Stage::Resting if is_wanted || self.is_due(engine) => {
                 let start = engine.log_mut().close_frame();
                 let imaging = Imaging {
                     start,

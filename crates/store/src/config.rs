@@ -13,7 +13,7 @@ const MIB: u64 = 1 << 20;
 pub struct Config {
     /// The largest slab. A small pool takes smaller ones, and keeps the size that it was made with.
     pub slab_bytes: u64,
-    /// The most that one commit writes, give or take a frame.
+    /// The most that one commit writes to any drive, give or take a frame.
     pub commit_bytes_max: u64,
     /// How long a shard's log grows, room allowing, before its oldest blocks are written back.
     pub log_bytes: u64,
@@ -23,6 +23,8 @@ pub struct Config {
     pub cold_log_bytes: u64,
     /// How much log a restart may have to replay.
     pub checkpoint_bytes: u64,
+    /// How much a log writes to one drive before it moves to the next, so that they wear evenly.
+    pub log_stay_bytes: u64,
     /// How many deltas a shard holds before it folds them into pages.
     pub deltas: u64,
     /// Pages kept in memory, at 4 KiB for each 1 MiB extent.
@@ -48,6 +50,7 @@ impl Default for Config {
             cached_log_bytes: 576 * MIB,
             cold_log_bytes: 4096 * MIB,
             checkpoint_bytes: 256 * MIB,
+            log_stay_bytes: 128 * MIB,
             deltas: 128 * 1024,
             cached_pages: 16 * 1024,
             scrub_bytes_per_s: MIB,

@@ -28,7 +28,7 @@
 //! | `index` | Volumes, their maps and the layers of those, as a function of the changes. |
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
-//! | `writeback`, `fold`, `checkpoint`, `scrub`, `sink`, `prezero`, `probe` | The background tasks. |
+//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `sink`, `prezero`, `probe` | The background tasks. |
 //! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
 
 mod bits;
@@ -45,6 +45,7 @@ mod log;
 mod prezero;
 mod probe;
 mod recovery;
+mod rotation;
 #[cfg(test)]
 mod samples;
 mod scrub;

@@ -24,6 +24,7 @@ use crate::jobs::{Jobs, Task};
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
 use crate::prezero::Prezero;
 use crate::probe::Probes;
+use crate::rotation::Rotation;
 use crate::scrub::Scrub;
 use crate::sink::Sinker;
 use crate::writeback::WriteBack;
@@ -49,6 +50,7 @@ pub struct ShardStore<Q: Queue> {
     write_back: WriteBack,
     fold: Fold,
     checkpointer: Checkpointer,
+    rotation: Rotation,
     scrub: Scrub,
     sinker: Sinker,
     prezero: Prezero,
@@ -86,6 +88,7 @@ impl<Q: Queue> ShardStore<Q> {
             write_back: WriteBack::default(),
             fold: Fold::default(),
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
+            rotation: Rotation::new(&mut engine),
             scrub,
             sinker: Sinker::default(),
             prezero: Prezero::default(),
@@ -165,10 +168,16 @@ impl<Q: Queue> ShardStore<Q> {
             fold.step(now, engine, jobs),
             write_back.step(now, engine, jobs),
             probes.step(now, engine),
-            checkpointer.step(now, engine, self.is_loss_unheeded),
+            checkpointer.step(
+                now,
+                engine,
+                self.rotation.wants_checkpoint(engine),
+                self.is_loss_unheeded,
+            ),
             // For what the others have just let go.
             engine.collect_garbage(now).or_else(|| engine.await_garbage(now)),
         ];
+        self.rotation.step(engine);
         self.prezero.step(engine);
         let engine_at = engine.keep_up(now);
         self.blocked_since = (!self.takes_writes()).then(|| self.blocked_since.unwrap_or(now));

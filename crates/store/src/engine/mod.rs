@@ -933,9 +933,11 @@ impl<Q: Queue> Engine<Q> {
         }
     }
 
+    /// An extent keeps to one drive, so that a lost drive costs few of them, and those whole.
     fn drive_of(&self, key: ExtentKey) -> Option<DriveNumber> {
-        let homes = self.index.extent(key)?.row.homes.iter().flatten();
-        homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive))
+        let homes = self.index.extent(key).into_iter().flat_map(|it| it.row.homes).flatten();
+        let own = homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive));
+        own.or_else(|| self.lease.drive_for(key))
     }
 
     fn segments_of(&self, address: Address) -> &Segments {

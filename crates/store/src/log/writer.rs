@@ -135,6 +135,24 @@ enum Write {
     Direct(Vec<DirectWrite>),
 }
 
+/// The blocks that a commit writes to each drive, by its number. It lasts as long as the busiest takes.
+struct Load {
+    blocks: [u32; 1 << u8::BITS],
+    busiest: u64,
+}
+
+impl Load {
+    fn new() -> Self {
+        Self { blocks: [0; _], busiest: 0 }
+    }
+
+    fn add(&mut self, drive: DriveNumber, blocks: u64) {
+        let total = &mut self.blocks[usize::from(drive.get())];
+        *total += blocks as u32;
+        self.busiest = self.busiest.max((*total).into());
+    }
+}
+
 impl Log {
     /// Goes on from `end`.
     pub fn new<D: Device>(
@@ -634,14 +652,17 @@ impl Log {
     }
 
     fn begin_commit<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
-        let (mut frames, mut blocks) = (0, 0);
+        let (mut frames, mut load) = (0, Load::new());
         let factor = if self.latency(now).is_zero() { 1 } else { LATE_COMMIT_FACTOR };
         while frames < self.frames.len()
-            && blocks < factor * self.commit_blocks_max
+            && load.busiest < factor * self.commit_blocks_max
             && self.leap.is_none_or(|(_, last)| self.frames[frames].address <= last.0)
             && self.place(self.frames[frames].address, lease)
         {
-            blocks += size(&self.frames[frames]);
+            let frame = &self.frames[frames];
+            let slab = self.segments.slab(frame.address).expect("it is placed");
+            load.add(slab.drive, 1 + frame.payload_blocks);
+            frame.direct.iter().for_each(|write| load.add(write.unit.drive, UNIT_BLOCKS));
             frames += 1;
         }
         if frames == 0 {

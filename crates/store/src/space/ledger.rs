@@ -59,9 +59,6 @@ const LOW: (u64, u64) = (8, 16);
 const STOCK_SLABS: u64 = 8;
 /// The least that is kept so for each log, beyond two leaps and what it has been promised.
 const LOG_STOCK_SLABS: u64 = 2;
-/// A shard's data stays on its log's drive until that is this much fuller than another. A lost
-/// drive then touches few shards.
-const AFFINITY: f64 = 0.1;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(20);
 /// A thin device gets back the stock that has not been needed for this long.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
@@ -99,6 +96,8 @@ pub struct Drive<D> {
     /// The ledger's revision when it joined.
     joined: u64,
     stock: [Stock; 2],
+    /// Which move of a log last took one off it, and how many slabs that log had gone through there.
+    log_left: (u64, u64),
     is_paused: bool,
     /// How many in a row, and when the last was.
     failed_allocations: (u32, Time),
@@ -141,6 +140,8 @@ pub struct Demand {
 struct Account {
     demand: Demand,
     log_slabs: BTreeMap<DriveNumber, u64>,
+    /// Where its log is to go on. A new log begins on the drive whose place in the pool is the shard's.
+    log_drive: Option<DriveId>,
     /// What it has yet to take for a leap that has been granted.
     granted_slabs: u64,
     /// The latest revision whose drives its index knows of.
@@ -266,7 +267,13 @@ impl<D: Device> Ledger<D> {
             ..Demand::default()
         };
         let accounts = (0..shards)
-            .map(|_| Account { demand, log_slabs: BTreeMap::new(), granted_slabs: 0, revision: 0 })
+            .map(|_| Account {
+                demand,
+                log_slabs: BTreeMap::new(),
+                log_drive: None,
+                granted_slabs: 0,
+                revision: 0,
+            })
             .collect();
         let (drives, revision, vacated, lapses, written_off, measured_at, period_began) =
             Default::default();
@@ -334,6 +341,7 @@ impl<D: Device> Ledger<D> {
             allocator,
             joined,
             stock,
+            log_left: (0, 0),
             is_paused,
             failed_allocations: Default::default(),
         };
@@ -532,8 +540,45 @@ impl<D: Device> Ledger<D> {
 
     // Handing out and taking back.
 
-    /// It lies on one of the `shunned` drives only if no other will do.
-    pub fn take_slab(&mut self, shard: u16, claim: Claim, shunned: Bits) -> Option<Slab> {
+    pub fn set_log_drive(&mut self, shard: u16, id: DriveId) {
+        self.accounts[usize::from(shard)].log_drive = Some(id);
+    }
+
+    /// Sends a log on, after about this many slabs on one drive. Of the drives that have the fewest other
+    /// logs, it goes to the one that has had none for longest.
+    pub fn move_log(&mut self, shard: u16, slabs: u64) -> Option<DriveNumber> {
+        let (from, moves) = (self.log_drive(shard)?, self.drives().map(|it| it.log_left.0).max()?);
+        self.drives.get_mut(&from)?.log_left = (moves + 1, slabs);
+        let others = (0..self.shards()).filter(|it| *it != shard);
+        let others = Vec::from_iter(others.filter_map(|it| self.log_drive(it)));
+        let cost = |drive: &&Drive<D>| {
+            let is_short = drive.allocator.unclaimed_slabs() < slabs + self.kept_slabs();
+            let is_unfit = drive.is_suspect || drive.is_on_probation || is_short;
+            let logs = others.iter().filter(|it| **it == drive.label.number).count();
+            (is_unfit && drive.label.number != from, logs, drive.log_left.0)
+        };
+        let Label { id, number, .. } = self.known_to(shard).min_by_key(cost)?.label;
+        self.set_log_drive(shard, id);
+        Some(number)
+    }
+
+    /// The sound drives, each with the room that it has left for data.
+    pub fn free_units(&self) -> impl Iterator<Item = (DriveNumber, u64)> {
+        self.active().filter(|drive| !drive.is_suspect).map(|Drive { label, allocator, .. }| {
+            let capacity = allocator.capacity_slabs() * self.geometry.slab_units();
+            (label.number, capacity.saturating_sub(allocator.used_units()))
+        })
+    }
+
+    /// It is on the drive `near`, or else on the log's, unless that is short of room. It lies on one of the
+    /// `shunned` drives only if no other will do.
+    pub fn take_slab(
+        &mut self,
+        shard: u16,
+        claim: Claim,
+        near: Option<DriveNumber>,
+        shunned: Bits,
+    ) -> Option<Slab> {
         let account = &self.accounts[usize::from(shard)];
         let (unclaimed, granted) = (self.unclaimed_slabs(), self.sum(|it| it.granted_slabs));
         let may_take = match claim {
@@ -554,7 +599,8 @@ impl<D: Device> Ledger<D> {
         }
         // It waits for its own drive's stock, since a log on two drives is lost with either.
         let can_give = |it: &Allocator| it.unclaimed_slabs() > 0;
-        let drive = self.choose(shard, None, shunned, can_give)?;
+        let drive =
+            self.choose(shard, near.or_else(|| self.log_drive(shard)), false, shunned, can_give)?;
         let half = if let Claim::Spare(half) = claim { half } else { Half::Logs };
         let slab = drive.allocator.take_slab(half).map(|number| drive.slab(number))?;
         let account = &mut self.accounts[usize::from(shard)];
@@ -600,7 +646,7 @@ impl<D: Device> Ledger<D> {
         }
     }
 
-    /// The unit is on the drive `near`, or else on the shard's own, unless that is much fuller.
+    /// The unit is on the drive `near`, unless that is short of room.
     /// One that `is_needed` is for what has been accepted already.
     pub fn take_unit(
         &mut self,
@@ -622,7 +668,7 @@ impl<D: Device> Ledger<D> {
             };
             it.has_partial_slab() || (may_open && stock > 0)
         };
-        let drive = self.choose(shard, Some(near), Bits::NONE, can_give)?;
+        let drive = self.choose(shard, near, true, Bits::NONE, can_give)?;
         Some(Unit { drive: drive.label.number, number: drive.allocator.take_unit(may_open)? })
     }
 
@@ -716,8 +762,11 @@ impl<D: Device> Ledger<D> {
                 let wanted = if drive.is_active() { wanted.div_ceil(drives) } else { 0 };
                 let (free, stock) =
                     (drive.allocator.free_slabs_in(half), &mut drive.stock[half as usize]);
-                stock.least_surplus = stock.least_surplus.min(free.saturating_sub(wanted));
-                stock.to_discard = stock.to_discard.min(free.saturating_sub(wanted));
+                // Commits to fresh slabs are slow, so a drive with much data keeps some for the next log.
+                let data_slabs = drive.allocator.used_units() / self.geometry.slab_units();
+                let kept = if half == Half::Logs { drive.log_left.1.min(data_slabs) } else { 0 };
+                stock.least_surplus = stock.least_surplus.min(free.saturating_sub(wanted + kept));
+                stock.to_discard = stock.to_discard.min(free.saturating_sub(wanted + kept));
                 if stock.to_discard > 0
                     && !(has_just_enough && half == Half::Logs)
                     && drive.allocator.free_slabs() > (logs + homes).div_ceil(drives)
@@ -788,35 +837,46 @@ impl<D: Device> Ledger<D> {
 
     /// The best of the drives that the shard knows of and that `can_give`: a sound one first, then one
     /// that keeps its part of the leaps' slabs, so that those outlast another drive, and then the
-    /// preferred one or the emptiest. `unit` has a unit's preferred drive, and is `None` for a slab.
+    /// preferred one or the emptiest.
     fn choose(
         &mut self,
         shard: u16,
-        unit: Option<Option<DriveNumber>>,
+        preferred: Option<DriveNumber>,
+        is_for_unit: bool,
         shunned: Bits,
         can_give: impl Fn(&Allocator) -> bool,
     ) -> Option<&mut Drive<D>> {
-        let affinity = if unit.is_some() { AFFINITY } else { f64::INFINITY };
         let part = (2 * self.leap_slabs()).div_ceil(self.active().count().max(1) as u64);
         // While it can, it keeps them all, and some for the detours by which another's failure shows.
         let all = 2 * self.leap_slabs() + 2 * ADMISSION_SLABS;
-        let revision = self.accounts[usize::from(shard)].revision;
-        let known = self.active().filter(|drive| drive.joined <= revision);
-        let own = || known.clone().cycle().nth(shard.into()).map(|drive| drive.label.number);
-        let preferred = unit.flatten().or_else(own);
         let cost = |drive: &&Drive<D>| {
             let (allocator, units) = (&drive.allocator, self.geometry.slab_units());
             let fullness =
                 allocator.used_units() as f64 / (allocator.capacity_slabs() * units).max(1) as f64;
-            let bonus = if preferred == Some(drive.label.number) { affinity } else { 0.0 };
-            let opens_slab = unit.is_none() || !allocator.has_partial_slab();
+            let is_other = preferred != Some(drive.label.number);
+            let opens_slab = !(is_for_unit && allocator.has_partial_slab());
             let is_short = [part, all].map(|it| opens_slab && allocator.unclaimed_slabs() <= it);
             let is_shunned = shunned.contains(drive.label.number.get());
-            (drive.is_suspect, is_shunned, is_short, ((fullness - bonus) * 1e6) as i64)
+            (drive.is_suspect, is_shunned, is_short, is_other, (fullness * 1e6) as u64)
         };
-        let number =
-            known.filter(|drive| can_give(&drive.allocator)).min_by_key(cost)?.label.number;
+        let number = self
+            .known_to(shard)
+            .filter(|drive| can_give(&drive.allocator))
+            .min_by_key(cost)?
+            .label
+            .number;
         self.drives.get_mut(&number)
+    }
+
+    fn known_to(&self, shard: u16) -> impl Iterator<Item = &Drive<D>> + Clone {
+        let revision = self.accounts[usize::from(shard)].revision;
+        self.active().filter(move |drive| drive.joined <= revision)
+    }
+
+    fn log_drive(&self, shard: u16) -> Option<DriveNumber> {
+        let (known, chosen) = (self.known_to(shard), self.accounts[usize::from(shard)].log_drive);
+        let found = known.clone().find(|drive| Some(drive.label.id) == chosen);
+        found.or_else(|| known.cycle().nth(shard.into())).map(|drive| drive.label.number)
     }
 
     fn owed_units(&self) -> u64 {
