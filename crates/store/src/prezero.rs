@@ -13,7 +13,7 @@ use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose};
 use crate::layout::{Slab, bytes};
 use crate::space::ADMISSION_SLABS;
 
-/// One block of zeros is written for this many that go straight home.
+/// One block of zeros is written for this many that go straight home on the same drive.
 const DIRECT_PER_ZERO: u64 = 8;
 
 static ZEROS: LazyLock<Bytes> =
@@ -38,7 +38,8 @@ impl Prezero {
         let wanted = engine.log_limits().lap.saturating_sub(engine.log().segments().count());
         let wanted = if engine.has_spare_slabs(ADMISSION_SLABS) { wanted } else { 0 };
         let spares = engine.lease_mut().trim_spares(wanted);
-        let price = DIRECT_PER_ZERO * geometry.slab_blocks;
+        let direct_per_zero = DIRECT_PER_ZERO * engine.lease().drives().len() as u64;
+        let price = direct_per_zero * geometry.slab_blocks;
         let earlier = if engine.has_debt() { self.written_slabs } else { 0 };
         self.written_slabs = earlier.max(engine.log().segments().count() + spares);
         if spares == wanted || self.written_slabs >= engine.log_limits().lap {
@@ -51,7 +52,7 @@ impl Prezero {
         // A whole slab at once would be a queue, for which repair makes way. So it is one write at a
         // time, and more only to keep up with the large writes.
         while let Some(slab) = self.slab.filter(|_| self.started < geometry.slab_blocks)
-            && (self.in_flight == 0 || DIRECT_PER_ZERO * self.started < earned - self.spent)
+            && (self.in_flight == 0 || direct_per_zero * self.started < earned - self.spent)
         {
             let zeros = Aligned::new(ZEROS.clone()).expect("a buffer is aligned");
             let at = geometry.start(slab).plus(self.started);

@@ -929,15 +929,13 @@ impl<Q: Queue> Engine<Q> {
             matches!(self.space(), Space::Low | Space::Scarce) && units.clone().any(has_home);
         match units.is_empty() || stays_in_place || self.log.is_rescuing() {
             true => Vec::new(),
-            false => self.lease.take_units(units.len(), self.drive_of(key), false),
+            false => self.lease.take_units(units.len(), None, false),
         }
     }
 
-    /// An extent keeps to one drive, so that a lost drive costs few of them, and those whole.
     fn drive_of(&self, key: ExtentKey) -> Option<DriveNumber> {
-        let homes = self.index.extent(key).into_iter().flat_map(|it| it.row.homes).flatten();
-        let own = homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive));
-        own.or_else(|| self.lease.drive_for(key))
+        let homes = self.index.extent(key)?.row.homes.iter().flatten();
+        homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive))
     }
 
     fn segments_of(&self, address: Address) -> &Segments {

@@ -11,11 +11,10 @@ use rustc_hash::FxHashMap;
 
 use super::allocator::Half;
 use super::ledger::{Claim, Demand, DriveState, Ledger, Outlook, Provision};
-use super::spread::Spread;
 use crate::bits::Bits;
 use crate::drive::{Device, Provisioning, Queue};
 use crate::io::{Finished, Io, Purpose};
-use crate::layout::{DriveId, DriveNumber, ExtentKey, Geometry, Slab, Unit};
+use crate::layout::{DriveId, DriveNumber, Geometry, Slab, Unit};
 
 /// How stale a shard's outlook may be, unless it has taken or returned space since.
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(5);
@@ -71,9 +70,6 @@ pub struct Lease<D> {
     /// The drives as of this revision of the ledger.
     drives: (u64, Vec<DriveView<D>>),
     suspects: Vec<DriveNumber>,
-    spread: Spread,
-    /// It rises with each slab that the cold log takes. Each shard starts elsewhere.
-    cold_turn: u64,
     told: Option<(Demand, Time)>,
     provision: Option<Provision>,
     /// It is backing one slab after another.
@@ -100,8 +96,6 @@ impl<D: Device> Lease<D> {
             outlook,
             drives,
             suspects,
-            spread: Spread::default(),
-            cold_turn: u64::from(shard) << u32::BITS,
             told,
             provision,
             is_stocking: false,
@@ -177,7 +171,6 @@ impl<D: Device> Lease<D> {
         });
         self.drives.1 = views.collect();
         (self.drives.0, self.told) = (ledger.acknowledge(self.shard), None);
-        self.spread.set(ledger.free_units());
         self.outlook = ledger.outlook();
     }
 
@@ -202,7 +195,6 @@ impl<D: Device> Lease<D> {
         }
         self.is_stocking = self.provision.is_some_and(|it| !it.is_discard());
         self.outlook = ledger.outlook();
-        self.spread.set(ledger.free_units());
         self.suspects.clear();
         self.suspects.extend(ledger.drives().filter(|it| it.is_suspect).map(|it| it.label.number));
     }
@@ -266,14 +258,7 @@ impl<D: Device> Lease<D> {
     /// It lies on one of the `shunned` drives only if no other will do.
     pub fn take_slab(&mut self, claim: Claim, shunned: Bits) -> Option<Slab> {
         self.trim_spares(if shunned.is_empty() && claim != Claim::Leap { u64::MAX } else { 0 });
-        self.spares
-            .pop()
-            .or_else(|| self.change(|it, shard| it.take_slab(shard, claim, None, shunned)))
-    }
-
-    /// The drive for an extent that has no home yet.
-    pub fn drive_for(&self, key: ExtentKey) -> Option<DriveNumber> {
-        self.spread.of_extent(key)
+        self.spares.pop().or_else(|| self.change(|it, shard| it.take_slab(shard, claim, shunned)))
     }
 
     pub fn set_log_drive(&mut self, id: DriveId) {
@@ -317,9 +302,8 @@ impl<D: Device> Lease<D> {
     pub fn take_thin_slab(&mut self) -> Option<Slab> {
         let is_thin =
             |it: &DriveView<D>| matches!(it.device.provisioning(), Provisioning::Thin { .. });
-        let take = |it: &mut Ledger<D>, shard| {
-            it.take_slab(shard, Claim::Spare(Half::Logs), None, Bits::NONE)
-        };
+        let take =
+            |it: &mut Ledger<D>, shard| it.take_slab(shard, Claim::Spare(Half::Logs), Bits::NONE);
         self.drives().iter().all(is_thin).then(|| self.change(take))?
     }
 
@@ -357,25 +341,24 @@ impl<D: Device> Lease<D> {
 
     /// It lies among the homes, so that commits keep the slabs that have been written before.
     pub fn take_cold_slab(&mut self) -> Option<Slab> {
-        let (claim, near) = (Claim::Spare(Half::Homes), self.spread.nth(self.cold_turn));
-        let slab = self.change(|ledger, shard| ledger.take_slab(shard, claim, near, Bits::NONE));
-        slab.inspect(|_| self.cold_turn += 1)
+        self.change(|ledger, shard| ledger.take_slab(shard, Claim::Spare(Half::Homes), Bits::NONE))
     }
 
     pub fn free_slab(&mut self, slab: Slab) {
         self.change(|ledger, shard| ledger.free_slab(shard, slab));
     }
 
-    /// All of them, or none. Those that `are_needed` are for what has been accepted already.
+    /// All of them, or none, and on one drive if that has room. Those that `are_needed` are for what has been accepted already.
     pub fn take_units(
         &mut self,
         count: usize,
-        near: Option<DriveNumber>,
+        mut near: Option<DriveNumber>,
         are_needed: bool,
     ) -> Vec<Unit> {
         self.change(|ledger, shard| {
-            let mut units: Vec<_> =
-                (0..count).map_while(|_| ledger.take_unit(shard, near, are_needed)).collect();
+            let take =
+                |_| ledger.take_unit(shard, near, are_needed).inspect(|it| near = Some(it.drive));
+            let mut units: Vec<_> = (0..count).map_while(take).collect();
             if units.len() < count {
                 units.drain(..).for_each(|unit| ledger.free_unit(unit));
             }

@@ -39,6 +39,7 @@ use parking_lot::Mutex;
 
 use super::allocator::{Allocator, Half};
 use super::label::Label;
+use super::round_robin::RoundRobin;
 use crate::DriveCounts;
 use crate::bits::Bits;
 use crate::drive::{Device, Operation};
@@ -223,6 +224,7 @@ pub struct Ledger<D> {
     geometry: Geometry,
     drives: BTreeMap<DriveNumber, Drive<D>>,
     accounts: Vec<Account>,
+    turns: RoundRobin,
     revision: u64,
     /// The numbers of removed drives, with the revision at which each went.
     vacated: BTreeMap<DriveNumber, u64>,
@@ -281,6 +283,7 @@ impl<D: Device> Ledger<D> {
             geometry,
             drives,
             accounts,
+            turns: RoundRobin::default(),
             revision,
             vacated,
             lapses,
@@ -562,23 +565,8 @@ impl<D: Device> Ledger<D> {
         Some(number)
     }
 
-    /// The sound drives, each with the room that it has left for data.
-    pub fn free_units(&self) -> impl Iterator<Item = (DriveNumber, u64)> {
-        self.active().filter(|drive| !drive.is_suspect).map(|Drive { label, allocator, .. }| {
-            let capacity = allocator.capacity_slabs() * self.geometry.slab_units();
-            (label.number, capacity.saturating_sub(allocator.used_units()))
-        })
-    }
-
-    /// It is on the drive `near`, or else on the log's, unless that is short of room. It lies on one of the
-    /// `shunned` drives only if no other will do.
-    pub fn take_slab(
-        &mut self,
-        shard: u16,
-        claim: Claim,
-        near: Option<DriveNumber>,
-        shunned: Bits,
-    ) -> Option<Slab> {
+    /// It lies on one of the `shunned` drives only if no other will do.
+    pub fn take_slab(&mut self, shard: u16, claim: Claim, shunned: Bits) -> Option<Slab> {
         let account = &self.accounts[usize::from(shard)];
         let (unclaimed, granted) = (self.unclaimed_slabs(), self.sum(|it| it.granted_slabs));
         let may_take = match claim {
@@ -599,10 +587,13 @@ impl<D: Device> Ledger<D> {
         }
         // It waits for its own drive's stock, since a log on two drives is lost with either.
         let can_give = |it: &Allocator| it.unclaimed_slabs() > 0;
-        let drive =
-            self.choose(shard, near.or_else(|| self.log_drive(shard)), false, shunned, can_give)?;
         let half = if let Claim::Spare(half) = claim { half } else { Half::Logs };
+        let own = self.log_drive(shard).filter(|_| half == Half::Logs);
+        let drive = self.choose(shard, own, false, shunned, can_give)?;
         let slab = drive.allocator.take_slab(half).map(|number| drive.slab(number))?;
+        if half == Half::Homes {
+            self.turns.charge(slab.drive, self.geometry.slab_units());
+        }
         let account = &mut self.accounts[usize::from(shard)];
         *account.log_slabs.entry(slab.drive).or_default() += 1;
         let Account { granted_slabs, demand: Demand { promised_slabs, .. }, .. } = account;
@@ -646,7 +637,7 @@ impl<D: Device> Ledger<D> {
         }
     }
 
-    /// The unit is on the drive `near`, unless that is short of room.
+    /// The unit is on the drive `near`, or else on the one whose turn it is, unless that is short of room.
     /// One that `is_needed` is for what has been accepted already.
     pub fn take_unit(
         &mut self,
@@ -669,7 +660,9 @@ impl<D: Device> Ledger<D> {
             it.has_partial_slab() || (may_open && stock > 0)
         };
         let drive = self.choose(shard, near, true, Bits::NONE, can_give)?;
-        Some(Unit { drive: drive.label.number, number: drive.allocator.take_unit(may_open)? })
+        let unit = Unit { drive: drive.label.number, number: drive.allocator.take_unit(may_open)? };
+        self.turns.charge(unit.drive, 1);
+        Some(unit)
     }
 
     pub fn free_unit(&mut self, unit: Unit) {
@@ -704,6 +697,11 @@ impl<D: Device> Ledger<D> {
                     drive.failed_allocations.0 = 0;
                 }
             }
+            let free_units = |Drive { label, allocator, .. }: &Drive<D>| {
+                let capacity = allocator.capacity_slabs() * self.geometry.slab_units();
+                (label.number, capacity.saturating_sub(allocator.used_units()))
+            };
+            self.turns.weigh(&Vec::from_iter(self.active().map(free_units)));
             self.stand_in();
             self.shrink();
         }
@@ -837,7 +835,7 @@ impl<D: Device> Ledger<D> {
 
     /// The best of the drives that the shard knows of and that `can_give`: a sound one first, then one
     /// that keeps its part of the leaps' slabs, so that those outlast another drive, and then the
-    /// preferred one or the emptiest.
+    /// preferred one or the next in turn.
     fn choose(
         &mut self,
         shard: u16,
@@ -850,14 +848,12 @@ impl<D: Device> Ledger<D> {
         // While it can, it keeps them all, and some for the detours by which another's failure shows.
         let all = 2 * self.leap_slabs() + 2 * ADMISSION_SLABS;
         let cost = |drive: &&Drive<D>| {
-            let (allocator, units) = (&drive.allocator, self.geometry.slab_units());
-            let fullness =
-                allocator.used_units() as f64 / (allocator.capacity_slabs() * units).max(1) as f64;
+            let allocator = &drive.allocator;
             let is_other = preferred != Some(drive.label.number);
             let opens_slab = !(is_for_unit && allocator.has_partial_slab());
             let is_short = [part, all].map(|it| opens_slab && allocator.unclaimed_slabs() <= it);
             let is_shunned = shunned.contains(drive.label.number.get());
-            (drive.is_suspect, is_shunned, is_short, is_other, (fullness * 1e6) as u64)
+            (drive.is_suspect, is_shunned, is_short, is_other, self.turns.place(drive.label.number))
         };
         let number = self
             .known_to(shard)

@@ -9,7 +9,7 @@ mod lease;
 mod ledger;
 mod pool;
 mod roster;
-mod spread;
+mod round_robin;
 
 pub use label::{Label, look_again};
 pub use lease::{DriveView, Footprint, Lease};
