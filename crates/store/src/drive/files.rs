@@ -16,6 +16,7 @@ use baton_proto::planted::Bug;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::{Errno, retry_on_intr};
+use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 
 use super::rating::{Rated, Rating};
 use super::{DEVICE_BYTES_MAX, Device, Operation, Provisioning};
@@ -291,6 +292,9 @@ impl Device for FileDevice {
             Operation::Allocate { offset, bytes } => {
                 self.fallocate(FallocateFlags::empty(), *offset, *bytes)
             }
+            Operation::Discard { offset, bytes } if self.0.size_bytes.is_some() => {
+                discard(&self.0.files[0].file, *offset, *bytes)
+            }
             Operation::Discard { offset, bytes } => {
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 self.fallocate(flags, *offset, *bytes)
@@ -378,6 +382,15 @@ pub fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync
         });
         results.collect()
     })
+}
+
+/// To punch a hole in a block device would ask it for zeros, which is more work, and which many can't do.
+#[allow(unsafe_code)]
+fn discard(device: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    const BLKDISCARD: Opcode = opcode::none(0x12, 119);
+    // SAFETY: that call reads two 64-bit numbers, and keeps no pointer.
+    let call = || unsafe { ioctl(device, Setter::<BLKDISCARD, _>::new([offset, bytes])) };
+    Ok(retry_on_intr(call)?)
 }
 
 fn sync(file: &File) -> io::Result<()> {

@@ -28,7 +28,7 @@ pub const DEVICE_BYTES_MAX: u64 = 1 << 48;
 pub type Tag = u64;
 
 /// A handle on a drive: a run of bytes, all zeros when new. Offsets and lengths are multiples of
-/// 4 KiB, and no operation crosses a multiple of 16 MiB.
+/// 4 KiB, and only a discard on a thick device crosses a multiple of 16 MiB.
 ///
 /// A write is seen by every read that starts after it has finished. Until it is durable, a power
 /// loss may keep any of its sectors and lose the rest.

@@ -1,4 +1,4 @@
-//! Reads and writes by io_uring. This is the store's only unsafe code.
+//! Reads and writes by io_uring.
 //!
 //! The kernel uses a buffer until its operation has finished. So the operation stays in `lent`
 //! until then, and dropping the ring waits for all of them.

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
+use super::discards::Discards;
 use crate::bits::Bits;
 use crate::drive::{DEVICE_BYTES_MAX, Provisioning};
 use crate::layout::{Geometry, header};
@@ -47,6 +49,8 @@ pub struct Allocator {
     holes: RoaringBitmap,
     /// and those that an earlier run may have left backed.
     unknown: RoaringBitmap,
+    /// On a thick device that takes them.
+    discards: Option<Discards>,
     used_units: u64,
     log_slabs: u64,
 }
@@ -83,12 +87,14 @@ impl Allocator {
             frontiers: [first, middle],
             holes: RoaringBitmap::new(),
             unknown: RoaringBitmap::new(),
+            discards: None,
             used_units: 0,
             log_slabs: 0,
         };
         if !allocator.is_thin {
             allocator.backed = allocator.free.insert_range(first..end);
             allocator.frontiers = [middle, end];
+            allocator.discards = Some(Discards::new(allocator.free.clone()));
         }
         for range in allocated.iter().filter(|range| range.end > u64::from(first) * slab_bytes) {
             allocator.reach(((range.end - 1) / slab_bytes) as u32);
@@ -195,6 +201,10 @@ impl Allocator {
     pub fn free_slab(&mut self, slab: u32) {
         assert!(self.free.insert(slab), "slab {slab} is freed twice");
         self.log_slabs -= 1;
+        // The logs go round the same few slabs, and a start may fall back on the checkpoint before last.
+        if self.halves[Half::Homes as usize].contains(&slab) {
+            self.discards.iter_mut().for_each(|it| it.note_freed(slab));
+        }
     }
 
     pub fn take_unit(&mut self, may_open_slab: bool) -> Option<u32> {
@@ -302,6 +312,33 @@ impl Allocator {
         self.holes.insert(slab);
     }
 
+    // Discarding on a thick device. The slabs count as being backed while that is under way.
+
+    pub fn end_period(&mut self) {
+        self.discards.iter_mut().for_each(|it| it.end_period(&self.free));
+    }
+
+    pub fn begin_trim(&mut self, slabs_max: u64) -> Option<Range<u32>> {
+        let slabs = self.discards.as_mut()?.take(&self.free, slabs_max as usize)?;
+        self.backing += self.free.remove_range(slabs.clone());
+        Some(slabs)
+    }
+
+    /// One that has failed is not tried again. One that has timed out may yet happen, so its slabs stay
+    /// out of use.
+    pub fn finish_trim(&mut self, slabs: Range<u32>, result: Result<(), ErrorKind>) {
+        self.backing -= slabs.len() as u64;
+        if result == Err(ErrorKind::TimedOut) {
+            self.backed -= slabs.len() as u64;
+            self.device_limit = self.backed;
+        } else {
+            self.free.insert_range(slabs);
+        }
+        if let Err(ErrorKind::Unsupported | ErrorKind::TimedOut) = result {
+            self.discards = None;
+        }
+    }
+
     fn take_whole(&mut self, half: Half) -> Option<u32> {
         let own = self.free.range(self.halves[half as usize].clone()).next();
         let other = || self.free.min().filter(|_| self.obtainable_slabs() == 0);
@@ -330,6 +367,7 @@ impl Allocator {
     fn set_free_units(&mut self, slab: u32, free: Bits) {
         if free.len() == self.geometry.slab_units() {
             self.free.insert(slab);
+            self.discards.iter_mut().for_each(|it| it.note_freed(slab));
         } else if !free.is_empty() {
             self.partial.insert(slab, free);
         }

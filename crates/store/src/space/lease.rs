@@ -188,7 +188,7 @@ impl<D: Device> Lease<D> {
         let node_bytes: u64 = ledger.drives().map(|it| it.counts.moved_bytes()).sum();
         self.others_bytes = node_bytes.wrapping_sub(io.totals().moved_bytes());
         if self.provision.is_none()
-            && let Some(provision) = ledger.next_provision(true)
+            && let Some(provision) = ledger.next_provision(true).or_else(|| ledger.next_trim(now))
         {
             self.provision = Some(provision);
             io.start(Purpose::Provision, provision.slab.drive, provision.operation(self.geometry));
@@ -207,10 +207,8 @@ impl<D: Device> Lease<D> {
     pub fn finish_provision(&mut self, done: &Finished) {
         let provision = self.provision.take().expect("one was started");
         self.is_stocking &= done.result.is_ok();
-        // A discard that may yet happen must not meet new data, so its slab stays out of use.
-        if !(done.is_abandoned() && provision.is_discard()) {
-            self.change(|ledger, _| ledger.finish_provision(provision, done.result));
-        }
+        assert!(!done.is_abandoned() || done.result == Err(ErrorKind::TimedOut));
+        self.change(|ledger, _| ledger.finish_provision(provision, done.result));
     }
 
     /// Whether homes may be lacking only until the stock has caught up.

@@ -63,6 +63,8 @@ const LOG_STOCK_SLABS: u64 = 2;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(20);
 /// A thin device gets back the stock that has not been needed for this long.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
+/// A thick device is sent a discard of at most this many bytes, this often.
+const TRIM_PACE: (u64, Duration) = (64 << 20, Duration::from_millis(100));
 /// A drive is failing once this many allocations in a row have, other than for want of room,
 const FAILED_ALLOCATIONS: u32 = 10;
 /// and until one succeeds, or none has been tried for this long.
@@ -99,6 +101,7 @@ pub struct Drive<D> {
     stock: [Stock; 2],
     /// Which move of a log last took one off it, and how many slabs that log had gone through there.
     log_left: (u64, u64),
+    trimmed_at: Time,
     is_paused: bool,
     /// How many in a row, and when the last was.
     failed_allocations: (u32, Time),
@@ -189,7 +192,7 @@ pub struct Outlook {
     pub is_stock_low: bool,
 }
 
-/// An operation that keeps a thin device's stock.
+/// An operation that keeps a thin device's stock, or tells a thick one what is free.
 #[derive(Clone, Copy, Debug)]
 pub struct Provision {
     pub slab: Slab,
@@ -202,20 +205,22 @@ enum Errand {
     /// The same, on a device that has refused room.
     Retry,
     Discard,
+    /// Discards this many slabs of a thick device, which stay ours.
+    Trim(u32),
 }
 
 impl Provision {
     pub fn is_discard(self) -> bool {
-        self.errand == Errand::Discard
+        matches!(self.errand, Errand::Discard | Errand::Trim(_))
     }
 
     pub fn operation(self, geometry: Geometry) -> Operation {
         let bytes = geometry.slab_bytes();
         let offset = u64::from(self.slab.number) * bytes;
-        if self.is_discard() {
-            Operation::Discard { offset, bytes }
-        } else {
-            Operation::Allocate { offset, bytes }
+        match self.errand {
+            Errand::Back | Errand::Retry => Operation::Allocate { offset, bytes },
+            Errand::Discard => Operation::Discard { offset, bytes },
+            Errand::Trim(slabs) => Operation::Discard { offset, bytes: u64::from(slabs) * bytes },
         }
     }
 }
@@ -345,6 +350,7 @@ impl<D: Device> Ledger<D> {
             joined,
             stock,
             log_left: (0, 0),
+            trimmed_at: Time(0),
             is_paused,
             failed_allocations: Default::default(),
         };
@@ -707,6 +713,7 @@ impl<D: Device> Ledger<D> {
         }
         if now - self.period_began >= DISCARD_AFTER {
             self.period_began = now;
+            self.drives.values_mut().for_each(|drive| drive.allocator.end_period());
             for stock in self.drives.values_mut().flat_map(|drive| &mut drive.stock) {
                 stock.to_discard = std::mem::replace(&mut stock.least_surplus, u64::MAX);
             }
@@ -808,13 +815,36 @@ impl<D: Device> Ledger<D> {
         Some(Provision { slab: drive.slab(number), errand: Errand::Discard })
     }
 
+    /// The next discard that a thick device is due. It leaves enough slabs that nothing waits for it.
+    pub fn next_trim(&mut self, now: Time) -> Option<Provision> {
+        let (bytes_max, interval) = TRIM_PACE;
+        let sound = self.active().filter(|it| !it.allocator.is_thin() && !it.is_suspect);
+        let next =
+            sound.min_by_key(|it| it.trimmed_at).filter(|it| now - it.trimmed_at >= interval);
+        let (number, kept) =
+            (next?.label.number, self.kept_slabs() + self.sum(Account::promised_slabs));
+        let drive = self.drives.get_mut(&number)?;
+        drive.trimmed_at = now;
+        let spare = drive.allocator.free_slabs().saturating_sub(kept) / 2;
+        let slabs =
+            drive.allocator.begin_trim(spare.min(bytes_max / self.geometry.slab_bytes()))?;
+        Some(Provision { slab: drive.slab(slabs.start), errand: Errand::Trim(slabs.len() as u32) })
+    }
+
+    /// [`ErrorKind::TimedOut`] means that it may yet happen.
     pub fn finish_provision(&mut self, provision: Provision, result: Result<(), ErrorKind>) {
         let Provision { slab, errand } = provision;
         let is_its = |it: &&mut Drive<D>| it.label.id == slab.drive_id && !it.has_failed;
         let Some(drive) = self.drives.get_mut(&slab.drive).filter(is_its) else { return };
         drive.is_paused |= result.is_err();
-        if errand == Errand::Discard {
-            return drive.allocator.finish_discard(slab.number);
+        match errand {
+            Errand::Trim(count) => {
+                return drive.allocator.finish_trim(slab.number..slab.number + count, result);
+            }
+            // It must not meet new data, so its slab stays out of use.
+            Errand::Discard if result == Err(ErrorKind::TimedOut) => return,
+            Errand::Discard => return drive.allocator.finish_discard(slab.number),
+            Errand::Back | Errand::Retry => {}
         }
         drive.allocator.finish_backing(slab.number, result.is_ok());
         let (failures, _) = std::mem::take(&mut drive.failed_allocations);

@@ -4,6 +4,7 @@
 //! times a second to say what they need. Nothing waits for a drive while it is held.
 
 mod allocator;
+mod discards;
 mod label;
 mod lease;
 mod ledger;

@@ -84,6 +84,8 @@ pub struct Drive {
     pub is_dead: bool,
     /// If set, it gets each block that is written, with its number.
     pub history: Option<Vec<(u64, Block)>>,
+    /// The blocks of each discard so far.
+    pub discards: Vec<Range<u64>>,
     failed_flushes: u64,
     random: Pcg64,
 }
@@ -130,6 +132,7 @@ impl Drive {
             has_bad_header: false,
             is_dead: false,
             history: None,
+            discards: Vec::new(),
             failed_flushes: 0,
             random: Pcg64::seed_from_u64(seed),
         }
@@ -267,10 +270,9 @@ impl Drive {
             Operation::Flush => before.clear(),
             Operation::Allocate { .. } => blank.extend(numbers.filter(|n| !blocks.contains_key(n))),
             Operation::Discard { .. } => {
-                for number in numbers {
-                    blank.remove(&number);
-                    blocks.remove(&number);
-                }
+                blank.extract_if(numbers.clone(), |_| true).for_each(drop);
+                blocks.extract_if(numbers.clone(), |_, _| true).for_each(drop);
+                self.discards.push(numbers);
             }
         }
     }

@@ -126,11 +126,21 @@ struct Trial {
 
 impl Trial {
     fn new(seed: u64, failures: f64, config: Config) -> Self {
+        Self::on(None, seed, failures, config)
+    }
+
+    /// Its drives are block devices of this size, or else folders.
+    fn on(device_bytes: Option<u64>, seed: u64, failures: f64, mut config: Config) -> Self {
+        if seed / 9 % 2 == 1 {
+            config.log_stay_bytes = 2 * config.slab_bytes;
+        }
         let disks: Vec<_> =
             (0..=seed / 3 % 3).map(|number| MemoryDisk::new(seed ^ number)).collect();
         for disk in &disks {
             let drive = &mut *disk.drive();
             (drive.eagerness, drive.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], failures);
+            drive.is_thick = device_bytes.is_some();
+            drive.size_bytes = device_bytes.unwrap_or(drive.size_bytes);
         }
         let rig = Rig::open(disks, config).unwrap();
         let (model, flushed, unflushed, reads) = Default::default();
@@ -414,4 +424,22 @@ fn the_store_agrees_with_the_model_while_hot_blocks_are_written_back() {
     });
     verdict.unwrap();
     assert!(writing_back.get() > CASES / 2, "only {} cases wrote any back", writing_back.get());
+}
+
+#[test]
+fn the_store_agrees_with_the_model_while_block_devices_are_sent_discards() {
+    const CASES: u32 = 128;
+    let options = ProptestConfig { cases: CASES, failure_persistence: None, ..Default::default() };
+    let discarding = Cell::new(0);
+    let action = prop_oneof![15 => action(), 1 => Just(Action::Idle)];
+    let cases = (any::<u64>(), vec(action, 400..1200));
+    let verdict = TestRunner::new(options).run(&cases, |(seed, actions)| {
+        let trial = Trial::on(Some(128 << 20), seed, 0.02, Config::tiny());
+        let first = trial.rig.disks[0].clone();
+        try_out(trial, actions);
+        discarding.set(discarding.get() + u32::from(first.drive().discards.len() > 10));
+        Ok(())
+    });
+    verdict.unwrap();
+    assert!(discarding.get() > CASES / 2, "only {} cases discarded much", discarding.get());
 }
