@@ -17,6 +17,7 @@ pub struct DeviceWork {
     pub flushes: u64,
     /// What replicas were sent, as writes or as repairs.
     pub stored_bytes: u64,
+    pub repaired_bytes: u64,
     /// Each counts once, at its target.
     pub write_requests: u64,
     /// By node, and by the drive's place on its list.
@@ -59,6 +60,7 @@ impl DeviceWork {
             operations: with(self.operations, other.operations),
             flushes: with(self.flushes, other.flushes),
             stored_bytes: with(self.stored_bytes, other.stored_bytes),
+            repaired_bytes: with(self.repaired_bytes, other.repaired_bytes),
             write_requests: with(self.write_requests, other.write_requests),
         }
     }

@@ -45,8 +45,17 @@ pub struct Findings {
     pub usage: Option<(Usages, Usages)>,
     pub fill_work: Option<DeviceWork>,
     pub timed_work: Option<DeviceWork>,
+    pub repairs: Vec<Repair>,
     pub peak_disk_bytes: Option<u64>,
     pub balance: Option<Balance>,
+}
+
+/// One reading of a node: what it has fetched since the last, and how many of its targets are degraded.
+pub struct Repair {
+    pub at: Micros,
+    pub node: usize,
+    pub bytes: u64,
+    pub degraded: u64,
 }
 
 /// How the load was spread, in a run that sets `hold_down_s`.
@@ -203,6 +212,8 @@ struct Second {
     write_p99_us: u64,
     read_p99_us: u64,
     longest_us: u64,
+    degraded: u64,
+    repaired_mib: f64,
     target_changes: usize,
 }
 
@@ -386,7 +397,12 @@ impl Second {
     fn of(index: u64, findings: &Findings) -> Self {
         let none = Default::default();
         let second = findings.tally.seconds.get(&index).unwrap_or(&none);
+        let start = findings.timed.start + index * SECOND;
+        let repairs = findings.repairs.iter().filter(|it| (start..start + SECOND).contains(&it.at));
+        let degraded: BTreeMap<_, _> = repairs.clone().map(|it| (it.node, it.degraded)).collect();
         Self {
+            degraded: degraded.values().sum(),
+            repaired_mib: mib(repairs.map(|it| it.bytes).sum()),
             iops: second.done,
             write_p50_us: second.latencies.writes.quantile(0.5),
             write_p99_us: second.latencies.writes.quantile(0.99),

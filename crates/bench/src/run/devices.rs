@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use super::Run;
 use crate::clock::micros;
 use crate::http;
-use crate::report::{DeviceWork, DriveWork};
+use crate::report::{DeviceWork, DriveWork, Repair};
 use crate::workload::BLOCK;
 
 /// A node's counts end with its process, so a kill loses up to this much of them.
@@ -54,6 +54,7 @@ impl Metrics {
             operations: self.sum("baton_device_operations_total"),
             flushes: self.sum("baton_device_flushes_total"),
             stored_bytes: blocks.map(|name| self.sum(name) * BLOCK).iter().sum(),
+            repaired_bytes: self.sum("baton_node_repaired_blocks_total") * BLOCK,
             write_requests: self.sum("baton_node_writes_total"),
             drives: drives.collect(),
         }
@@ -108,10 +109,15 @@ impl Run {
         if let Some(metrics) = self.metrics(node).await
             && pid() == asked
         {
-            self.meter
-                .0
-                .borrow_mut()
-                .insert((node, asked), metrics.device_work(&self.stage.nodes[node]));
+            let work = metrics.device_work(&self.stage.nodes[node]);
+            let total = work.repaired_bytes;
+            let before = self.meter.0.borrow_mut().insert((node, asked), work);
+            self.findings.borrow_mut().repairs.push(Repair {
+                at: self.clock.now(),
+                node,
+                bytes: total.saturating_sub(before.map_or(0, |it| it.repaired_bytes)),
+                degraded: metrics.sum("baton_node_degraded_volumes"),
+            });
         }
     }
 }
