@@ -100,7 +100,8 @@ pub struct Drive<D> {
     joined: u64,
     stock: [Stock; 2],
     /// Which move of a log last took one off it, and how many slabs that log had gone through there.
-    log_left: (u64, u64),
+    log_left: u64,
+    log_stay_slabs: u64,
     trimmed_at: Time,
     is_paused: bool,
     /// How many in a row, and when the last was.
@@ -349,12 +350,14 @@ impl<D: Device> Ledger<D> {
             allocator,
             joined,
             stock,
-            log_left: (0, 0),
+            log_left: 0,
+            log_stay_slabs: 0,
             trimmed_at: Time(0),
             is_paused,
             failed_allocations: Default::default(),
         };
         assert!(self.drives.insert(label.number, drive).is_none(), "two drives have one number");
+        self.weigh_drives();
     }
 
     pub fn change_label(&mut self, id: DriveId, change: impl Fn(&mut Label)) {
@@ -556,17 +559,20 @@ impl<D: Device> Ledger<D> {
     /// Sends a log on, after about this many slabs on one drive. Of the drives that have the fewest other
     /// logs, it goes to the one that has had none for longest.
     pub fn move_log(&mut self, shard: u16, slabs: u64) -> Option<DriveNumber> {
-        let (from, moves) = (self.log_drive(shard)?, self.drives().map(|it| it.log_left.0).max()?);
-        self.drives.get_mut(&from)?.log_left = (moves + 1, slabs);
+        let (from, moves) = (self.log_drive(shard)?, self.drives().map(|it| it.log_left).max()?);
+        self.drives.get_mut(&from)?.log_left = moves + 1;
         let others = (0..self.shards()).filter(|it| *it != shard);
         let others = Vec::from_iter(others.filter_map(|it| self.log_drive(it)));
         let cost = |drive: &&Drive<D>| {
             let is_short = drive.allocator.unclaimed_slabs() < slabs + self.kept_slabs();
             let is_unfit = drive.is_suspect || drive.is_on_probation || is_short;
             let logs = others.iter().filter(|it| **it == drive.label.number).count();
-            (is_unfit && drive.label.number != from, logs, drive.log_left.0)
+            (is_unfit && drive.label.number != from, logs, drive.log_left)
         };
         let Label { id, number, .. } = self.known_to(shard).min_by_key(cost)?.label;
+        if number != from {
+            self.drives.get_mut(&from)?.log_stay_slabs = slabs;
+        }
         self.set_log_drive(shard, id);
         Some(number)
     }
@@ -703,11 +709,7 @@ impl<D: Device> Ledger<D> {
                     drive.failed_allocations.0 = 0;
                 }
             }
-            let free_units = |Drive { label, allocator, .. }: &Drive<D>| {
-                let capacity = allocator.capacity_slabs() * self.geometry.slab_units();
-                (label.number, capacity.saturating_sub(allocator.used_units()))
-            };
-            self.turns.weigh(&Vec::from_iter(self.active().map(free_units)));
+            self.weigh_drives();
             self.stand_in();
             self.shrink();
         }
@@ -757,7 +759,7 @@ impl<D: Device> Ledger<D> {
             halves.reverse();
         }
         let [is_short, has_just_enough] = [least - 1, least].map(|it| self.is_stock_within(it));
-        let mut discardable = None;
+        let (mut needy, mut discardable) = (Vec::new(), None);
         for drive in self
             .drives
             .values_mut()
@@ -769,7 +771,8 @@ impl<D: Device> Ledger<D> {
                     (drive.allocator.free_slabs_in(half), &mut drive.stock[half as usize]);
                 // Commits to fresh slabs are slow, so a drive with much data keeps some for the next log.
                 let data_slabs = drive.allocator.used_units() / self.geometry.slab_units();
-                let kept = if half == Half::Logs { drive.log_left.1.min(data_slabs) } else { 0 };
+                let kept =
+                    if half == Half::Logs { drive.log_stay_slabs.min(data_slabs) } else { 0 };
                 stock.least_surplus = stock.least_surplus.min(free.saturating_sub(wanted + kept));
                 stock.to_discard = stock.to_discard.min(free.saturating_sub(wanted + kept));
                 if stock.to_discard > 0
@@ -778,11 +781,14 @@ impl<D: Device> Ledger<D> {
                 {
                     discardable = Some((drive.label.number, half));
                 }
-                if free < wanted
-                    && let Some(number) = drive.allocator.begin_backing(half)
-                {
-                    return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
-                }
+                needy.extend((free < wanted).then_some((half, free, drive.label.number)));
+            }
+        }
+        needy.sort_by_key(|&(half, free, it)| (half != halves[0].0, free, self.turns.place(it)));
+        for (half, _, number) in needy {
+            let drive = self.drives.get_mut(&number)?;
+            if let Some(number) = drive.allocator.begin_backing(half) {
+                return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
             }
         }
         // One drive may be unable to back its part.
@@ -892,6 +898,14 @@ impl<D: Device> Ledger<D> {
             .label
             .number;
         self.drives.get_mut(&number)
+    }
+
+    fn weigh_drives(&mut self) {
+        let free_units = |Drive { label, allocator, .. }: &Drive<D>| {
+            let capacity = allocator.capacity_slabs() * self.geometry.slab_units();
+            (label.number, capacity.saturating_sub(allocator.used_units()))
+        };
+        self.turns.weigh(&Vec::from_iter(self.active().map(free_units)));
     }
 
     fn known_to(&self, shard: u16) -> impl Iterator<Item = &Drive<D>> + Clone {

@@ -56,7 +56,7 @@ impl Drop for LoopDevice {
     }
 }
 
-/// It needs root, as the tests of power loss do.
+/// It needs root, as the other tests with loop devices do.
 #[test]
 fn a_loop_device_gives_a_removed_volume_back_to_its_file_and_keeps_the_other() {
     let file = tempfile::NamedTempFile::new().unwrap();

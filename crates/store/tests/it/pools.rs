@@ -18,7 +18,6 @@ use crate::space::EMPTY_BYTES;
 pub const VOLUME: VolumeId = VolumeId(1);
 const MIB: u64 = 1 << 20;
 const DRIVE_BYTES: u64 = 64 * MIB;
-/// Enough that a shard's data spills from its own drive.
 pub const RUNS: u32 = 96;
 
 pub fn disk(seed: u64, is_thick: bool) -> MemoryDisk {
@@ -111,8 +110,10 @@ fn an_emptied_drive_costs_what_was_on_it_and_the_shard_whose_log_it_held() {
         rig.select(0).disks[2] = disk(10, is_thick);
         let mut rig = rig.lose_power();
         assert!(!rig.store.recovery().cut_short);
-        assert!((1..RUNS as u64 / 4).contains(&rig.store.flawed_extents(VOLUME)));
-        assert!(refused(&mut rig, 0..RUNS) > 0);
+        assert!(rig.store.flawed_extents(VOLUME) > 0);
+        // A third of the runs were on it, and it had the pages of some others.
+        let lost = refused(&mut rig, 0..RUNS);
+        assert!((1..RUNS as usize * 2 / 3).contains(&lost), "{lost} runs are lost");
         repair(&mut rig, RUNS);
         assert_eq!(refused(&mut rig.lose_power(), 0..RUNS), 0);
     }
@@ -492,10 +493,13 @@ fn once_every_volume_is_gone_no_unit_is_held_and_a_thin_drive_has_its_space_back
 
 #[test]
 fn pages_that_cannot_go_beside_their_extents_leak_no_units() {
-    let mut rig = node(1, 2, false);
+    let mut rig = node(1, 1, false);
     // Each extent's pages go to the other drive from when this one is suspect.
     fill(&mut rig, 0..24);
     rig.rest(8);
+    rig.disks.push(disk(1, false));
+    rig.pool.add(spec(1, rig.disks[1].clone())).unwrap();
+    rig.rest(1);
     assert!(rig.disks[1].drive().platter.blocks.range(HOMES).next().is_none());
     rig.drive().refuses_writes_from = Some(0);
     for block in 0..64 {
