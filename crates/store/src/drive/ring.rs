@@ -73,10 +73,10 @@ impl Ring {
         })
     }
 
-    /// The kernel's workers are shared by all of a caller's rings, and a drive that hangs keeps one for
-    /// each operation. So their limit leaves some over if all of the `others` hang.
+    /// The kernel's workers are shared by all the rings that a thread drives, of whichever shard, and a
+    /// drive that hangs keeps one for each operation. So beside `others`, only the rings' sizes limit them.
     pub fn allow_for(&self, others: usize) {
-        let workers = THREADS_MAX + ENTRIES * others as u32;
+        let workers = if others == 0 { THREADS_MAX } else { i32::MAX as u32 };
         // Since Linux 5.15.
         let _ = self.ring.submitter().register_iowq_max_workers(&mut [workers; 2]);
     }
