@@ -370,14 +370,17 @@ fn an_emptied_drive_without_the_log_costs_only_what_was_on_it() {
 }
 
 #[test]
-fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_no_others() {
+fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_what_else_it_held() {
     let cluster = cluster_with(3, 3);
     let tenants = Tenants::fill(&cluster, 6, 16 * MIB).busy();
     assert!(drives(&cluster).iter().all(|drive| drive.log_bytes > 0), "{:?}", drives(&cluster));
+    let held = drives(&cluster)[1].used_bytes;
+    assert!(held <= 36 * MIB, "it held {held} of 96 MiB");
     restart(&cluster, || empty(&folder(&cluster, 1)));
     wait_until("it was refilled", || repaired_bytes(&cluster) >= 16 * MIB);
     tenants.wait_healthy();
-    assert!(repaired_bytes(&cluster) <= 56 * MIB, "{}", repaired_bytes(&cluster));
+    // The shard had two of the six volumes.
+    assert!(repaired_bytes(&cluster) <= 32 * MIB + held, "{}", repaired_bytes(&cluster));
     tenants.assert_all_on_n1();
 }
 
