@@ -1065,3 +1065,13 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `nodes_keep_the_guests_room_from_clones…` | It needed five clones to be admitted before the first fills took the room. Under load they did take it, and the 507 was right. | Cold, slow reads hold the fills until all five exist. Any may then finish first, so it waits for three to stall, and not for the last alone. | Not yet reviewed. |
+
+## Tests that took a shard's data to lie on its log's drive
+
+[Data is now spread over all drives](every-drive.md), so a lost drive costs every shard a part.
+
+| Test | What it assumed | What it does now | Review |
+| --- | --- | --- | --- |
+| `an_emptied_drive_with_a_log_costs_…` (processes), `an_emptied_drive_costs_the_shard_whose_log_…` (simulator) | The other shards fetch nothing | They fetch no more than the drive held | Not yet reviewed |
+| `an_emptied_drive_costs_what_was_on_it_…` (store) | Some extents have no flaw | Over a third of the runs can still be read | Not yet reviewed |
+| `a_shard_knows_that_its_last_direct_write_…`, `pages_that_cannot_go_beside_their_extents_…` | Which drive a write goes to | Their set-ups see to that. The verdicts' assertions are unchanged | Not yet reviewed |

@@ -526,9 +526,12 @@ impl Node {
         self.pool.as_ref().map(Pool::status)
     }
 
+    pub fn drive_status(&self, bay: Bay) -> Option<baton_store::DriveStatus> {
+        self.status()?.drives.into_iter().find(|drive| drive.name == bay.to_string())
+    }
+
     pub fn drive_state(&self, bay: Bay) -> Option<DriveState> {
-        let drives = self.status()?.drives;
-        drives.iter().find(|drive| drive.name == bay.to_string()).map(|drive| drive.state)
+        self.drive_status(bay).map(|drive| drive.state)
     }
 
     pub fn has_failing_drive(&self) -> bool {

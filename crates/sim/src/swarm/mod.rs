@@ -169,7 +169,9 @@ impl Swarm {
         let drive_acts = DriveActs::new(seed, is_flat);
         let drives = drive_acts.drives;
         let shape = Shape { nodes, shards, racks, drives, hosts, memory, size_blocks, vms };
-        let mut world = World::new(dice.fork(), &shape, trace)?;
+        let tiny = baton_store::Config::tiny();
+        let store = baton_store::Config { log_stay_bytes: 2 * tiny.slab_bytes, ..tiny };
+        let mut world = World::with_store(dice.fork(), &shape, &store, trace)?;
         if !is_flat && dice.percent(60) {
             world.keep_up(Some(choose_upkeep(&mut dice)));
         }

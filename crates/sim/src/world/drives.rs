@@ -13,6 +13,10 @@ impl World {
         self.node(node).drive_state(bay)
     }
 
+    pub fn drive_used_bytes(&self, node: Pid, bay: Bay) -> Option<u64> {
+        self.node(node).drive_status(bay).map(|drive| drive.used_bytes)
+    }
+
     pub fn is_drained(&self, node: Pid, bay: Bay) -> bool {
         self.drive_state(node, bay) == Some(DriveState::Drained)
     }

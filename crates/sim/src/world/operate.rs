@@ -42,8 +42,7 @@ impl World {
     /// Starts every process. The controller then creates the volumes, numbered from 1, and
     /// attaches the VMs to the hosts in turn.
     pub fn new(dice: Dice, shape: &Shape, trace: Trace) -> Verdict<Self> {
-        let store = Config { log_stay_bytes: 2 * Config::tiny().slab_bytes, ..Config::tiny() };
-        Self::with_store(dice, shape, &store, trace)
+        Self::with_store(dice, shape, &Config::tiny(), trace)
     }
 
     pub fn with_store(dice: Dice, shape: &Shape, store: &Config, trace: Trace) -> Verdict<Self> {

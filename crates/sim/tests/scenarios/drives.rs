@@ -52,11 +52,12 @@ fn assert_nothing_lost(world: &mut World, before: [DiskId; 2]) -> Verdict {
 }
 
 #[test]
-fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
+fn an_emptied_drive_costs_the_shard_whose_log_it_held_and_what_else_was_on_it() {
     // One drive alone can't show that a log never left it.
     for (drives, keeps_its_identity) in [(3, true), (2, false)] {
         tell_of_drives(drives, |world| {
             let before = disks(world);
+            let held = world.drive_used_bytes(NODE, 1).expect("it runs");
             world.wipe_drive(NODE, 1, ms(50));
             world.run_for(ms(100))?;
             wait(world, ms(5000), "it is rebuilt", is_current)?;
@@ -65,7 +66,7 @@ fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
             let store = &world.store(NODE).expect("it runs").inner;
             assert!(!store.recovery().is_replaced && !store.recovery().cut_short);
             // One that rejoins fetches the writes that it missed meanwhile.
-            assert!(store.stats().repaired_blocks == 0 || !keeps_its_identity);
+            assert!(store.stats().repaired_blocks * 4096 <= held || !keeps_its_identity);
             assert_stall(world, STALL_MAX);
             Ok(())
         });
@@ -133,9 +134,20 @@ fn a_shard_knows_that_its_last_direct_write_went_with_an_emptied_drive() {
         let flushed = |world: &World| world.store(NODE).expect("it runs").flushed();
         let direct =
             |world: &World| world.store(NODE).expect("it runs").inner.stats().direct_blocks;
-        let (before, direct_before) = (disks(world), direct(world));
-        world.request(Verb::Write, LEAD, 0..128);
-        assert!(world.run_until(ms(100), |world| direct(world) > direct_before)?);
+        let before = disks(world);
+        // The drives take such writes in turn.
+        for tries in 0.. {
+            let (direct_before, held) = (direct(world), world.drive_used_bytes(NODE, 2));
+            world.request(Verb::Write, LEAD, 0..128);
+            assert!(
+                tries < 1000 && world.run_until(ms(100), |world| direct(world) > direct_before)?
+            );
+            if world.drive_used_bytes(NODE, 2) > held {
+                break;
+            }
+            drain(world, STALL_MAX)?;
+            world.run_for(ms(50))?;
+        }
         let earlier = flushed(world);
         assert!(world.run_until(ms(100), |world| flushed(world) > earlier)?);
         world.wipe_drive(NODE, 2, ms(1));
