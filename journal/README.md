@@ -35,6 +35,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
 - [A long log](long-log.md) in its place writes less, and dirties more fresh space.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
+- [Using every drive](every-drive.md): writes dealt in turn, logs that move, and discards.
+- [Handing I/O to the kernel](handing-io-to-the-kernel.md): where io_uring's workers run.
 - [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
