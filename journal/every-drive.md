@@ -27,7 +27,9 @@ With drives of 500 IOPS, twelve served 15,883 small reads a second, and one 1,49
 | Each segment to the next drive | Not built. With one commit in flight it is no faster, and a drive lost at a restart would cost every shard its index |
 | **The next drive after 128 MiB or four checkpoints' worth, with a checkpoint on arrival** | Chosen. Replay needs two drives only during that checkpoint |
 
-After 3 GiB of 16 KiB writes, the busiest drive had moved 1.2 times the mean, against 6.0 for d2047c4.
+After 3 GiB of 16 KiB writes, the busiest drive had moved 1.2 times the mean, against 6.0 for d2047c4. That was on twelve folders of one real disk, which others were using.
+The write p99 was 139, 26 and 33 ms, against 23, 480 and 17: too noisy to rule out a loss. A log's first stay on each folder does write to fresh space.
+`large-full.toml` passed with no violation, on a machine too busy for its latencies to compare.
 
 ## Decision
 
@@ -42,7 +44,7 @@ A block device gets [discards](../crates/store/src/space/discards.rs) for slabs 
 
 - With an extent on one drive, a stream's consecutive writes queued there. Credit took that for the node's limit.
 - Zeroing ahead of the log took an eighth of the node's large writes, all on one drive, which then set the pace. It now takes an eighth of that drive's.
-- One stream's extents began on only a few of the drives, and their pages followed them.
+- A page went beside its extent's first home, which for one stream is on every fourth drive. That was found by reading.
 
 ## Left
 

@@ -1072,6 +1072,6 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What it assumed | What it does now | Review |
 | --- | --- | --- | --- |
-| `an_emptied_drive_with_a_log_costs_…` (processes), `an_emptied_drive_costs_the_shard_whose_log_…` (simulator) | The other shards fetch nothing | They fetch no more than the drive held | Not yet reviewed |
-| `an_emptied_drive_costs_what_was_on_it_…` (store) | Some extents have no flaw | Over a third of the runs can still be read | Not yet reviewed |
+| `an_emptied_drive_with_a_log_costs_…` (processes), `an_emptied_drive_costs_the_shard_whose_log_…` (simulator) | The other shards fetch nothing | On processes, no more than the drive held. In the simulator, whose few pages may all be on it, no block twice, which is weaker | Not yet reviewed |
+| `an_emptied_drive_costs_what_was_on_it_…` (store) | Some extents have no flaw | Over a third of the runs can be read after one drive's loss, and some after a second's | Not yet reviewed |
 | `a_shard_knows_that_its_last_direct_write_…`, `pages_that_cannot_go_beside_their_extents_…` | Which drive a write goes to | Their set-ups see to that. The verdicts' assertions are unchanged | Not yet reviewed |

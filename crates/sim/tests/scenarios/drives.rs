@@ -57,7 +57,6 @@ fn an_emptied_drive_costs_the_shard_whose_log_it_held_and_what_else_was_on_it() 
     for (drives, keeps_its_identity) in [(3, true), (2, false)] {
         tell_of_drives(drives, |world| {
             let before = disks(world);
-            let held = world.drive_used_bytes(NODE, 1).expect("it runs");
             world.wipe_drive(NODE, 1, ms(50));
             world.run_for(ms(100))?;
             wait(world, ms(5000), "it is rebuilt", is_current)?;
@@ -65,6 +64,8 @@ fn an_emptied_drive_costs_the_shard_whose_log_it_held_and_what_else_was_on_it() 
             assert!(disks(world)[1] != before[1]);
             let store = &world.store(NODE).expect("it runs").inner;
             assert!(!store.recovery().is_replaced && !store.recovery().cut_short);
+            // The drive may have had the pages of all of so few extents.
+            let held = store.volumes().into_iter().map(|it| store.used_bytes(it)).sum();
             // One that rejoins fetches the writes that it missed meanwhile.
             assert!(store.stats().repaired_blocks * 4096 <= held || !keeps_its_identity);
             assert_stall(world, STALL_MAX);

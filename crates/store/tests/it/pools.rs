@@ -106,14 +106,15 @@ fn an_emptied_drive_costs_what_was_on_it_and_the_shard_whose_log_it_held() {
         assert!(!rig.store.has_lost_writes());
         let store = &rig.select(1).store;
         assert!(store.volumes().is_empty() && store.flushed().0 == 0);
+        // A third of the runs were on it, and it had the ends or the pages of some others.
+        let lost = refused(rig.select(0), 0..RUNS);
+        assert!((1..RUNS as usize * 2 / 3).contains(&lost), "{lost} runs are lost");
 
         rig.select(0).disks[2] = disk(10, is_thick);
         let mut rig = rig.lose_power();
         assert!(!rig.store.recovery().cut_short);
         assert!(rig.store.flawed_extents(VOLUME) > 0);
-        // A third of the runs were on it, and it had the pages of some others.
-        let lost = refused(&mut rig, 0..RUNS);
-        assert!((1..RUNS as usize * 2 / 3).contains(&lost), "{lost} runs are lost");
+        assert!((lost + 1..RUNS as usize).contains(&refused(&mut rig, 0..RUNS)));
         repair(&mut rig, RUNS);
         assert_eq!(refused(&mut rig.lose_power(), 0..RUNS), 0);
     }
