@@ -15,7 +15,7 @@ Three nodes of two shards, on twelve [emulated drives](emulated-drives.md) of 20
 | --- | --- | --- | --- | --- | --- |
 | A node with one drive, for scale | 18 | | 60 | | |
 | The shard's drive, as before | At most 40 | At most 20 | At most 120 | One shard's volumes, until the node fills | One drive |
-| Its extent's drive, chosen by the extent's number (LOSER) | 67 | 23, on a busy machine | 607 | Every volume, in a twelfth of its extents | Up to n + 1 |
+| Its extent's drive, chosen by the extent's number (ad04b744) | 67 | 23, on a busy machine | 607 | Every volume, in a twelfth of its extents | Up to n + 1 |
 | **The next drive in turn, for each 256 KiB** | 109; with 32 volumes, 212 | 125 | 585 | Every volume, in up to a third of its extents | n + 1 |
 
 The last two columns are reasoned. The second design still wrote the log's zeros at the old rate, with which the third had 134 and 94.
