@@ -105,13 +105,17 @@ impl Target {
 
     pub(super) fn handle_new_members(&mut self, cx: &mut Context, group: &mut Group) {
         tracing::info!(volume = %group.volume, members = ?group.members, "the members changed");
+        let is_votes_only = group.members.len() == self.followers.iter().count() + 1;
         self.reshaping.removed.extend(self.followers.match_members(cx, group));
         self.reshaping.last = self.reshaping.last.max(group.applied);
         self.reshaping.due = true;
         self.reshaping.applied_at = group.logged_at;
         cx.hold(group.logged_at, Held::Logged(group.volume, group.log().last()));
         self.followers.remind(cx, group, None);
-        announce(cx, group);
+        // Hosts know only where the members are, and a rack's demotion would wake each for every disk.
+        if !is_votes_only {
+            announce(cx, group);
+        }
     }
 
     #[inline]
