@@ -6,6 +6,8 @@
 //!                └── to mark damage, or to move them ───┘
 //! ```
 //!
+//! A job asks for all of its pages at once, and a read [asks for its blocks](prefetch) along with them.
+//!
 //! A job chooses its blocks all at one moment, and their space is not reused while they are read.
 //! Write-back may still overwrite a home meanwhile, once its block has a newer version. So a block
 //! that fails its checksum is damaged only if the index still points to what was read.
@@ -13,10 +15,12 @@
 mod kept;
 mod pages;
 mod patch;
+mod prefetch;
 mod sinking;
 mod unreadable;
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +35,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::kept::{Kept, Overlay};
 use self::pages::Pages;
+use self::prefetch::Prefetch;
 use self::unreadable::Unreadable;
 use crate::bits::Bits;
 use crate::drive::Queue;
@@ -90,6 +95,9 @@ struct Job {
     outline: Option<Patch>,
     /// The patches that were kept for its extent when it began.
     overlay: Overlay,
+    /// `None` until it has had to wait for a page.
+    prefetch: Option<Prefetch>,
+    /// Those that it waits for, of pages and of blocks.
     reads: usize,
 }
 
@@ -146,12 +154,17 @@ enum Fetch {
         job: u64,
         which: Range<usize>,
     },
+    Prefetch {
+        job: u64,
+        read: usize,
+    },
 }
 
 pub struct Jobs {
     cache: LruCache<PagePointer, Page, FxBuildHasher>,
-    /// By the page that they wait for, each with that page's row.
-    waiting: FxHashMap<PagePointer, Vec<(Job, RowId)>>,
+    /// The jobs that wait for each page, with that page's row.
+    waiting: FxHashMap<PagePointer, Vec<(u64, RowId)>>,
+    /// Each wait has a new number, so a job that has left it is told nothing of its other reads.
     reading: FxHashMap<u64, Job>,
     next_job: u64,
     fetches: slab::Slab<Fetch>,
@@ -191,8 +204,7 @@ impl Jobs {
             Task::Read(..) | Task::GatherSnapshot(..) => self.kept.overlay(key.0, key.1.extent()),
             _ => Overlay::default(),
         };
-        let (pages, blocks) = Default::default();
-        self.resume(engine, Job { key, task, pages, blocks, outline: None, overlay, reads: 0 });
+        self.resume(engine, Job::new(key, task, overlay));
     }
 
     /// Starts a read that alone sees the patch, as if that had been kept.
@@ -204,13 +216,12 @@ impl Jobs {
         patch: Patch,
     ) {
         let overlay = self.kept.overlay(key.0, key.1.extent()).and(patch);
-        let (pages, blocks) = Default::default();
-        self.resume(engine, Job { key, task, pages, blocks, outline: None, overlay, reads: 0 });
+        self.resume(engine, Job::new(key, task, overlay));
     }
 
     /// How many merges wait for a page, or for room in the log.
     pub fn merges(&self) -> u64 {
-        let jobs = self.waiting.values().flatten().map(|(job, _)| job).chain(&self.held);
+        let jobs = self.reading.values().chain(&self.held);
         jobs.filter(|job| matches!(job.task, Task::Merge(..))).count() as u64
     }
 
@@ -240,6 +251,9 @@ impl Jobs {
                 self.read_page(engine, pointer, failures);
             }
             Fetch::Blocks { job, which } => self.take_blocks(engine, job, which, data),
+            Fetch::Prefetch { job, read } => self.count_read(engine, job, |job| {
+                job.prefetch.as_mut().expect("it began this read").finish(read, data)
+            }),
         }
     }
 
@@ -271,7 +285,6 @@ impl Jobs {
 
     /// The volume may be back before its jobs end, with a history that they are no part of.
     pub fn forget(&mut self, volume: VolumeId) {
-        self.waiting.values_mut().for_each(|jobs| jobs.retain(|(job, _)| job.key.0 != volume));
         self.reading.retain(|_, job| job.key.0 != volume);
         self.held.retain(|job| job.key.0 != volume);
         self.kept.forget(volume);
@@ -315,19 +328,17 @@ impl Jobs {
         if let Task::Merge(..) = job.task {
             rows.extend(self.unreadable.rotten_pages(job.key.0, job.key.1.extent()));
         }
+        let mut missing = Vec::new();
         for &row in &rows {
             let page = volume.map().extent(row).row.page;
             let Some(pointer) = page.filter(|it| !job.pages.have_tried(*it)) else { continue };
-            if let Some(page) = self.cache.get(&pointer) {
-                job.pages.add(pointer, Some(page.clone()));
-                continue;
+            match self.cache.get(&pointer) {
+                Some(page) => job.pages.add(pointer, Some(page.clone())),
+                None => missing.push((row, pointer)),
             }
-            let is_first = !self.waiting.contains_key(&pointer);
-            self.waiting.entry(pointer).or_default().push((job, row));
-            if is_first {
-                self.read_page(engine, pointer, Failures::default());
-            }
-            return;
+        }
+        if !missing.is_empty() {
+            return self.wait_for_pages(engine, job, missing);
         }
         self.review(volume, &job, &rows);
         for row in rows {
@@ -336,6 +347,49 @@ impl Jobs {
             }
         }
         self.proceed(engine, job);
+    }
+
+    fn wait_for_pages<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        mut job: Job,
+        pages: Vec<(RowId, PagePointer)>,
+    ) {
+        let id = self.next_job;
+        self.next_job += 1;
+        job.reads = pages.len();
+        for (row, pointer) in pages {
+            let waiters = self.waiting.entry(pointer).or_default();
+            waiters.push((id, row));
+            if waiters.len() == 1 {
+                self.read_page(engine, pointer, Failures::default());
+            }
+        }
+        if job.prefetch.is_none() && job.blocks.is_empty() {
+            let volume = engine.index().volume(job.key.0);
+            let prefetch = Prefetch::new(engine, volume, job.shares(volume));
+            for (read, (start, count)) in prefetch.reads().enumerate() {
+                self.read(engine, &mut job, Fetch::Prefetch { job: id, read }, start, count);
+            }
+            job.prefetch = Some(prefetch);
+        }
+        self.reading.insert(id, job);
+    }
+
+    /// One of the reads that [`Self::wait_for_pages`] began has ended.
+    fn count_read<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        id: u64,
+        take: impl FnOnce(&mut Job),
+    ) {
+        let Entry::Occupied(mut job) = self.reading.entry(id) else { return };
+        take(job.get_mut());
+        job.get_mut().reads -= 1;
+        if job.get().reads == 0 {
+            let job = job.remove();
+            self.resume(engine, job);
+        }
     }
 
     /// Whether a read can do without a page that the drive fails to read. With no gap, a block that
@@ -384,12 +438,15 @@ impl Jobs {
             self.cache(engine, pointer, page.clone());
         }
         let seems_rotten = data.is_some() && !failures.differ;
-        for (mut job, row) in self.waiting.remove(&pointer).unwrap_or_default() {
+        for (id, row) in self.waiting.remove(&pointer).unwrap_or_default() {
+            if page.is_some() {
+                self.count_read(engine, id, |job| job.pages.add(pointer, page.clone()));
+                continue;
+            }
+            let Some(job) = self.reading.remove(&id) else { continue };
+            let mut job = Job { prefetch: Some(Prefetch::default()), reads: 0, ..job };
             let key = (job.key.0, row);
             if engine.index().extent(key).is_none_or(|extent| extent.row.page != Some(pointer)) {
-                self.resume(engine, job);
-            } else if page.is_some() {
-                job.pages.add(pointer, page.clone());
                 self.resume(engine, job);
             } else {
                 match self.unreadable.add_page(key, pointer, seems_rotten, self.uptime) {
@@ -676,10 +733,13 @@ impl Jobs {
     fn read_blocks<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job) {
         let (id, slab_blocks) = (self.next_job, engine.lease().geometry().slab_blocks);
         self.next_job += 1;
+        if let Some(prefetch) = job.prefetch.as_mut().map(std::mem::take) {
+            job.blocks.iter_mut().for_each(|block| block.take_from(&prefetch, engine.sum_key()));
+        }
         let mut first = 0;
         while first < job.blocks.len() {
-            let count =
-                run_length(job.blocks[first..].iter().map_while(Block::location), 0, slab_blocks);
+            let unread = job.blocks[first..].iter().take_while(|block| block.data.is_none());
+            let count = run_length(unread.map_while(Block::location), 0, slab_blocks);
             if count > 0 {
                 self.read_run(engine, id, &mut job, first..first + count);
             }
@@ -697,12 +757,22 @@ impl Jobs {
     ) {
         let (start, count) =
             (job.blocks[which.start].location().expect("it is on a drive"), which.len() as u64);
+        self.read(engine, job, Fetch::Blocks { job: id, which }, start, count);
+    }
+
+    fn read<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        job: &mut Job,
+        fetch: Fetch,
+        start: Location,
+        count: u64,
+    ) {
         if let Task::Read(..) = job.task {
             engine.stats_mut().client_read_bytes += count * BLOCK_BYTES as u64;
         }
         job.reads += 1;
-        let number = self.fetches.insert(Fetch::Blocks { job: id, which });
-        engine.io_mut().read(Purpose::Job(number), start, count);
+        engine.io_mut().read(Purpose::Job(self.fetches.insert(fetch)), start, count);
     }
 
     fn take_blocks<Q: Queue>(
@@ -811,29 +881,38 @@ impl Jobs {
 }
 
 impl Job {
+    fn new(key: ExtentKey, task: Task, overlay: Overlay) -> Self {
+        let (pages, blocks, outline, prefetch, reads) = Default::default();
+        Self { key, task, pages, blocks, outline, overlay, prefetch, reads }
+    }
+
+    /// For a task that reads through the layers: its blocks, by the rows that hold them.
+    fn shares<'a>(&self, volume: &'a Volume) -> impl Iterator<Item = (RowId, Bits)> + use<'a> {
+        let extent = self.key.1.extent();
+        let (versions, blocks) = match self.task {
+            Task::Read(_, id, blocks) => (volume.versions_of(id), within(blocks, extent).collect()),
+            Task::GatherSnapshot(_, id, blocks) => (volume.versions_of(id), blocks),
+            _ => (None, Bits::NONE),
+        };
+        volume.holders(extent, blocks, versions.unwrap_or(0..0))
+    }
+
     /// The rows that it looks at.
     fn rows(&self, volume: &Volume) -> Vec<RowId> {
         let (row, extent) = (self.key.1, self.key.1.extent());
-        let holders = |snapshot, blocks| {
-            let versions = volume.versions_of(snapshot).unwrap_or(0..0);
-            volume.holders(extent, blocks, versions)
-        };
         match &self.task {
             // A block with a delta needs no page, unless it has been found damaged.
-            Task::Read(_, snapshot, blocks) => {
-                holders(*snapshot, within(*blocks, extent).collect())
-                    .filter(|(row, share)| {
-                        let extent = volume.map().extent(*row);
-                        !self.blocks.is_empty()
-                            || !(*share & patch::hidden(volume, *row)).is_empty()
-                            || share.iter().any(|it| extent.delta(it).is_none())
-                    })
-                    .map(|(row, _)| row)
-                    .collect()
-            }
-            Task::GatherSnapshot(_, id, blocks) => {
-                holders(*id, *blocks).map(|(row, _)| row).collect()
-            }
+            Task::Read(..) => self
+                .shares(volume)
+                .filter(|(row, share)| {
+                    let extent = volume.map().extent(*row);
+                    !self.blocks.is_empty()
+                        || !(*share & patch::hidden(volume, *row)).is_empty()
+                        || share.iter().any(|it| extent.delta(it).is_none())
+                })
+                .map(|(row, _)| row)
+                .collect(),
+            Task::GatherSnapshot(..) => self.shares(volume).map(|(row, _)| row).collect(),
             Task::Gather(_, want) => {
                 let first = volume.spans_from(want.from).next().map_or(0, |span| span.start);
                 volume.rows(extent, first..Index::MAX).map(|(row, _)| row).collect()
@@ -890,6 +969,15 @@ impl Block {
     fn take(&mut self, key: SumKey, found: Option<Bytes>) {
         let crc = found.as_ref().and_then(|data| key.verify(data, self.slot.sum));
         (self.data, self.crc) = (crc.and(found), crc.unwrap_or_default());
+    }
+
+    /// Wrong bytes count for nothing, since they were read before this version was chosen.
+    fn take_from(&mut self, prefetch: &Prefetch, key: SumKey) {
+        match self.location().and_then(|at| prefetch.found(at)) {
+            Some(None) => _ = self.failures.add(None),
+            Some(found) => self.take(key, found),
+            None => {}
+        }
     }
 
     /// Spares the drive a read of what the log still has in memory. It is copied, since a reply that
