@@ -9,6 +9,7 @@
 //! and the pages are really written and read, and a terabyte takes about 8 GB of disk. `fill` writes
 //! every block, and then overwrites at random until the log and the deltas are at their budgets. It
 //! stops just before each shard's next checkpoint is complete, which is the worst time for a restart.
+//! `--aged` and `--snapshots` give it the maps that take the most memory.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -19,9 +20,11 @@ use baton_core::store::Vote;
 use baton_core::store::prelude::*;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::{
-    Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Payload, RackId,
+    Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Outcome, Payload, RackId,
 };
-use baton_proto::{Record, SessionId, ShardId, Stamp, State, Time, VolumeId, Writer};
+use baton_proto::{
+    Record, SessionId, ShardId, SnapshotId, Stamp, State, Take, Time, VolumeId, Writer,
+};
 use baton_store::drive::{Device, FileDevice, Lockstep, Operation, Provisioning};
 use baton_store::{Config, DriveSpec, Pool, Replayed, Roster, ShardStore};
 use clap::{Parser, ValueEnum};
@@ -33,6 +36,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const VOLUMES_PER_SHARD: u64 = 8;
+const UNIT_BLOCKS: u64 = 16;
+/// A prime beyond any volume's units, so that steps of it reach each of them once.
+const STRIDE: u64 = 2_654_435_761;
 /// Homes lie below this offset, and logs above.
 const HALF_BYTES: u64 = baton_store::drive::DEVICE_BYTES_MAX / 2;
 
@@ -44,6 +50,12 @@ struct Options {
     terabytes: f64,
     #[arg(long, default_value_t = 8)]
     shards: u16,
+    /// Writes the units out of order, so that none lies beside its neighbour.
+    #[arg(long)]
+    aged: bool,
+    /// Of each volume. As many scattered 4 KiB writes follow each as the volume has extents.
+    #[arg(long, default_value_t = 0)]
+    snapshots: u64,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -90,6 +102,8 @@ impl Device for Hollow {
 struct Load {
     store: ShardStore<Lockstep<Hollow>>,
     volume_blocks: u64,
+    aged: bool,
+    snapshots: u64,
     zeros: Payload,
     random: Pcg64,
     now: Time,
@@ -105,10 +119,21 @@ impl Load {
             state.ownership.claim(GRANT);
             state.ownership.open(GRANT, None, SessionId(1));
             self.store.install(volume, Vote::default(), state, &Default::default());
-            for first in (0..self.volume_blocks).step_by(IO_BLOCKS_MAX as usize) {
-                self.write(volume, first, IO_BLOCKS_MAX);
-                if first.is_multiple_of(2 * EXTENT_BLOCKS) {
+            let (count, stride) =
+                if self.aged { (UNIT_BLOCKS, STRIDE) } else { (IO_BLOCKS_MAX, 1) };
+            for nth in 0..self.volume_blocks / count {
+                self.write(volume, nth * stride % (self.volume_blocks / count) * count, count);
+                if (nth * count).is_multiple_of(2 * EXTENT_BLOCKS) {
                     self.turn();
+                }
+            }
+            for layer in 1..=self.snapshots {
+                self.commit(volume, Record::Snapshot(Take { id: SnapshotId(layer), cut: 0 }));
+                for nth in 0..self.volume_blocks / EXTENT_BLOCKS {
+                    self.write(volume, self.block_of(layer, nth), 1);
+                    if nth.is_multiple_of(32) {
+                        self.turn();
+                    }
                 }
             }
         }
@@ -123,6 +148,11 @@ impl Load {
         (0..period * 97 / 100).for_each(|_| self.overwrite());
     }
 
+    /// Of the writes that follow a snapshot.
+    fn block_of(&self, layer: u64, nth: u64) -> u64 {
+        Pcg64::seed_from_u64(layer << u32::BITS | nth).random_range(0..self.volume_blocks)
+    }
+
     fn overwrite_until_checkpoint(&mut self) -> usize {
         let checkpoints = self.store.stats().checkpoints;
         (0..)
@@ -134,16 +164,19 @@ impl Load {
         for _ in 0..32 {
             let volume = VolumeId(self.random.random_range(1..=VOLUMES_PER_SHARD));
             let block = self.random.random_range(0..self.volume_blocks);
+            // Under a snapshot, any other block would take more room.
+            let block = match self.snapshots {
+                0 => block,
+                top => self.block_of(top, block / EXTENT_BLOCKS),
+            };
             self.write(volume, block, 1);
         }
         self.turn();
     }
 
     fn write(&mut self, volume: VolumeId, first: u64, count: u64) {
-        while !self.store.takes_writes() {
-            self.turn();
-        }
-        let sequence = self.store.state(volume).expect("it is installed").applied.index;
+        let state = self.store.state(volume).expect("it is installed");
+        let sequence = state.applied.index - state.snapshots.kept().len() as u64;
         let (data, sums) = (
             self.zeros.data.slice(..count as usize * BLOCK_BYTES),
             self.zeros.sums[..count as usize].into(),
@@ -154,11 +187,16 @@ impl Load {
             payload: Payload { data, sums },
             is_edge: false,
         };
-        self.store.append(
-            volume,
-            Entry { stamp: Stamp { epoch: Epoch(1), index: sequence + 1 }, record },
-        );
-        self.store.apply(volume);
+        self.commit(volume, record);
+    }
+
+    fn commit(&mut self, volume: VolumeId, record: Record) {
+        while !self.store.takes_writes() {
+            self.turn();
+        }
+        let index = self.store.state(volume).expect("it is installed").applied.index + 1;
+        self.store.append(volume, Entry { stamp: Stamp { epoch: Epoch(1), index }, record });
+        assert_eq!(self.store.apply(volume), Outcome::Applied);
     }
 
     fn turn(&mut self) {
@@ -169,7 +207,7 @@ impl Load {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let Options { step, folder, terabytes, shards } = Options::parse();
+    let Options { step, folder, terabytes, shards, aged, snapshots } = Options::parse();
     std::fs::create_dir_all(&folder)?;
     // With no least sizes, all is in proportion to the data, as it is at 100 TB.
     let config = Config {
@@ -209,8 +247,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         thread::scope(|scope| {
             for (store, seed) in stores.into_iter().zip(0..) {
                 let (volume_blocks, random) = (extents * EXTENT_BLOCKS, Pcg64::seed_from_u64(seed));
-                let load =
-                    Load { store, volume_blocks, zeros: zeros.clone(), random, now: Time(1) };
+                let load = Load {
+                    store,
+                    volume_blocks,
+                    aged,
+                    snapshots,
+                    zeros: zeros.clone(),
+                    random,
+                    now: Time(1),
+                };
                 scope.spawn(|| load.run());
             }
         });
