@@ -136,11 +136,7 @@ pub struct Completion {
 /// What a start finds damaged it gives up, and bits can flip on their way from the drive. So this reads
 /// twice, and if the two differ a third read decides each bit.
 pub(crate) fn read_now(device: &impl Device, block: u64, blocks: u64) -> io::Result<Buffer> {
-    let once = || -> io::Result<Buffer> {
-        let mut read = Operation::read(block, blocks);
-        device.run(&mut read)?;
-        Ok(read.into_buffer().expect("a read has a buffer"))
-    };
+    let once = || read_once(device, block, blocks);
     let (mut first, second) = (once()?, once()?);
     if first[..] != second[..] {
         for ((a, b), c) in first.iter_mut().zip(&second[..]).zip(&once()?[..]) {
@@ -148,6 +144,13 @@ pub(crate) fn read_now(device: &impl Device, block: u64, blocks: u64) -> io::Res
         }
     }
     Ok(first)
+}
+
+/// For a caller that checks what it gets, and turns to [`read_now`] before it gives anything up.
+pub(crate) fn read_once(device: &impl Device, block: u64, blocks: u64) -> io::Result<Buffer> {
+    let mut read = Operation::read(block, blocks);
+    device.run(&mut read)?;
+    Ok(read.into_buffer().expect("a read has a buffer"))
 }
 
 /// For a read at start-up whose failure would cost data.

@@ -14,7 +14,7 @@ use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 
 use super::frame::{Header, Prefix, contents_sum, unit_sum};
 use super::root::{Checkpoint, Root};
-use crate::drive::{Buffer, Device, read_now, with_retries};
+use crate::drive::{Buffer, Device, read_now, read_once, with_retries};
 use crate::layout::{
     Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes, unseal,
 };
@@ -47,6 +47,8 @@ pub struct Reader<'a, D> {
     geometry: Geometry,
     slabs: BTreeMap<Address, Slab>,
     window: (Address, Buffer),
+    /// Every frame so far was sound at its first read. Until one is not, each window is read only once.
+    is_hasty: bool,
     /// A window that could not be read whole. Its blocks are read one at a time.
     faulty: Range<Address>,
     /// Where the next frame should be, and whether it has proved to be missing.
@@ -75,6 +77,7 @@ impl<'a, D: Device> Reader<'a, D> {
             geometry: lease.geometry(),
             slabs: first.into_iter().chain(detours).collect(),
             window: (0, Buffer::zeroed(0)),
+            is_hasty: true,
             faulty: 0..0,
             expected: from.start,
             is_missing: false,
@@ -122,10 +125,7 @@ impl<'a, D: Device> Reader<'a, D> {
         while !self.is_missing
             && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
         {
-            let frame = match with_retries(|| self.frame_at(self.expected)) {
-                Ok(None) => self.look_for_frame(self.expected),
-                frame => frame,
-            };
+            let frame = self.find_frame(self.expected);
             self.is_unreadable |= frame.is_err();
             match frame.ok().flatten() {
                 Some(frame) => {
@@ -143,6 +143,19 @@ impl<'a, D: Device> Reader<'a, D> {
         let is_whole = with_retries(|| self.is_whole(&frame.0, &frame.1, sink));
         self.is_unreadable |= is_whole.is_err();
         is_whole.unwrap_or(false).then_some(frame)
+    }
+
+    fn find_frame(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
+        if self.is_hasty {
+            if let frame @ Ok(Some(_)) = self.frame_at(address) {
+                return frame;
+            }
+            (self.is_hasty, self.window) = (false, (0, Buffer::zeroed(0)));
+        }
+        match with_retries(|| self.frame_at(address)) {
+            Ok(None) => self.look_for_frame(address),
+            frame => frame,
+        }
     }
 
     fn look_for_frame(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
@@ -245,8 +258,9 @@ impl<'a, D: Device> Reader<'a, D> {
             let slab_end =
                 self.slabs.range(address + 1..).next().map_or(Address::MAX, |(from, _)| *from);
             let end = slab_end.min(self.segment_end(address)).min(address + EXTENT_BLOCKS);
+            let read = if self.is_hasty { read_once } else { read_now };
             let window =
-                (!self.faulty.contains(&address)).then(|| read_now(device, first, end - address));
+                (!self.faulty.contains(&address)).then(|| read(device, first, end - address));
             if let Some(Err(_)) = window {
                 self.faulty = address..end;
             }
