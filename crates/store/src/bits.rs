@@ -1,6 +1,6 @@
 //! A set of numbers below 256: the blocks of an extent, or the units of a slab.
 
-use std::ops::{BitAnd, BitOr, Not, Range};
+use std::ops::{BitAnd, BitOr, BitXor, Not, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,23 @@ impl Bits {
 
     /// Whether it has any of the sixteen numbers from `16 * group` on.
     pub fn has_any_of_group(&self, group: usize) -> bool {
-        (self.0[group / 4] >> (group % 4 * 16)) as u16 != 0
+        self.group(group) != 0
+    }
+
+    /// A bit for each of those numbers.
+    pub fn group(&self, group: usize) -> u16 {
+        (self.0[group / 4] >> (group % 4 * 16)) as u16
+    }
+
+    pub fn add_to_group(&mut self, group: usize, bits: u16) {
+        self.0[group / 4] |= u64::from(bits) << (group % 4 * 16);
+    }
+
+    /// All of each group whose bit is set.
+    pub fn of_groups(groups: u16) -> Self {
+        // The first product copies each of four bits to the start of its group, and the second fills that.
+        let spread = |four: u64| ((four * 0x2000_4000_8001) & 0x1_0001_0001_0001) * 0xffff;
+        Self(std::array::from_fn(|word| spread(u64::from(groups >> (4 * word) & 0xf))))
     }
 
     /// How many of the sixteen such groups it has any of.
@@ -91,6 +107,14 @@ impl BitAnd for Bits {
 
     fn bitand(self, other: Self) -> Self {
         Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+}
+
+impl BitXor for Bits {
+    type Output = Self;
+
+    fn bitxor(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] ^ other.0[word]))
     }
 }
 

@@ -936,7 +936,8 @@ impl<Q: Queue> Engine<Q> {
     /// That of one of its homes. Not always the first, since a stream puts those on a few of the drives.
     fn drive_of(&self, key: ExtentKey) -> Option<DriveNumber> {
         let start = key.1.extent().wrapping_mul(0x9e37_79b9) >> (u32::BITS - EXTENT_UNITS.ilog2());
-        let (before, rest) = self.index.extent(key)?.row.homes.split_at(start as usize);
+        let homes = self.index.extent(key)?.row.homes;
+        let (before, rest) = homes.split_at(start as usize);
         let homes = rest.iter().chain(before).flatten();
         homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive))
     }

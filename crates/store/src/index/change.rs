@@ -1,7 +1,5 @@
 //! What the log records. New kinds go at the end: a kind's number is part of the format.
 
-use std::sync::Arc;
-
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
 use baton_proto::{Blocks, Entry, Extent, Index, Position, ReplicaId, State, VolumeId};
@@ -9,7 +7,7 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::map::{Chunk, Slot};
+use super::map::{Slot, StoredChunk};
 use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;
@@ -148,7 +146,7 @@ pub enum Image {
         drives: Vec<(DriveNumber, KnownDrive)>,
     },
     Volume(VolumeId, Box<Replica>),
-    Chunk(VolumeId, RowId, Arc<Chunk>),
+    Chunk(VolumeId, RowId, Box<StoredChunk>),
     /// With the slabs of the log before the checkpoint and those of the cold log, and the address
     /// from which each holds.
     End(Vec<(Address, Slab)>),

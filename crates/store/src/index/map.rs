@@ -4,7 +4,7 @@
 //! page. A block that has changed since that page was written has a *delta*, which overrides it. So
 //! no change ever needs a page to be read.
 //!
-//! Rows and deltas lie in flat arrays, one pair for each *chunk* of sixteen extents. Chunks are
+//! Packed rows and deltas lie in flat arrays, one pair for each *chunk* of sixteen extents. Chunks are
 //! shared between copies of a map until one of them changes, which makes a frozen copy cheap.
 //!
 //! Each of a volume's [layers](super::layers) has rows of its own.
@@ -17,13 +17,11 @@ use baton_proto::{Extent, Index};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::page::PagePointer;
+use super::row::{CHUNK_EXTENTS, Row, Rows};
 use super::runs::{self, Run};
 use super::stacks::Stacks;
 use crate::bits::Bits;
-use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, Layer, RowId, Unit};
-
-const CHUNK_EXTENTS: Extent = u16::BITS;
+use crate::layout::{Address, BOTTOM, EXTENT_UNITS, Layer, RowId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
@@ -51,27 +49,6 @@ impl Slot {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(into = "PackedRow", from = "PackedRow")]
-pub struct Row {
-    /// The highest version in the page. With no page, all blocks are zeros of this version.
-    pub version: Index,
-    pub page: Option<PagePointer>,
-    /// The blocks that are not zeros, deltas included.
-    pub data: Bits,
-    /// A unit that has data but no home yet is owed one.
-    pub homes: [Option<Unit>; EXTENT_UNITS],
-}
-
-/// A [`Row`] in a checkpoint. A full extent whose units lie in order is mostly small numbers.
-#[derive(Serialize, Deserialize)]
-struct PackedRow {
-    version: Index,
-    page: Option<PagePointer>,
-    /// Its blocks that are zeros, and the steps between its homes, unless it has neither data nor homes.
-    contents: Option<(Bits, [i64; EXTENT_UNITS])>,
-}
-
 /// A slot in 20 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[repr(C, packed(4))]
@@ -82,8 +59,19 @@ pub struct Delta {
     sum: u32,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Chunk {
+    rows: Rows,
+    is_bottom: bool,
+    /// In the order of their blocks.
+    deltas: Vec<Delta>,
+    /// How many of them each extent has.
+    counts: [u16; CHUNK_EXTENTS as usize],
+}
+
+/// A [`Chunk`] in a checkpoint.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredChunk {
     /// A bit for each extent that has a row.
     present: u16,
     #[serde(with = "runs")]
@@ -91,10 +79,8 @@ pub struct Chunk {
     /// The blocks that each row holds, as data or as zeros. The bottom layer has no need of it.
     #[serde(with = "runs")]
     held: Vec<Bits>,
-    /// In the order of their blocks.
     #[serde(with = "runs")]
     deltas: Vec<Delta>,
-    /// How many of them each extent has.
     counts: [u16; CHUNK_EXTENTS as usize],
 }
 
@@ -128,9 +114,9 @@ pub struct Map {
 
 #[derive(Clone, Copy)]
 pub struct ExtentRef<'a> {
-    pub row: &'a Row,
+    pub row: Row,
     /// The blocks that it hides in the layers below.
-    pub held: &'a Bits,
+    pub held: Bits,
     deltas: &'a [Delta],
 }
 
@@ -141,11 +127,9 @@ pub struct ExtentMut<'a> {
     /// Where its own begin among those, and how many there are.
     start: usize,
     count: &'a mut u16,
-    /// The whole map's [`Tally::logged`], which would otherwise take two passes for each write.
-    logged: &'a mut u64,
+    /// The whole map's, in which it counts the deltas that come and go.
+    tally: &'a mut Tally,
 }
-
-static NO_ROW: Row = Row { version: 0, page: None, data: Bits::NONE, homes: [None; EXTENT_UNITS] };
 
 impl Map {
     pub fn tally(&self) -> Tally {
@@ -154,8 +138,8 @@ impl Map {
 
     /// An extent that was never written has an empty row.
     pub fn extent(&self, row: RowId) -> ExtentRef<'_> {
-        let held = if row.layer() == BOTTOM { &Bits::ALL } else { &Bits::NONE };
-        self.get(row).unwrap_or(ExtentRef { row: &NO_ROW, held, deltas: &[] })
+        let held = if row.layer() == BOTTOM { Bits::ALL } else { Bits::NONE };
+        self.get(row).unwrap_or_else(|| ExtentRef { row: Row::default(), held, deltas: &[] })
     }
 
     pub fn get(&self, row: RowId) -> Option<ExtentRef<'_>> {
@@ -170,7 +154,7 @@ impl Map {
         extent: Extent,
         layers: Range<Layer>,
     ) -> impl Iterator<Item = (RowId, Bits)> {
-        let uppers = self.stacks.of(extent, &layers).iter().rev().map(|it| (it.layer, it.held));
+        let uppers = self.stacks.of(extent, layers.clone()).map(|it| (it.layer, it.held));
         let bottom = layers.contains(&BOTTOM).then_some((BOTTOM, Bits::ALL));
         uppers.chain(bottom).map(move |(layer, held)| (RowId::new(layer, extent), held))
     }
@@ -178,8 +162,8 @@ impl Map {
     /// The blocks that are not zeros in the highest of those rows that holds them.
     pub fn data(&self, extent: Extent, layers: Range<Layer>) -> Bits {
         let (mut data, mut rest) = (Bits::NONE, Bits::ALL);
-        for level in self.stacks.of(extent, &layers).iter().rev() {
-            (data, rest) = (data | (rest & level.held & level.data), rest & !level.held);
+        for level in self.stacks.of(extent, layers.clone()) {
+            (data, rest) = (data | (rest & level.held & level.data()), rest & !level.held);
             if rest.is_empty() {
                 return data;
             }
@@ -197,36 +181,52 @@ impl Map {
 
     /// Those that have rows, from this one on.
     pub fn extents(&self, from: RowId) -> impl Iterator<Item = (RowId, ExtentRef<'_>)> {
-        let all = self.chunks.range(split(from).0..).flat_map(|(first, chunk)| {
-            chunk.extents().map(move |(within, it)| (RowId(first.0 + u64::from(within)), it))
-        });
-        all.skip_while(move |(row, _)| *row < from)
+        self.present(from).filter_map(|(row, chunk)| Some((row, chunk.extent(split(row).1)?)))
+    }
+
+    /// Each row's [`ExtentRef::version`].
+    pub fn versions(&self) -> impl Iterator<Item = (RowId, Index)> {
+        self.present(RowId::default()).filter_map(|(row, chunk)| {
+            let (_, within) = split(row);
+            Some((row, highest(chunk.rows.version(within)?, chunk.deltas.get(chunk.span(within))?)))
+        })
     }
 
     /// Those of these extents that have rows in one layer.
     pub fn extents_in(&self, layer: Layer, range: Range<Extent>) -> impl Iterator<Item = Extent> {
-        let rows = self.extents(RowId::new(layer, range.start)).map(|(row, _)| row);
+        let rows = self.present(RowId::new(layer, range.start)).map(|(row, _)| row);
         rows.take_while(move |row| *row < RowId::new(layer, range.end)).map(RowId::extent)
     }
 
-    pub fn edit<T>(&mut self, row: RowId, change: impl FnOnce(&mut ExtentMut) -> T) -> T {
-        let (first, within) = split(row);
-        let chunk = Arc::make_mut(self.chunks.entry(first).or_default());
-        match chunk.extent(within) {
-            Some(before) => self.tally -= before.tally_without_logged(),
-            None => chunk.add_row(within, row.layer()),
+    fn present(&self, from: RowId) -> impl Iterator<Item = (RowId, &Chunk)> {
+        let all = self.chunks.range(split(from).0..).flat_map(|(first, chunk)| {
+            chunk.rows.present().map(move |within| (RowId(first.0 + u64::from(within)), &**chunk))
+        });
+        all.skip_while(move |(row, _)| *row < from)
+    }
+
+    pub fn edit<T>(&mut self, id: RowId, change: impl FnOnce(&mut ExtentMut) -> T) -> T {
+        let ((first, within), is_bottom) = (split(id), id.layer() == BOTTOM);
+        let new = || Arc::new(Chunk { is_bottom, ..Chunk::default() });
+        let chunk = Arc::make_mut(self.chunks.entry(first).or_insert_with(new));
+        let (before, start) = (chunk.rows.get(within), chunk.span(within).start);
+        let blank = || (Row::default(), if is_bottom { Bits::ALL } else { Bits::NONE });
+        let (row, held) = &mut before.unwrap_or_else(blank);
+        let (deltas, count) = (&mut chunk.deltas, &mut chunk.counts[within as usize]);
+        let tally = &mut self.tally;
+        let result = change(&mut ExtentMut { row, held, deltas, start, count, tally });
+        if is_bottom {
+            *held = Bits::ALL;
         }
-        let (at, start) = (chunk.row_index(within), chunk.span(within).start);
-        let (Chunk { rows, held, deltas, counts, .. }, mut all) = (chunk, Bits::ALL);
-        let (held, count) = (held.get_mut(at).unwrap_or(&mut all), &mut counts[within as usize]);
-        let logged = &mut self.tally.logged;
-        let mut extent = ExtentMut { row: &mut rows[at], held, deltas, start, count, logged };
-        let result = change(&mut extent);
-        if row.layer() != BOTTOM {
-            self.stacks.set(row, *extent.held, extent.row.data);
+        // An overwrite changes only deltas.
+        if before.as_ref().is_none_or(|it| it.0 != *row || it.1 != *held) {
+            before.inspect(|(old, _)| self.tally -= tally_of(old));
+            self.tally += tally_of(row);
+            chunk.rows.set(within, row, held);
+            if !is_bottom {
+                self.stacks.set(id, *held, row.data);
+            }
         }
-        let after = extent.as_ref().tally_without_logged();
-        self.tally += after;
         result
     }
 
@@ -234,8 +234,9 @@ impl Map {
     pub fn remove(&mut self, row: RowId) -> Option<Row> {
         let (first, within) = split(row);
         let chunk = Arc::make_mut(self.chunks.get_mut(&first)?);
-        self.tally -= chunk.extent(within)?.tally();
-        let removed = chunk.remove_row(within);
+        let (removed, tally) = chunk.extent(within).map(|it| (it.row, it.tally()))?;
+        self.tally -= tally;
+        chunk.remove(within);
         self.stacks.remove(row);
         if chunk.rows.is_empty() {
             self.chunks.remove(&first);
@@ -248,7 +249,7 @@ impl Map {
             self.tally += extent.tally();
             if number.layer() != BOTTOM {
                 let row = RowId::new(number.layer(), number.extent() + within);
-                self.stacks.set(row, *extent.held, extent.row.data);
+                self.stacks.set(row, extent.held, extent.row.data);
             }
         }
         self.chunks.insert(number, chunk);
@@ -265,9 +266,25 @@ fn split(row: RowId) -> (RowId, Extent) {
     (RowId::new(row.layer(), row.extent() - within), within)
 }
 
+/// Without its deltas.
+fn tally_of(row: &Row) -> Tally {
+    let is_owed = |unit: &usize| row.homes[*unit].is_none() && row.data.has_any_of_group(*unit);
+    Tally {
+        rows: 1,
+        data_blocks: row.data.len(),
+        data_units: row.data.groups(),
+        owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
+        ..Tally::default()
+    }
+}
+
+fn highest(version: Index, deltas: &[Delta]) -> Index {
+    deltas.iter().map(|delta| delta.version).fold(version, Index::max)
+}
+
 impl Chunk {
-    pub fn rows(&self) -> &[Row] {
-        &self.rows
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        self.extents().map(|(_, extent)| extent.row)
     }
 
     fn extents(&self) -> impl Iterator<Item = (Extent, ExtentRef<'_>)> {
@@ -275,9 +292,7 @@ impl Chunk {
     }
 
     fn extent(&self, within: Extent) -> Option<ExtentRef<'_>> {
-        let row =
-            self.rows.get(self.row_index(within)).filter(|_| self.present >> within & 1 == 1)?;
-        let held = self.held.get(self.row_index(within)).unwrap_or(&Bits::ALL);
+        let (row, held) = self.rows.get(within)?;
         Some(ExtentRef { row, held, deltas: self.deltas.get(self.span(within))? })
     }
 
@@ -288,26 +303,31 @@ impl Chunk {
         start..start + usize::from(self.counts[within as usize])
     }
 
-    fn row_index(&self, within: Extent) -> usize {
-        (self.present & ((1 << within) - 1)).count_ones() as usize
-    }
-
-    fn add_row(&mut self, within: Extent, layer: Layer) {
-        if layer != BOTTOM {
-            self.held.reserve_exact(1);
-            self.held.insert(self.row_index(within), Bits::NONE);
-        }
-        self.rows.reserve_exact(1);
-        self.rows.insert(self.row_index(within), Row::default());
-        self.present |= 1 << within;
-    }
-
-    fn remove_row(&mut self, within: Extent) -> Row {
+    fn remove(&mut self, within: Extent) {
         self.deltas.drain(self.span(within));
         self.counts[within as usize] = 0;
-        self.present &= !(1 << within);
-        self.held.remove(self.row_index(within));
-        self.rows.remove(self.row_index(within))
+        self.rows.remove(within);
+    }
+}
+
+impl From<Chunk> for StoredChunk {
+    fn from(Chunk { rows: packed, is_bottom, deltas, counts }: Chunk) -> Self {
+        let present: u16 = packed.present().map(|within| 1 << within).sum();
+        let (mut rows, mut held) = (Vec::with_capacity(present.count_ones() as usize), Vec::new());
+        for (row, blocks) in (0..CHUNK_EXTENTS).filter_map(|within| packed.get(within)) {
+            rows.push(row);
+            held.extend((!is_bottom).then_some(blocks));
+        }
+        Self { present, rows, held, deltas, counts }
+    }
+}
+
+impl From<StoredChunk> for Chunk {
+    fn from(StoredChunk { present, rows, held, deltas, counts }: StoredChunk) -> Self {
+        let is_bottom = held.is_empty();
+        let mut rows = rows.into_iter().zip(held.into_iter().chain(std::iter::repeat(Bits::ALL)));
+        let rows = Rows::from_fn(|within| (present >> within & 1 == 1).then(|| rows.next())?);
+        Self { rows, is_bottom, deltas, counts }
     }
 }
 
@@ -336,7 +356,7 @@ impl<'a> ExtentRef<'a> {
 
     /// The highest version of any block.
     pub fn version(self) -> Index {
-        self.deltas.iter().map(|delta| delta.version).fold(self.row.version, Index::max)
+        highest(self.row.version, self.deltas)
     }
 
     /// The blocks whose data is at home.
@@ -347,26 +367,13 @@ impl<'a> ExtentRef<'a> {
 
     pub fn tally(self) -> Tally {
         let logged = self.deltas.iter().filter(|delta| delta.is_logged()).count() as u64;
-        Tally { logged, ..self.tally_without_logged() }
-    }
-
-    fn tally_without_logged(self) -> Tally {
-        let is_owed =
-            |unit: &usize| self.row.homes[*unit].is_none() && self.row.data.has_any_of_group(*unit);
-        Tally {
-            rows: 1,
-            data_blocks: self.row.data.len(),
-            data_units: self.row.data.groups(),
-            owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
-            deltas: self.deltas.len() as u64,
-            ..Tally::default()
-        }
+        Tally { deltas: self.deltas.len() as u64, logged, ..tally_of(&self.row) }
     }
 }
 
 impl ExtentMut<'_> {
     pub fn as_ref(&self) -> ExtentRef<'_> {
-        ExtentRef { row: self.row, held: self.held, deltas: &self.deltas[self.span()] }
+        ExtentRef { row: *self.row, held: *self.held, deltas: &self.deltas[self.span()] }
     }
 
     fn span(&self) -> Range<usize> {
@@ -381,7 +388,7 @@ impl ExtentMut<'_> {
         match found.map(|at| self.start + at).map_err(|at| self.start + at) {
             Ok(at) if self.deltas[at].version > slot.version => return false,
             Ok(at) => {
-                *self.logged -= u64::from(self.deltas[at].is_logged());
+                self.tally.logged -= u64::from(self.deltas[at].is_logged());
                 self.deltas[at] = delta;
             }
             Err(_) if self.row.page.is_none() && self.row.version > slot.version => return false,
@@ -392,9 +399,10 @@ impl ExtentMut<'_> {
                 }
                 self.deltas.insert(at, delta);
                 *self.count += 1;
+                self.tally.deltas += 1;
             }
         }
-        *self.logged += u64::from(delta.is_logged());
+        self.tally.logged += u64::from(delta.is_logged());
         self.held.set(block, true);
         self.row.data.set(block, slot.place != Place::Zeros);
         true
@@ -404,7 +412,8 @@ impl ExtentMut<'_> {
         let dropped = self.deltas.extract_if(self.span(), |delta| blocks.contains(delta.block()));
         for delta in dropped {
             *self.count -= 1;
-            *self.logged -= u64::from(delta.is_logged());
+            self.tally.deltas -= 1;
+            self.tally.logged -= u64::from(delta.is_logged());
         }
         if self.deltas.len() < self.deltas.capacity() * 3 / 4 {
             self.deltas.shrink_to_fit();
@@ -446,12 +455,6 @@ impl Delta {
     }
 }
 
-impl Run for Row {
-    fn follows(&self, earlier: &Self) -> bool {
-        self == earlier
-    }
-}
-
 impl Run for Bits {
     fn follows(&self, earlier: &Self) -> bool {
         self == earlier
@@ -465,32 +468,6 @@ impl Run for Delta {
 
     fn next(&self) -> Self {
         Self { block_and_place: self.block_and_place.wrapping_add(1), ..*self }
-    }
-}
-
-impl From<Row> for PackedRow {
-    fn from(Row { version, page, data, homes }: Row) -> Self {
-        let mut previous = 0;
-        let steps = homes.map(|home| {
-            let code = home.map_or(0, |unit| {
-                i64::from(unit.drive.get()) << u32::BITS | i64::from(unit.number)
-            });
-            code - std::mem::replace(&mut previous, code)
-        });
-        let has_any = !data.is_empty() || homes.iter().any(Option::is_some);
-        Self { version, page, contents: has_any.then_some((!data, steps)) }
-    }
-}
-
-impl From<PackedRow> for Row {
-    fn from(PackedRow { version, page, contents }: PackedRow) -> Self {
-        let (zeros, steps) = contents.unwrap_or((Bits::ALL, [0; EXTENT_UNITS]));
-        let mut code = 0i64;
-        let homes = steps.map(|step| {
-            code = code.wrapping_add(step);
-            Some(Unit { drive: DriveNumber::new((code >> u32::BITS) as u8)?, number: code as u32 })
-        });
-        Self { version, page, data: !zeros, homes }
     }
 }
 

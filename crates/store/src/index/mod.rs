@@ -5,7 +5,9 @@ mod change;
 mod flaws;
 mod layers;
 mod map;
+mod packing;
 mod page;
+mod row;
 mod runs;
 mod stacks;
 mod volume;
@@ -179,8 +181,9 @@ impl Index {
         let volumes = ids.into_iter().flat_map(move |id| {
             let volume = volumes.remove(&id).expect("each id has a volume");
             let (replica, map) = Arc::unwrap_or_clone(volume).into_parts();
-            let chunks =
-                map.into_chunks().map(move |(number, chunk)| Image::Chunk(id, number, chunk));
+            let chunks = map.into_chunks().map(move |(number, chunk)| {
+                Image::Chunk(id, number, Box::new(Arc::unwrap_or_clone(chunk).into()))
+            });
             [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks)
         });
         [Image::Shard { notes, tombstones, drives }].into_iter().chain(volumes)
@@ -197,7 +200,7 @@ impl Index {
                 self.insert(id, Volume::from_parts(*replica, Map::default()))
             }
             Image::Chunk(id, number, chunk) => {
-                self.edit(id, |it| it.add_chunk(number, chunk));
+                self.edit(id, |it| it.add_chunk(number, Arc::new((*chunk).into())));
             }
             Image::End(_) => {}
         }

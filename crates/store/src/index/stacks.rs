@@ -9,20 +9,28 @@ use std::sync::Arc;
 
 use baton_proto::Extent;
 
+use super::packing::{Packer, Unpacker, splice};
 use crate::bits::Bits;
 use crate::layout::{Layer, RowId};
 
 /// So many extents are shared together between copies of a map, as its chunks are.
 const GROUP: usize = 16;
 
-type Stack = Vec<Level>;
+/// Levels, highest first. Each has its layer, the length of the rest, and its [packed](super::packing) blocks.
+type Stack = Box<[u8]>;
+const HEAD_BYTES: usize = size_of::<Layer>() + size_of::<u8>();
 
-#[derive(Clone, Copy)]
-pub struct Level {
+pub struct Level<'a> {
     pub layer: Layer,
     pub held: Bits,
-    /// Those of them that are not zeros.
-    pub data: Bits,
+    rest: &'a [u8],
+}
+
+impl Level<'_> {
+    /// The blocks that are not zeros. They are packed as how they differ from those held.
+    pub fn data(&self) -> Bits {
+        self.held ^ Unpacker(self.rest).take_blocks()
+    }
 }
 
 #[derive(Clone, Default)]
@@ -37,10 +45,10 @@ impl Stacks {
         self.buried
     }
 
-    /// Lowest first.
-    pub fn of(&self, extent: Extent, layers: &Range<Layer>) -> &[Level] {
-        let extent = extent as usize;
-        self.groups.get(&(extent / GROUP)).map_or(&[], |group| part(&group[extent % GROUP], layers))
+    /// Highest first.
+    pub fn of(&self, extent: Extent, layers: Range<Layer>) -> impl Iterator<Item = Level<'_>> {
+        let group = self.groups.get(&(extent as usize / GROUP));
+        part(group.map_or(&[], |group| &group[extent as usize % GROUP]), layers)
     }
 
     /// Those of these extents that have a row in any of the layers.
@@ -52,38 +60,65 @@ impl Stacks {
         let groups = self.groups.range(range.start as usize / GROUP..=range.end as usize / GROUP);
         let stacks = groups.flat_map(|(at, group)| ((at * GROUP) as Extent..).zip(group.iter()));
         stacks
-            .filter(move |(it, stack)| range.contains(it) && !part(stack, &layers).is_empty())
+            .filter(move |(it, stack)| {
+                range.contains(it) && part(stack, layers.clone()).next().is_some()
+            })
             .map(|(extent, _)| extent)
     }
 
     pub fn set(&mut self, row: RowId, held: Bits, data: Bits) {
-        let level = Level { layer: row.layer(), held, data };
+        let (mut blocks, mut level) = (Packer::new(), Packer::new());
+        blocks.put_blocks(&held);
+        blocks.put_blocks(&(held ^ data));
+        level.put(row.layer().to_ne_bytes());
+        level.put([blocks.bytes().len() as u8]);
+        level.put(blocks.bytes());
         let extent = row.extent() as usize;
         let stack =
             &mut Arc::make_mut(self.groups.entry(extent / GROUP).or_default())[extent % GROUP];
-        match stack.binary_search_by_key(&row.layer(), |it| it.layer) {
-            Ok(at) => stack[at] = level,
-            Err(at) => {
-                self.buried += u64::from(!stack.is_empty());
-                stack.reserve_exact(1);
-                stack.insert(at, level);
-            }
-        }
+        let old = span(stack, row.layer());
+        self.buried += u64::from(old.is_empty() && !stack.is_empty());
+        splice(stack, old, level.bytes());
     }
 
     pub fn remove(&mut self, row: RowId) {
         let extent = row.extent() as usize;
         let group = self.groups.get_mut(&(extent / GROUP)).expect("the row is above the bottom");
         let stack = &mut Arc::make_mut(group)[extent % GROUP];
-        stack.retain(|it| it.layer != row.layer());
+        let old = span(stack, row.layer());
+        splice(stack, old, &[]);
         self.buried -= u64::from(!stack.is_empty());
-        if group.iter().all(Vec::is_empty) {
+        if group.iter().all(|stack| stack.is_empty()) {
             self.groups.remove(&(extent / GROUP));
         }
     }
 }
 
-fn part<'a>(stack: &'a [Level], layers: &Range<Layer>) -> &'a [Level] {
-    let count_below = |end| stack.partition_point(|it| it.layer < end);
-    &stack[count_below(layers.start)..count_below(layers.end)]
+/// Each level's layer, and the rest of it, which is unpacked only if it is wanted.
+fn levels(stack: &[u8]) -> impl Iterator<Item = (Layer, Unpacker<'_>)> {
+    let mut from = Unpacker(stack);
+    std::iter::from_fn(move || {
+        let layer = (!from.0.is_empty()).then(|| Layer::from_ne_bytes(from.take()))?;
+        let length = u8::from_ne_bytes(from.take());
+        Some((layer, Unpacker(from.0.split_off(..usize::from(length))?)))
+    })
+}
+
+fn part(stack: &[u8], Range { start, end }: Range<Layer>) -> impl Iterator<Item = Level<'_>> {
+    let levels =
+        levels(stack).skip_while(move |it| it.0 >= end).take_while(move |it| it.0 >= start);
+    levels.map(|(layer, mut from)| {
+        let held = from.take_blocks();
+        Level { layer, held, rest: from.0 }
+    })
+}
+
+/// The bytes of that layer's level, or the place where it belongs.
+fn span(stack: &[u8], layer: Layer) -> Range<usize> {
+    let mut span = 0..0;
+    for (other, rest) in levels(stack).take_while(|it| it.0 >= layer) {
+        let end = span.end + HEAD_BYTES + rest.0.len();
+        span = if other == layer { span.end..end } else { end..end };
+    }
+    span
 }

@@ -279,7 +279,7 @@ impl Volume {
 
     /// The extents in which this replica has a later version.
     pub fn written_since(&self, index: Index) -> RoaringBitmap {
-        let changed = self.map.extents(RowId::default()).filter(|(_, it)| it.version() > index);
+        let changed = self.map.versions().filter(|(_, version)| *version > index);
         changed.map(|(row, _)| row.extent()).collect()
     }
 
@@ -494,7 +494,7 @@ impl Volume {
     /// `None` unless the row is one that sinks.
     pub fn sink(&mut self, row: RowId, how: Sinking, garbage: &mut Vec<Garbage>) -> Option<()> {
         let (below, upper) = (self.row_below(row)?, self.map.get(row)?);
-        let (held, deltas) = (*upper.held, upper.deltas().collect::<Vec<_>>());
+        let (held, deltas) = (upper.held, upper.deltas().collect::<Vec<_>>());
         let (mut upper, damage) = (self.map.remove(row)?, self.replica.flaws.damaged(row));
         self.replica.flaws.set_damaged(row, Bits::NONE);
         match how {
@@ -635,7 +635,7 @@ impl Volume {
     /// whole, or else 0. No gap before that can hide anything.
     fn trimmed_below(&self, row: RowId) -> Index {
         let top = self.rows(row.extent(), ALL_VERSIONS).next().filter(|(top, _)| *top < row);
-        let trimmed = top.filter(|(_, it)| it.row.page.is_none() && *it.held == Bits::ALL);
+        let trimmed = top.filter(|(_, it)| it.row.page.is_none() && it.held == Bits::ALL);
         trimmed.map_or(0, |(_, it)| it.row.version)
     }
 
@@ -705,8 +705,8 @@ impl Garbage {
     /// The same, with a chunk taken apart into its units and pages.
     pub fn into_parts(self) -> impl Iterator<Item = Self> {
         let Self::Chunk(chunk) = self else { return Some(self).into_iter().chain(Vec::new()) };
-        let units = chunk.rows().iter().flat_map(|row| row.homes).flatten().map(Self::Unit);
-        let pages = chunk.rows().iter().filter_map(|row| row.page).map(Self::Page);
+        let units = chunk.rows().flat_map(|row| row.homes).flatten().map(Self::Unit);
+        let pages = chunk.rows().filter_map(|row| row.page).map(Self::Page);
         None.into_iter().chain(units.chain(pages).collect::<Vec<_>>())
     }
 

@@ -18,14 +18,14 @@ pub fn destination(volume: &Volume, row: RowId) -> Option<RowId> {
 
 /// Whether it can take the place of the row below, with no need of a page or a block.
 pub fn goes_whole(volume: &Volume, row: RowId) -> bool {
-    let hides_all = *volume.map().extent(row).held == Bits::ALL;
+    let hides_all = volume.map().extent(row).held == Bits::ALL;
     volume.row_below(row).is_none_or(|below| hides_all || volume.map().get(below).is_none())
 }
 
 /// The blocks that must be copied.
 pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
     let upper = volume.map().extent(row);
-    let left = volume.map().extent(below).at_home() & !*upper.held;
+    let left = volume.map().extent(below).at_home() & !upper.held;
     upper.at_home().iter().filter(|block| left.has_any_of_group(unit_of(*block))).collect()
 }
 
