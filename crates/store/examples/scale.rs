@@ -1,23 +1,27 @@
-//! Measures the memory and the restart of a large store, with its real metadata.
+//! Measures the memory, the restart and the speed of a large store, with its real metadata.
 //!
 //! ```text
 //! cargo run --release -p baton-store --example scale -- fill FOLDER --terabytes 1
 //! cargo run --release -p baton-store --example scale -- restart FOLDER --terabytes 1
+//! cargo run --release -p baton-store --example scale -- serve FOLDER --terabytes 1 [--cached]
 //! ```
 //!
 //! The volumes hold zeros, and the drive skips writes of zeros to homes. So the log, the checkpoints
 //! and the pages are really written and read, and a terabyte takes about 8 GB of disk. `fill` writes
 //! every block, and then overwrites at random until the log and the deltas are at their budgets. It
 //! stops just before each shard's next checkpoint is complete, which is the worst time for a restart.
-//! `--aged` and `--snapshots` give it the maps that take the most memory.
+//! `--aged` and `--snapshots` give it the maps that take the most memory. `serve` times uniform
+//! 4 KiB requests on an emulated drive. Give every step the same options.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use baton_core::store::Vote;
 use baton_core::store::prelude::*;
+use baton_core::store::{StoreEvent, Vote};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::{
     Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Outcome, Payload, RackId,
@@ -25,11 +29,14 @@ use baton_proto::{
 use baton_proto::{
     Record, SessionId, ShardId, SnapshotId, Stamp, State, Take, Time, VolumeId, Writer,
 };
-use baton_store::drive::{Device, FileDevice, Lockstep, Operation, Provisioning};
+use baton_store::drive::{Completion, Device, FileDevice, FileQueue, Lockstep, Operation};
+use baton_store::drive::{Provisioning, Queue, Rating, Tag};
 use baton_store::{Config, DriveSpec, Pool, Replayed, Roster, ShardStore};
 use clap::{Parser, ValueEnum};
+use parking_lot::RwLock;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
+use roaring::RoaringBitmap;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,6 +48,8 @@ const UNIT_BLOCKS: u64 = 16;
 const STRIDE: u64 = 2_654_435_761;
 /// Homes lie below this offset, and logs above.
 const HALF_BYTES: u64 = baton_store::drive::DEVICE_BYTES_MAX / 2;
+const DRIVE: Rating = Rating { latency: Duration::from_micros(80), bytes_per_s: None, iops: None };
+const TIMED: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
 struct Options {
@@ -56,26 +65,42 @@ struct Options {
     /// Of each volume. As many scattered 4 KiB writes follow each as the volume has extents.
     #[arg(long, default_value_t = 0)]
     snapshots: u64,
+    /// Gives the store memory for all of its pages, its deltas and its log.
+    #[arg(long)]
+    cached: bool,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Step {
     Fill,
     Restart,
+    Serve,
 }
 
-/// A folder that seems to have room without end.
+/// A folder that seems to have room without end, and the units in it that have held pages.
 #[derive(Clone)]
-struct Hollow(FileDevice);
+struct Hollow(FileDevice, Arc<RwLock<RoaringBitmap>>);
+
+impl Hollow {
+    /// Whether a write would put zeros where there are zeros already.
+    fn is_needless(&self, offset: u64, buffer: &[u8]) -> bool {
+        if offset >= HALF_BYTES {
+            return false;
+        }
+        let unit = |offset| (offset / BLOCK_BYTES as u64 / UNIT_BLOCKS) as u32;
+        let units = unit(offset)..=unit(offset + buffer.len() as u64 - 1);
+        if buffer.chunks(BLOCK_BYTES).all(|block| block == [0; BLOCK_BYTES]) {
+            return self.1.read().range_cardinality(units) == 0;
+        }
+        self.1.write().insert_range(units);
+        false
+    }
+}
 
 impl Device for Hollow {
     fn run(&self, operation: &mut Operation) -> io::Result<()> {
-        let is_zeros =
-            |buffer: &[u8]| buffer.chunks(BLOCK_BYTES).all(|block| block == [0; BLOCK_BYTES]);
         match operation {
-            Operation::Write { offset, buffer, .. } if *offset < HALF_BYTES && is_zeros(buffer) => {
-                Ok(())
-            }
+            Operation::Write { offset, buffer, .. } if self.is_needless(*offset, buffer) => Ok(()),
             Operation::Allocate { .. } | Operation::Discard { .. } | Operation::Flush => Ok(()),
             // Nothing here outlives a power cut, and the fill would wait long for its flushes.
             Operation::Write { durable, .. } => {
@@ -99,8 +124,37 @@ impl Device for Hollow {
     }
 }
 
+/// With a node's real queue, writes of zeros to homes are done too, but all in one place.
+struct HollowQueue(Option<FileQueue>, Lockstep<Hollow>);
+
+impl Queue for HollowQueue {
+    type Device = Hollow;
+
+    fn push(&mut self, tag: Tag, device: &Hollow, mut operation: Operation) {
+        let is_for_room =
+            matches!(operation, Operation::Allocate { .. } | Operation::Discard { .. });
+        let Some(real) = self.0.as_mut().filter(|_| !is_for_room) else {
+            return self.1.push(tag, device, operation);
+        };
+        if let Operation::Write { offset, buffer, .. } = &mut operation
+            && device.is_needless(*offset, buffer)
+        {
+            *offset = HALF_BYTES - buffer.len() as u64;
+        }
+        real.push(tag, &device.0, operation);
+    }
+
+    fn submit(&mut self) {
+        self.0.iter_mut().for_each(FileQueue::submit);
+    }
+
+    fn poll(&mut self) -> Option<Completion> {
+        self.1.poll().or_else(|| self.0.as_mut()?.poll())
+    }
+}
+
 struct Load {
-    store: ShardStore<Lockstep<Hollow>>,
+    store: ShardStore<HollowQueue>,
     volume_blocks: u64,
     aged: bool,
     snapshots: u64,
@@ -110,7 +164,71 @@ struct Load {
 }
 
 impl Load {
-    fn run(mut self) {
+    fn serve(mut self) {
+        // Enough to reach nearly every page.
+        let mut count = 0;
+        while count < 6 * VOLUMES_PER_SHARD * self.volume_blocks / EXTENT_BLOCKS {
+            count += self.reads(64);
+        }
+        for depth in [1, 8, 64] {
+            self.rate("reads", depth, Self::reads);
+        }
+        self.rate("warm-up", 64, Self::writes);
+        for depth in [8, 64] {
+            self.rate("writes", depth, Self::writes);
+        }
+    }
+
+    fn rate(&mut self, name: &str, depth: usize, requests: fn(&mut Self, usize) -> u64) {
+        let before = self.store.stats().device.operations;
+        let count = requests(self, depth) as f64;
+        let operations = (self.store.stats().device.operations - before) as f64 / count;
+        let rate = count / TIMED.as_secs_f64();
+        println!("{name} at depth {depth}: {rate:.0} a second, {operations:.2} operations each");
+    }
+
+    fn reads(&mut self, depth: usize) -> u64 {
+        let (began, start, mut count, mut under_way) = (Instant::now(), self.now, 0, 0);
+        while began.elapsed() < TIMED || under_way > 0 {
+            while under_way < depth && began.elapsed() < TIMED {
+                let volume = VolumeId(self.random.random_range(1..=VOLUMES_PER_SHARD));
+                let first = self.random.random_range(0..self.volume_blocks) as u32;
+                self.store.read(count, volume, Blocks { first, count: 1 });
+                (count, under_way) = (count + 1, under_way + 1);
+            }
+            self.submit(start + began.elapsed());
+            while let Some(event) = self.store.poll_event(self.now) {
+                assert!(matches!(event, StoreEvent::Read { result: Ok(_), .. }), "{event:?}");
+                under_way -= 1;
+            }
+        }
+        count
+    }
+
+    fn writes(&mut self, depth: usize) -> u64 {
+        let (began, start, mut count, mut under_way) =
+            (Instant::now(), self.now, 0, VecDeque::new());
+        while began.elapsed() < TIMED {
+            while under_way.len() < depth && self.store.takes_writes() {
+                self.overwrite_one();
+                under_way.push_back(self.store.sync());
+            }
+            self.submit(start + began.elapsed());
+            while self.store.poll_event(self.now).is_some() {}
+            while under_way.pop_front_if(|it| *it <= self.store.flushed()).is_some() {
+                count += 1;
+            }
+        }
+        count
+    }
+
+    fn submit(&mut self, now: Time) {
+        self.now = now;
+        self.store.submit(now);
+        thread::yield_now();
+    }
+
+    fn fill(mut self) {
         for volume in (1..=VOLUMES_PER_SHARD).map(VolumeId) {
             let founder =
                 |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
@@ -161,17 +279,19 @@ impl Load {
     }
 
     fn overwrite(&mut self) {
-        for _ in 0..32 {
-            let volume = VolumeId(self.random.random_range(1..=VOLUMES_PER_SHARD));
-            let block = self.random.random_range(0..self.volume_blocks);
-            // Under a snapshot, any other block would take more room.
-            let block = match self.snapshots {
-                0 => block,
-                top => self.block_of(top, block / EXTENT_BLOCKS),
-            };
-            self.write(volume, block, 1);
-        }
+        (0..32).for_each(|_| self.overwrite_one());
         self.turn();
+    }
+
+    fn overwrite_one(&mut self) {
+        let volume = VolumeId(self.random.random_range(1..=VOLUMES_PER_SHARD));
+        let block = self.random.random_range(0..self.volume_blocks);
+        // Under a snapshot, any other block would take more room.
+        let block = match self.snapshots {
+            0 => block,
+            top => self.block_of(top, block / EXTENT_BLOCKS),
+        };
+        self.write(volume, block, 1);
     }
 
     fn write(&mut self, volume: VolumeId, first: u64, count: u64) {
@@ -207,21 +327,24 @@ impl Load {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let Options { step, folder, terabytes, shards, aged, snapshots } = Options::parse();
+    let Options { step, folder, terabytes, shards, aged, snapshots, cached } = Options::parse();
     std::fs::create_dir_all(&folder)?;
     // With no least sizes, all is in proportion to the data, as it is at 100 TB.
+    let least = if cached { 1 << 40 } else { 0 };
     let config = Config {
         log_bytes: 0,
-        cached_log_bytes: 0,
+        cached_log_bytes: least,
+        cold_log_bytes: 0,
         checkpoint_bytes: 0,
-        deltas: 0,
-        cached_pages: 0,
+        deltas: least,
+        cached_pages: least,
         ..Config::default()
     };
     let began = Instant::now();
+    let device = FileDevice::open(&folder)?;
     let drive = DriveSpec {
         name: "drive".into(),
-        device: Hollow(FileDevice::open(&folder)?),
+        device: Hollow(device.clone(), Arc::default()),
         capacity_bytes: None,
     };
     let pool = &Pool::open(vec![drive], &Roster::default(), 1, shards, config, 1)?;
@@ -233,19 +356,26 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         threads.into_iter().map(join).collect::<io::Result<Vec<_>>>()
     })?;
     let replay_took = began.elapsed();
+    let with_queue = |it| {
+        let real = (step == Step::Serve).then(FileQueue::new).transpose()?;
+        Ok((it, HollowQueue(real, Lockstep::default())))
+    };
     let stores =
-        Replayed::open_all(replayed.into_iter().map(|it| (it, Lockstep::default())).collect())?;
+        Replayed::open_all(replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?)?;
     let replayed_bytes: u64 = stores.iter().map(|store| store.recovery().replayed_bytes).sum();
     println!(
         "opened in {:.2?}, of which {replay_took:.2?} replayed {} MiB",
         began.elapsed(),
         replayed_bytes >> 20
     );
-    if let Step::Fill = step {
+    if step == Step::Serve {
+        device.emulate(DRIVE);
+    }
+    if step != Step::Restart {
         let extents = ((terabytes * 1e12) as u64 >> 20) / (u64::from(shards) * VOLUMES_PER_SHARD);
         let zeros = Payload::new(vec![0; IO_BLOCKS_MAX as usize * BLOCK_BYTES].into());
         thread::scope(|scope| {
-            for (store, seed) in stores.into_iter().zip(0..) {
+            for (store, seed) in stores.into_iter().zip((step as u64) << u16::BITS..) {
                 let (volume_blocks, random) = (extents * EXTENT_BLOCKS, Pcg64::seed_from_u64(seed));
                 let load = Load {
                     store,
@@ -256,7 +386,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                     random,
                     now: Time(1),
                 };
-                scope.spawn(|| load.run());
+                scope.spawn(move || if step == Step::Fill { load.fill() } else { load.serve() });
             }
         });
     }
