@@ -341,6 +341,7 @@ impl Jobs {
             return self.wait_for_pages(engine, job, missing);
         }
         self.review(volume, &job, &rows);
+        rows.retain(|row| !patch::hidden(volume, *row).is_empty());
         for row in rows {
             if let Some(page) = job.pages.of(engine.index().volume(job.key.0), row) {
                 patch::uncover(engine, (job.key.0, row), page);
@@ -528,6 +529,9 @@ impl Jobs {
 
     /// Forgets the unreadable copies that these rows no longer point to.
     fn review(&mut self, volume: &Volume, job: &Job, rows: &[RowId]) {
+        if self.unreadable.is_empty() {
+            return;
+        }
         for &row in rows.iter().filter(|row| !job.pages.lack(volume, **row)) {
             self.unreadable.review((job.key.0, row), &job.pages.view(volume, row));
         }

@@ -78,7 +78,11 @@ fn covers_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
 /// The blocks that are damaged only on a patch's word, in a version that the row's page may have.
 /// Their slots have no sum.
 pub fn hidden(volume: &Volume, row: RowId) -> Bits {
-    let (extent, damaged) = (volume.map().extent(row), volume.replica().flaws.damaged(row));
+    let damaged = volume.replica().flaws.damaged(row);
+    if damaged.is_empty() {
+        return damaged;
+    }
+    let extent = volume.map().extent(row);
     let may_have = |slot: Slot| slot.sum == 0 && slot.version <= extent.row.version;
     let is_hidden = |block: &u8| extent.row.page.and(extent.delta(*block)).is_some_and(may_have);
     damaged.iter().filter(is_hidden).collect()

@@ -44,6 +44,10 @@ impl Copies {
 }
 
 impl Unreadable {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// In order, each once.
     pub fn extents(&self, volume: VolumeId, from: Extent) -> impl Iterator<Item = Extent> {
         let first_from = move |from| {
