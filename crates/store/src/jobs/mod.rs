@@ -742,8 +742,12 @@ impl Jobs {
         }
         let mut first = 0;
         while first < job.blocks.len() {
-            let unread = job.blocks[first..].iter().take_while(|block| block.data.is_none());
-            let count = run_length(unread.map_while(Block::location), 0, slab_blocks);
+            // One bad sector fails a whole read, so each block of one that failed is tried alone.
+            let fresh = job.blocks[first..]
+                .iter()
+                .take_while(|block| block.data.is_none() && block.failures.count == 0);
+            let count = run_length(fresh.map_while(Block::location), 0, slab_blocks)
+                .max(usize::from(job.blocks[first].failures.count > 0));
             if count > 0 {
                 self.read_run(engine, id, &mut job, first..first + count);
             }

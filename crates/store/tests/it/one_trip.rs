@@ -101,3 +101,12 @@ fn a_block_that_is_replaced_while_its_page_is_read_is_not_taken_for_damaged() {
     assert!([payload(10, 4), payload(30, 4)].contains(read));
     assert!(rig.store.is_sound(VOLUME));
 }
+
+#[test]
+fn a_bad_sector_in_a_cold_read_costs_only_its_own_block() {
+    let mut rig = with_pages().lose_power();
+    let home = rig.drive().find(&block(3007))[0];
+    rig.drive().unreadable = Some(home);
+    assert!(rig.read(VOLUME, SECOND_EXTENT).is_err());
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [7]);
+}
