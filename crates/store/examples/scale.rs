@@ -49,7 +49,7 @@ const STRIDE: u64 = 2_654_435_761;
 /// Homes lie below this offset, and logs above.
 const HALF_BYTES: u64 = baton_store::drive::DEVICE_BYTES_MAX / 2;
 const DRIVE: Rating = Rating { latency: Duration::from_micros(80), bytes_per_s: None, iops: None };
-const TIMED: Duration = Duration::from_secs(1);
+const TIMED: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
 struct Options {

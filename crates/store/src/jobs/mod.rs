@@ -42,12 +42,12 @@ use crate::drive::Queue;
 use crate::engine::{Engine, Source};
 use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, unit_of, within};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{ExtentKey, Location, RowId, Unit, header};
+use crate::layout::{EXTENT_UNITS, ExtentKey, Location, RowId, Unit, header};
 use crate::space::Label;
 use crate::sums::SumKey;
 
-/// A large store keeps the pages of one extent in this many in memory.
-const ROWS_PER_CACHED_PAGE: u64 = 96;
+/// A large store keeps one page in memory for this many units. Snapshots multiply its rows, but not those.
+const UNITS_PER_CACHED_PAGE: u64 = 96 * EXTENT_UNITS as u64;
 
 /// A copy is damaged once this many reads in a row have given the same wrong bytes.
 const WRONG_READS: u8 = 8;
@@ -275,8 +275,10 @@ impl Jobs {
     }
 
     pub fn cache<Q: Queue>(&mut self, engine: &Engine<Q>, pointer: PagePointer, page: Page) {
-        let limit =
-            engine.config().cached_pages.max(engine.index().tally().rows / ROWS_PER_CACHED_PAGE);
+        let limit = engine
+            .config()
+            .cached_pages
+            .max(engine.index().tally().data_units / UNITS_PER_CACHED_PAGE);
         while self.cache.len() as u64 >= limit.max(1) {
             self.cache.pop_lru();
         }
