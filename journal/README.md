@@ -41,6 +41,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
 - [The benchmark's disk](the-write-cache.md): what brings on a shared virtual disk's slow spells.
+- [One trip for a cold read](one-trip.md): a block is read beside its page, and the index is packed.
 - [Emulated drives](emulated-drives.md): a set latency, bandwidth and IOPS under the real node.
 - [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
