@@ -80,6 +80,10 @@ On real processes, on a machine that was busy with other work:
   quorum whatever the back-off. That took 85 snapshots, of which 60 are the first.
 - **A rebuild on slow drives crawled at 2 to 6 MiB/s.** A returning node's path kept the base of its last run, and a patch's own reads passed for a queue.
   The base is now measured afresh after a restart, and a patch is allowed another round trip. With every operation 20 ms late, 32 MiB took 2 s in place of 5.
+- **Disks burst into a link that was already full.** Four requests from each disk keep a queue there that no holding back shortens, so the base rose to its
+  ceiling. Round trips of 800 ms then passed for a clear path. A small change of timing elsewhere took the longest wait on a link that every majority needs
+  from 3.8 to 5.4 s. A base at its ceiling now allows no burst: over six seeds, 2.8 to 4.6 s in place of 2.8 to 5.4. Also never raising the base from round trips
+  over the ceiling gave 3.1 to 4.0 s. That was not kept, since drives that become that slow may need the rise, and it was not tried on them.
 
 Still so:
 

@@ -129,7 +129,9 @@ impl Credit {
             return self.least_bytes();
         }
         let measured = self.estimate.bytes_in(self.round_trip(patience));
-        let may_burst = patience >= PATIENCE && self.standing_queue(now).is_zero();
+        // A base at its ceiling may be a queue that never ended, which the round trips then don't show.
+        let is_clear = self.standing_queue(now).is_zero() && self.base < Some(SILENCE);
+        let may_burst = patience >= PATIENCE && is_clear;
         measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
     }
 
@@ -350,6 +352,16 @@ mod tests {
         let mut link = Link::new(10, ms(1), &[PATIENCE]);
         link.run(ms(60_000));
         assert!(link.run(ms(2000)).1 <= 2 * PATIENCE);
+    }
+
+    #[test]
+    fn a_queue_that_has_lifted_the_base_to_its_ceiling_allows_no_burst() {
+        let (mut credit, start) = (Credit::new(1 << 20), Time(0) + LASTING);
+        let now = start + 2 * SILENCE;
+        credit.acknowledge(now, start, PIECE);
+        assert!(credit.bytes(now, PATIENCE, ms(0)) < 1 << 17);
+        credit.acknowledge(now + ms(1), now, PIECE);
+        assert_eq!(credit.bytes(now + ms(1), PATIENCE, ms(0)), 1 << 20);
     }
 
     #[test]
