@@ -19,8 +19,6 @@ pub struct Config {
     pub log_bytes: u64,
     /// A log whose target is no longer than this is kept in memory too, for write-back and reads.
     pub cached_log_bytes: u64,
-    /// The most spare space that a shard takes to make its log longer, so that fewer blocks survive it.
-    pub long_log_bytes: u64,
     /// The most spare space that a shard takes for its cold log. With none, all survivors go home.
     pub cold_log_bytes: u64,
     /// How much log a restart may have to replay.
@@ -50,8 +48,7 @@ impl Default for Config {
             commit_bytes_max: 4 * MIB,
             log_bytes: 512 * MIB,
             cached_log_bytes: 576 * MIB,
-            long_log_bytes: 4096 * MIB,
-            cold_log_bytes: 0,
+            cold_log_bytes: 4096 * MIB,
             checkpoint_bytes: 256 * MIB,
             log_stay_bytes: 128 * MIB,
             deltas: 128 * 1024,
@@ -84,7 +81,6 @@ impl Config {
             commit_bytes_max: MIB / 4,
             log_bytes: 0,
             cached_log_bytes: 0,
-            long_log_bytes: 0,
             cold_log_bytes: 8 * Geometry::SLAB_BYTES_MIN,
             checkpoint_bytes: MIB / 2,
             deltas: 32,

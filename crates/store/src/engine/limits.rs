@@ -47,9 +47,7 @@ pub fn leap_slabs(image_blocks: u64, geometry: Geometry) -> u64 {
 pub struct LogLimits {
     /// How many of the log's segments may hold blocks before write-back begins.
     pub target: u64,
-    /// The same without spare space. So much of the log is cached.
-    pub least_target: u64,
-    /// How many slabs a log of that length goes round while write-back keeps up.
+    /// How many slabs the log goes round while write-back keeps up.
     pub lap: u64,
     /// How many slabs the log may take before writes wait for write-back.
     pub slabs_max: u64,
@@ -70,21 +68,17 @@ impl LogLimits {
     pub fn new(config: &Config, geometry: Geometry, tally: Tally, floor: u64, share: u64) -> Self {
         let (slab_blocks, data) = (geometry.slab_blocks, tally.data_blocks);
         // It leaves half of the spare space, so it shrinks well before the data needs that.
-        let spare = (share * slab_blocks / 2).saturating_sub(blocks(config.log_bytes));
-        let [cold_room, long_room] =
-            [config.cold_log_bytes, config.long_log_bytes].map(|it| blocks(it).min(spare));
-        let shortening = if COLD_SLACK * data <= cold_room.max(long_room) { SHORTENING } else { 1 };
+        let cold_room = blocks(config.cold_log_bytes)
+            .min((share * slab_blocks / 2).saturating_sub(blocks(config.log_bytes)));
+        let shortening = if COLD_SLACK * data <= cold_room { SHORTENING } else { 1 };
         // A log much longer than the data would hold little but blocks that have been overwritten.
         let wanted = (blocks(config.log_bytes) / shortening).min(data).max(data / DATA_PER_LOG);
         // One that is as long as the data leaves too few survivors to be worth a cold log.
         let cold_room = if wanted < data { cold_room } else { 0 };
-        let longer = (COLD_SLACK * data.saturating_sub(wanted)).min(long_room) / slab_blocks;
         // Write-back could only log these again. Each may have a header to itself.
         let wanted = wanted / slab_blocks + 2 * tally.unapplied / slab_blocks;
         let target = wanted.min(share * 3 / 4).max(floor - LOG_FLOOR_SLABS + 2);
         let slabs_max = (2 * target + LOG_FLOOR_SLABS).min(share).max(floor - RESERVE_SLABS + 1);
-
-        let longer = longer.min(share.saturating_sub(slabs_max));
 
         // Its last segment may be all but empty.
         let to_hold = |blocks: u64| (COLD_SLACK * blocks).div_ceil(slab_blocks) + 1;
@@ -92,10 +86,9 @@ impl LogLimits {
             to_hold(data).min(cold_room / slab_blocks).min(share.saturating_sub(slabs_max) / 2);
         let has_cold_room = to_hold(tally.logged) <= cold_target;
         Self {
-            target: target + longer,
-            least_target: target,
+            target,
             lap: (target + target / 4).min(slabs_max),
-            slabs_max: slabs_max + longer,
+            slabs_max,
             cold_target,
             has_cold_room,
         }

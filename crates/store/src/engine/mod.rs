@@ -1005,7 +1005,7 @@ impl<Q: Queue> Engine<Q> {
 
     /// Write-back takes the oldest blocks, so the newest part of a longer log would be of no use.
     fn cache_bytes(&self) -> u64 {
-        let log_bytes = self.limits.least_target * self.lease.geometry().slab_bytes();
+        let log_bytes = self.limits.target * self.lease.geometry().slab_bytes();
         if log_bytes <= self.config.cached_log_bytes { log_bytes } else { 0 }
     }
 
@@ -1013,9 +1013,6 @@ impl<Q: Queue> Engine<Q> {
         let (geometry, bytes_max) = (self.lease.geometry(), self.config.cached_log_bytes);
         let oldest = self.referred_segments().next().filter(|_| self.cache_bytes() > 0);
         let needed = oldest.map_or(Address::MAX, |segment| geometry.addresses(segment).start);
-        let is_long = self.limits.target > self.limits.least_target;
-        let newest = self.log.end().saturating_sub(blocks(self.cache_bytes()));
-        let needed = if is_long { needed.max(newest) } else { needed };
         self.log.cache_mut().trim(needed, bytes_max);
     }
 
