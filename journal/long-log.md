@@ -1,6 +1,6 @@
 # A long log in place of the cold log
 
-**Status:** open. The [cold log](cold-log.md) stays until a long log has been shown to be no worse on a real disk.
+**Status:** rejected. The [cold log](cold-log.md) stays. The long log is 7d5c88a5, which the next commit removes.
 
 ## Problem
 
@@ -28,6 +28,14 @@ The same part unscaled, for 20 s, on emulated drives of 68 MiB/s, which is 1.6 t
 | With [one budget](one-budget.md) | 8.0; 48 | 1.45 |
 | And a long log, which writes nothing back in so short a run | 2.8; 18 | 1.14 |
 
+The whole of `drain.toml` on a virtual disk and 32 quiet cores, three runs each in turns:
+
+| | Write p99, ms | Written | IOPS per busy core | Most space, GiB |
+| --- | --- | --- | --- | --- |
+| **The cold log** | 1,537, 323, 7.3 | 1.48 to 1.52 | 2,334 to 2,585 | 32 |
+| The long log | 4,008, 3,146, 3,224 | 1.05 to 1.06 | 2,745 to 2,877 | 45 |
+
 ## Decision
 
-None yet. Only a longer log writes under 1.4. But its first lap dirties fresh space twice as fast as the cold log does, and that is what overran the virtual disk in two earlier trials.
+The cold log, since the write p99 counts first. Only a longer log writes under 1.4, but its first lap dirties fresh space twice as fast, which seems to overrun this disk.
+It would probably win on a raw device, where fresh space costs nothing. That has not been tried.
