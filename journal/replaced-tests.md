@@ -1072,6 +1072,13 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What it assumed | What it does now | Review |
 | --- | --- | --- | --- |
-| `an_emptied_drive_with_a_log_costs_…` (processes), `an_emptied_drive_costs_the_shard_whose_log_…` (simulator) | The other shards fetch nothing | On processes, no more than the drive held. In the simulator, whose few pages may all be on it, no block twice, which is weaker | Not yet reviewed |
-| `an_emptied_drive_costs_what_was_on_it_…` (store) | Some extents have no flaw | Over a third of the runs can be read after one drive's loss, and some after a second's | Not yet reviewed |
-| `a_shard_knows_that_its_last_direct_write_…`, `pages_that_cannot_go_beside_their_extents_…` | Which drive a write goes to | Their set-ups see to that. The verdicts' assertions are unchanged | Not yet reviewed |
+| `an_emptied_drive_with_a_log_costs_…` (processes), `an_emptied_drive_costs_the_shard_whose_log_…` (simulator) | The other shards fetch nothing | On processes, no more than the drive held. In the simulator, whose few pages may all be on it, no block twice, which is weaker | Model-reviewed: **looser,** as the design requires. The simulator's would pass if the shard fetched all that it holds, so only the test on processes bounds the cost. |
+| `an_emptied_drive_costs_what_was_on_it_…` (store) | Some extents have no flaw | Over a third of the runs can be read after one drive's loss, and some after a second's | Model-reviewed: **looser,** as the design requires. Repair must still bring back every run. |
+| `a_shard_knows_that_its_last_direct_write_…`, `pages_that_cannot_go_beside_their_extents_…` | Which drive a write goes to | Their set-ups see to that. The verdicts' assertions are unchanged | Model-reviewed: as strict. |
+
+## The pace of demotions, and the order of tests
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `the_changes_for_a_whole_rack_are_spread…` | It gave one shard a whole rack's 12,000 demotions. The pace has since been halved. | It gives it 5,000, in the same 28 s. | Model-reviewed: **looser.** 12,000 would now take 48 s. |
+| `.config/nextest.toml` | Deterministic failures showed late. | Those tests go first, and the two thousand seeds run alone. | Model-reviewed: as strict. No timeout or retry has changed, and only the quick profile leaves tests out. |
