@@ -1082,3 +1082,4 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `the_changes_for_a_whole_rack_are_spread…` | It gave one shard a whole rack's 12,000 demotions. The pace has since been halved. | It gives it 5,000, in the same 28 s. | Model-reviewed: **looser.** 12,000 would now take 48 s. |
 | `.config/nextest.toml` | Deterministic failures showed late. | Those tests go first, and the two thousand seeds run alone. | Model-reviewed: as strict. No timeout or retry has changed, and only the quick profile leaves tests out. |
+| `a_cluster_comes_back_from_folders…` | It failed once, in 0.7 s. A sample's addresses are fixed, and of two runs at once on one machine, one fails in that way with `SubnetInUse`. | It waits for the addresses. Any other error fails it at once, and no assertion has changed. | |

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use baton_api::{Migration, MigrationState, Snapshot, Versions, Volume};
-use baton_local::{Cluster, Program, Role, Shape};
+use baton_local::{Cluster, Error, Program, Role, Shape};
 use baton_nbd_client::Client;
 use baton_proto::Version;
 use serde_json::json;
@@ -50,8 +50,21 @@ fn make(dir: &Path) {
     }
 }
 
+/// A sample's addresses are fixed, so runs of this test on one machine take turns.
+fn lay_out(dir: &Path) -> Cluster {
+    let mut cluster = None;
+    wait_until("the sample's addresses were free", || {
+        match Cluster::lay_out(dir, &shape(), &Program::at(BATON)) {
+            Err(Error::SubnetInUse(_)) => {}
+            other => cluster = Some(other.unwrap()),
+        }
+        cluster.is_some()
+    });
+    cluster.unwrap()
+}
+
 fn check(dir: &Path, version: Version) {
-    let cluster = Cluster::lay_out(dir, &shape(), &Program::at(BATON)).unwrap();
+    let cluster = lay_out(dir);
     // No controller runs yet, so the members go by their own folders.
     for member in cluster.processes().iter().filter(|it| it.role() != Role::Control) {
         member.start().unwrap();
