@@ -52,6 +52,9 @@ enum Verb {
         timeout: Option<u64>,
     },
     /// Refuse a member from now on; its name can't be used again
+    ///
+    /// A node's copies are given up, even if one is the last of some write. Unless it is hostile, try
+    /// `baton node remove` or `baton node expel` first.
     Revoke {
         /// node, host or control
         role: Role,
@@ -167,8 +170,8 @@ async fn replace_one(
         return Ok(Vec::new());
     } else if !force {
         return Err(Error::Unfinished(format!(
-            "authority {old} is still accepted, for the sake of {}. Start or revoke them, \
-             or shut them out with --force",
+            "authority {old} is still accepted, for the sake of {}. Start them, revoke those that \
+             are gone for good, or shut them out with --force",
             now.behind.join(", ")
         )));
     }

@@ -544,7 +544,7 @@ async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result
 }
 
 /// Passes the votes of the replicas that a running node has lost to demoted replicas, where volumes
-/// wait for that. For a node that is down, revoking it does the same.
+/// wait for that. Revoking a node passes its votes on too, even if it has the last good copy of something.
 #[utoipa::path(post, path = "/v1/nodes/{name}/expel-lost", params(("name" = String, Path)),
     request_body = baton_api::ExpelLost, responses((status = OK, body = baton_api::Expelled)))]
 async fn expel_lost(
@@ -660,7 +660,7 @@ async fn host(State(control): Control, Names([name]): Names<1>) -> Result<Json<H
     repeat(|| control.hosts.get(&name)).await.map(Json)
 }
 
-/// Shuts a member out for good.
+/// Shuts a member out for good. A node's copies are given up, even if one is the last of some write.
 #[utoipa::path(post, path = "/v1/revocations", request_body = Revocation,
     responses((status = OK, body = Revocation)))]
 async fn revoke(State(control): Control, Body(body): Body<Revocation>) -> Result<Json<Revocation>> {
