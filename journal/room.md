@@ -78,4 +78,7 @@ fills, which are now one question to the store. It added about 1,300 lines, test
 
 - A finished copy never gives way. After a rebuild, guests can count on 5% of each node and no more.
 - What a voter has lost with a drive is stored beyond 88% if a guest reads it, or a clone borrows it.
-- H28 and H63: a replica that is full and behind is not yet dropped and rebuilt.
+- H86: a replica that is built anew rejoins as a demoted member, and H85's guard covers only learners. So overwrites build it in the guests' room, until its node is full.
+  To guard every member without a vote passes `overwrites_do_not_build_a_renewed_replica_in_the_guests_room`, and was not kept. A demoted member may inherit a vote,
+  and learns of that from the log. If it dropped the writes before that entry, the volume might hang. That has not been tried.
+- H28: its cure, [to drop the replica and build it anew](letting-a-copy-go.md), has no test.

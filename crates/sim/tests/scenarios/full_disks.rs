@@ -401,3 +401,48 @@ fn overwrites_do_not_build_a_learner_in_the_guests_room() {
         world.judge_room(&[SPARE])
     });
 }
+
+/// A replica that was full and behind begins again as a demoted member, and not as a learner.
+#[test]
+fn overwrites_do_not_build_a_renewed_replica_in_the_guests_room() {
+    const KEPT: u64 = 32;
+    baton_known_bug::known_bug!("H86" fails with "copies have left node 2");
+    let request = |world: &mut World, volume, verb, from: u64, to: u64| {
+        (from * EXTENT_SECTORS..to * EXTENT_SECTORS).step_by(512).try_for_each(|first| {
+            world.request(verb, volume, first..first + 512);
+            drain(world, STALL_MAX)
+        })
+    };
+    let newest = |world: &World| Some(world.store(2)?.state(LEAD)?.last_member);
+    let first_flaw = |world: &World| Some(world.store(2)?.next_flaw(LEAD, 0)?.extent);
+    tell_in(&Shape { size_blocks: 2 * KEPT * 256, ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        drain(world, STALL_MAX)?;
+        request(world, LEAD, Verb::Write, 0, 2 * KEPT - 8)?;
+        let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+        world.inflict(Fault::Disk(2, full), FOREVER);
+        world.run_for(ms(3000))?;
+        request(world, LEAD, Verb::Write, 2 * KEPT - 8, 2 * KEPT)?;
+        let before = newest(world);
+        world.inflict(Fault::Kill(2), ms(5000));
+        world.run_for(ms(1000))?;
+        request(world, LEAD, Verb::Trim, KEPT, 2 * KEPT - 1)?;
+        // Its sources are slow, so that the guest is the first to reach most extents.
+        let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
+        (0..2).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
+        wait(world, ms(60_000), "it is renewed", |world| newest(world) > before)?;
+        wait(world, ms(10_000), "it has an extent", |world| first_flaw(world) > Some(0))?;
+
+        // Another disk takes most of the room that it had counted on.
+        let (other, left) = (world.volumes()[1], world.left_for_copies(2) as u64 >> 20);
+        request(world, other, Verb::Write, 0, left - 12)?;
+        world.run_for(ms(3000))?;
+        assert!(world.judge_room(&[2]).is_ok(), "patches alone have filled it");
+        world.inflict(Fault::Kill(2), ms(3000));
+        request(world, LEAD, Verb::Write, 0, KEPT)?;
+        wait(world, ms(10_000), "it has missed a write", |world| first_flaw(world) == Some(0))?;
+        request(world, LEAD, Verb::Write, 0, KEPT)?;
+        world.run_for(ms(2000))?;
+        world.judge_room(&[2])
+    });
+}
