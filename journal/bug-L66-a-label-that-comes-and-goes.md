@@ -24,4 +24,4 @@ None: the reads are the same.
 
 ## Review
 
-Not yet reviewed.
+Model-reviewed, by reading: right for wrong reads, but failed ones were no sign, which is [L67](bug-L67-zeros-and-then-errors.md). With one copy rotten, the odds above are one in 130,000.

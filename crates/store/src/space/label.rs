@@ -77,7 +77,7 @@ impl Label {
 }
 
 /// For what a start has found wrong, and would give up unasked. It is `None` only if each of several
-/// more looks misses it, and the drives give their labels right in between. One that garbles those too
+/// more looks misses it, and the drives give their labels right in between. One that gives neither
 /// says nothing of what it stores, which is an error. One copy that is wrong every time is only rotten.
 pub fn look_again<D: Device, T>(
     devices: &[&D],
@@ -89,7 +89,7 @@ pub fn look_again<D: Device, T>(
         let is_right = |at| read_now(*device, at, 1).ok().map(|it| Label::is_in(&it));
         let seen = header::LABELS.map(is_right);
         *first = std::array::from_fn(|copy| first[copy].or(seen[copy]));
-        seen.iter().all(|it| *it == Some(false))
+        !seen.contains(&Some(true))
             || seen.iter().zip(first).any(|(now, first)| now.is_some() && now != first)
     };
     for _ in 0..LOOKS {

@@ -1,6 +1,8 @@
 //! Drives that give wrong bytes for a while, though what they store is right.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use baton_core::store::Flawed;
 use baton_core::store::prelude::*;
@@ -120,6 +122,7 @@ fn replay(disk: &MemoryDisk, roster: &Roster, garble: impl Fn(&mut Drive)) -> Re
     garble(&mut copy.drive());
     let replayed = Replayed::new(&pool, 0).unwrap();
     copy.drive().garbles = None;
+    copy.drive().refuses = None;
     replayed
 }
 
@@ -155,6 +158,26 @@ fn a_start_gives_up_nothing_unasked_though_a_share_of_its_reads_are_zeros() {
             }));
         });
         assert!(replayed.lacks().is_some() || has_all(replayed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_start_gives_up_nothing_unasked_if_its_drive_reads_zeros_and_then_fails() {
+    let (disk, roster, has_all) = with_unapplied_writes();
+    for good_reads in 0..200 {
+        for zero_reads in [2, 3, 4] {
+            let replayed = replay(&disk, &roster, |drive| {
+                let reads = Rc::new(Cell::new(0));
+                let so_far = Rc::clone(&reads);
+                drive.refuses = Some(Box::new(move |_| so_far.get() >= good_reads + zero_reads));
+                drive.garbles = Some(Box::new(move |_, data| {
+                    if reads.replace(reads.get() + 1) >= good_reads {
+                        data.fill(0);
+                    }
+                }));
+            });
+            assert!(replayed.lacks().is_some() || has_all(replayed), "{good_reads} {zero_reads}");
+        }
     }
 }
 
