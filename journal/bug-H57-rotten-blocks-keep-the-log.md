@@ -30,6 +30,7 @@ It skips each with a frame that has no records, whose payload is neither written
 
 A reader found that a shared slab could be used again before the records that had emptied its latest segment were settled. A torn commit might then have damaged flushed blocks.
 Its reuse now waits for those, as a free slab's does. 900 power cuts had not shown that, and no test does.
+That fix was model-reviewed by reading, with restarts and leaps in mind. Nothing was found.
 
 ## Cost
 

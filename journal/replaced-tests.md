@@ -1045,9 +1045,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The simulator's progress without one node | It knew of no wait for one of two voters. | It excuses that wait if a shard reports it and the stores bear it out. All must go on after an expulsion, or the node's return. | Model-reviewed: sound. It excuses only the price of demotion, and checks the report against the stores. |
-| The simulator's progress at the end | It gave only `trust-disks`, excused any unfilled clone, and asked the leader's own rule. | It may also approve the write-off of a last copy. It excuses a clone only if its origin lacks blocks, and has its own rule. A dead drive's 10 s count for one of two voters too. | Model-reviewed: **looser** in one way: a running node with a last copy is excused even if no shard of it is stuck. Its rule is no longer the leader's own, which is stricter. |
+| The simulator's progress at the end | It gave only `trust-disks`, excused any unfilled clone, and asked the leader's own rule. | It may also approve the write-off of a last copy. It excuses a clone only if its origin lacks blocks, and has its own rule. A dead drive's 10 s count for one of two voters too. | Model-reviewed: **was looser in one way, and is tightened:** a running node with a last copy was excused even if no shard of it was stuck. One must now have waited 5 s for a flush. Its rule is no longer the leader's own, which is stricter. |
 | The simulator's random runs | No operator expelled a lost disk. | One does, at once, if a shard reports the wait and the stores show that it was one of two voters. | Model-reviewed: **looser,** by design: a lost disk among two voters now needs an operator. Every answer is still judged. |
-| The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Model-reviewed: **looser.** It never asks whether the voter was away, so only the scenarios on short absences and on one broken link would catch a needless demotion. |
+| The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Model-reviewed: **looser.** It never asks whether the voter was away, so only the scenarios on short absences and on one broken link would catch a needless demotion. A form that asks the delivered heartbeats passed 1,999 of 2,000 seeds, and waits for a fix of what it found in seed 1256. That is H87, which is open: a target keeps a repeated `MissesToo`, and after the member's return may demote it again without asking the other survivor. |
 | `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | They wanted `trust-disks` to pass over a running node, which is L57. | The node must be named, the word must do nothing while it runs, and must work once it is stopped. | Model-reviewed: as strict. The word must now also do nothing while the node runs. |
 | `a_frozen_replica_that_was_ahead_or_in_doubt…`, `status_says_what_ends_the_wait_for_a_replica_that_was_frozen…` | They demanded waits that are no longer needed. | Those cases must go on with no operator. The wait and its status are demanded of a frozen replica that is ahead, and has restarted. | Model-reviewed: stricter. |
 | The tests of `plan::write_off`, and `unverified_copies` | They called functions that are gone. | The same cases through `may_release`. | Model-reviewed: as strict. No case is gone. |
@@ -1064,7 +1064,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `nodes_keep_the_guests_room_from_clones…` | It needed five clones to be admitted before the first fills took the room. Under load they did take it, and the 507 was right. | Cold, slow reads hold the fills until all five exist. Any may then finish first, so it waits for three to stall, and not for the last alone. | Not yet reviewed. |
+| `nodes_keep_the_guests_room_from_clones…` | It needed five clones to be admitted before the first fills took the room. Under load they did take it, and the 507 was right. | Cold, slow reads hold the fills until all five exist. Any may then finish first, so it waits for three to stall, and not for the last alone. | Model-reviewed: stricter on the fills, since three must stall where one had to. All five must still be admitted, and the guest's assertions are unchanged. The nodes now restart after the image is written, so an error in the running account of those writes would be forgotten. |
 
 ## Tests that took a shard's data to lie on its log's drive
 
@@ -1082,4 +1082,4 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `the_changes_for_a_whole_rack_are_spread…` | It gave one shard a whole rack's 12,000 demotions. The pace has since been halved. | It gives it 5,000, in the same 28 s. | Model-reviewed: **looser.** 12,000 would now take 48 s. |
 | `.config/nextest.toml` | Deterministic failures showed late. | Those tests go first, and the two thousand seeds run alone. | Model-reviewed: as strict. No timeout or retry has changed, and only the quick profile leaves tests out. |
-| `a_cluster_comes_back_from_folders…` | It failed once, in 0.7 s. A sample's addresses are fixed, and of two runs at once on one machine, one fails in that way with `SubnetInUse`. | It waits for the addresses. Any other error fails it at once, and no assertion has changed. | |
+| `a_cluster_comes_back_from_folders…` | It failed once, in 0.7 s. A sample's addresses are fixed, and of two runs at once on one machine, one fails in that way with `SubnetInUse`. | It waits for the addresses. Any other error fails it at once, and no assertion has changed. | Model-reviewed: as strict. Only the layout is tried again, before any process starts, and the wait is bounded. That this caused the one failure is inferred. |

@@ -189,8 +189,8 @@ impl World {
         })
     }
 
-    /// A running node wants to write off a dead drive, and has entries that no other has, of a volume
-    /// that waits for it.
+    /// A running node wants to write off a dead drive, has a shard that is stuck, and has entries that no
+    /// other has, of a volume that waits for it.
     fn running_with_a_last_copy(&self) -> Option<Pid> {
         let is_ahead = |node: Pid, volume| {
             let is_own = |shard| self.layout.machine_of(self.layout.pid_of(shard)) == node;
@@ -201,8 +201,14 @@ impl World {
         };
         self.node_pids().find(|&node| {
             self.node(node).wants_write_off()
+                && self.layout.siblings(node).any(|pid| self.is_stuck(pid))
                 && self.volumes().into_iter().any(|volume| is_ahead(node, volume))
         })
+    }
+
+    fn is_stuck(&self, shard: Pid) -> bool {
+        let flush_us = self.shard(shard).map_or(0, |it| it.report().health.flush_us);
+        Duration::from_micros(flush_us.into()) > PROGRESS / 2
     }
 
     /// It runs, but has yet to write off a dead drive, and so one of its shards can't flush the answer
@@ -216,11 +222,7 @@ impl World {
             let others = self.waiting_in_doubt().into_iter().filter(|&it| it != pid);
             let reports = Vec::from_iter(others.filter_map(|it| Some(self.shard(it)?.report())));
             let mut named = reports.iter().flat_map(|it| it.in_doubt.first.iter());
-            let is_stuck = |it: &baton_proto::admin::Report| {
-                Duration::from_micros(it.health.flush_us.into()) > PROGRESS / 2
-            };
-            self.shard(pid).is_some_and(|it| is_stuck(it.report()))
-                && named.any(|&it| self.placement(it).contains(&pid))
+            self.is_stuck(pid) && named.any(|&it| self.placement(it).contains(&pid))
         };
         let is_one_of_two = self.awaited_voters().iter().any(|&(_, awaited)| awaited == node);
         self.bays(node).into_iter().any(is_dead)
