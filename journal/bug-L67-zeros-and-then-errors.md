@@ -20,8 +20,6 @@ Each look must find at least one copy of the label right. Otherwise the log coun
 
 A start also waits if both labels fail to read in one look.
 
-A frame that reads wrong once and then fails eight times, with a label right each time, still ends the log. The node then has [an old disk](bug-L1-old-disks.md).
-
 ## Review
 
-Not yet reviewed.
+Model-reviewed, by reading: a frame that fails while the labels read right was left over, which is [L68](bug-L68-errors-beside-right-labels.md).

@@ -436,8 +436,10 @@ impl<D: Device> Replayed<D> {
                     wanted.iter().map(|(at, it)| (at.drive, *it)).collect();
                 let again = look_again(&Vec::from_iter(devices.into_values()), || {
                     let mut found = read_in_runs(wanted.clone(), lease.geometry().slab_blocks);
-                    let (data, is_intact, _) = assemble(logged, &mut found);
-                    is_intact.then_some(data)
+                    match assemble(logged, &mut found) {
+                        (_, false, true) => Err(std::io::ErrorKind::Other.into()),
+                        (data, is_intact, _) => Ok(is_intact.then_some(data)),
+                    }
                 });
                 has_failed |= again.is_err();
                 if let Ok(Some(right)) = again {

@@ -160,7 +160,7 @@ impl<'a, D: Device> Reader<'a, D> {
 
     fn look_for_frame(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
         let faulty = std::mem::replace(&mut self.faulty, address..address + 1);
-        let frame = self.read_again(address, |it| it.frame_at(address).ok().flatten());
+        let frame = self.read_again(address, |it| it.frame_at(address));
         self.faulty = faulty;
         frame
     }
@@ -168,7 +168,7 @@ impl<'a, D: Device> Reader<'a, D> {
     fn read_again<T>(
         &mut self,
         address: Address,
-        mut look: impl FnMut(&mut Self) -> Option<T>,
+        mut look: impl FnMut(&mut Self) -> io::Result<Option<T>>,
     ) -> io::Result<Option<T>> {
         let lease = self.lease;
         let device = self.slab(address).and_then(|slab| lease.device_of(slab));
@@ -214,7 +214,7 @@ impl<'a, D: Device> Reader<'a, D> {
             let sum = |key| contents_sum(key, &payload, &[], &header.units, records);
             io::Result::Ok(key.kinds().any(|key| sum(key) == header.payload_sum))
         };
-        let look = |reader: &mut Self| has_payload(reader).ok().filter(|it| *it);
+        let look = |reader: &mut Self| Ok(has_payload(reader)?.then_some(()));
         if !has_payload(self)? && self.read_again(header.address, look)?.is_none() {
             return Ok(false);
         }
@@ -226,7 +226,7 @@ impl<'a, D: Device> Reader<'a, D> {
             io::Result::Ok(key.kinds().any(|key| unit_sum(key, &data, &[]) == sum))
         };
         for (is_match, (device, unit)) in D::for_each(&units, matches).into_iter().zip(&units) {
-            let look = || matches(device, unit).ok().filter(|it| *it);
+            let look = || Ok(matches(device, unit)?.then_some(()));
             if !is_match? && look_again(&[*device], look)?.is_none() {
                 return Ok(false);
             }

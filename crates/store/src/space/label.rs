@@ -78,10 +78,11 @@ impl Label {
 
 /// For what a start has found wrong, and would give up unasked. It is `None` only if each of several
 /// more looks misses it, and the drives give their labels right in between. One that gives neither
-/// says nothing of what it stores, which is an error. One copy that is wrong every time is only rotten.
+/// says nothing of what it stores, which is an error, as is a look that keeps failing. One copy that is
+/// wrong every time is only rotten.
 pub fn look_again<D: Device, T>(
     devices: &[&D],
-    mut look: impl FnMut() -> Option<T>,
+    mut look: impl FnMut() -> io::Result<Option<T>>,
 ) -> io::Result<Option<T>> {
     let (mut has_garbled, mut first_seen) =
         (false, vec![[None; header::LABELS.len()]; devices.len()]);
@@ -94,7 +95,7 @@ pub fn look_again<D: Device, T>(
     };
     for _ in 0..LOOKS {
         has_garbled = has_garbled || devices.iter().zip(&mut first_seen).any(garbles);
-        if let Some(found) = look() {
+        if let Some(found) = with_retries(&mut look)? {
             return Ok(Some(found));
         }
     }

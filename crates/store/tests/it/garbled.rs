@@ -9,6 +9,7 @@ use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Content, PatchBlock, Want};
+use baton_store::drive::Operation;
 use baton_store::{Config, DriveState, Lack, Pool, Replayed, Roster};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -16,6 +17,7 @@ use rand_pcg::Pcg64;
 use crate::damage::{FIRST, SECOND, VOLUME, find_page, pass_a_checkpoint, repair, with_two_writes};
 use crate::memory_disk::{Drive, MemoryDisk, MemoryQueue};
 use crate::rig::{Rig, block, payload, spec, write_entry};
+use crate::starved_logs::HEADER_BLOCKS;
 
 fn stick_a_bit(drive: &mut Drive) {
     let flip = |_, data: &mut [u8]| data.chunks_mut(BLOCK_BYTES).for_each(|it| it[40] ^= 8);
@@ -172,6 +174,31 @@ fn a_start_gives_up_nothing_unasked_if_its_drive_reads_zeros_and_then_fails() {
                 drive.refuses = Some(Box::new(move |_| so_far.get() >= good_reads + zero_reads));
                 drive.garbles = Some(Box::new(move |_, data| {
                     if reads.replace(reads.get() + 1) >= good_reads {
+                        data.fill(0);
+                    }
+                }));
+            });
+            assert!(replayed.lacks().is_some() || has_all(replayed), "{good_reads} {zero_reads}");
+        }
+    }
+}
+
+#[test]
+fn a_start_gives_up_nothing_unasked_if_all_but_the_header_reads_zeros_and_then_fails() {
+    let (disk, roster, has_all) = with_unapplied_writes();
+    for good_reads in 0..60 {
+        for zero_reads in [1, 2, 3, 4] {
+            let replayed = replay(&disk, &roster, |drive| {
+                let reads = Rc::new(Cell::new(0));
+                let so_far = Rc::clone(&reads);
+                drive.refuses = Some(Box::new(move |operation| {
+                    let is_data = matches!(operation, Operation::Read { offset, .. }
+                        if *offset >= HEADER_BLOCKS * BLOCK_BYTES as u64);
+                    is_data && so_far.get() >= good_reads + zero_reads
+                }));
+                drive.garbles = Some(Box::new(move |blocks, data| {
+                    if blocks.start >= HEADER_BLOCKS && reads.replace(reads.get() + 1) >= good_reads
+                    {
                         data.fill(0);
                     }
                 }));
