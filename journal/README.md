@@ -193,7 +193,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H64](bug-H64-a-loan-of-a-shelved-servers-volume.md), [H65](bug-H65-an-answer-from-a-dying-drive.md), [H66](bug-H66-a-join-removes-a-running-member.md),
   [H67](bug-H67-rot-makes-a-node-full.md), [H68](bug-H68-a-write-off-during-a-move.md), [H69](bug-H69-a-stale-export-looks-like-a-salvage.md),
   [H70](bug-H70-an-unshelve-during-an-upload.md), [H71](bug-H71-a-salvaged-revert-on-a-full-node.md), [H73](bug-H73-a-rebuild-that-is-never-enough.md),
-  [H80](bug-H80-a-frozen-member-never-answered.md).
+  [H80](bug-H80-a-frozen-member-never-answered.md), [H87](bug-H87-a-stale-agreement.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),

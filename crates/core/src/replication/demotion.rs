@@ -29,7 +29,7 @@ use super::group::Group;
 use crate::context::Context;
 use crate::peers::Touch;
 use crate::store::Vote;
-use crate::tuning::STUCK_AFTER;
+use crate::tuning::{RECENT, STUCK_AFTER};
 
 /// A target's way to the next demotion or promotion.
 #[derive(Default)]
@@ -38,8 +38,14 @@ pub struct Demoter {
     turn: Option<Time>,
     /// When it may next ask the other survivor.
     ask_at: Time,
-    /// The voter that the other survivor has just said it misses too.
-    seconded: Option<ReplicaId>,
+    question: Option<Question>,
+}
+
+/// Whether the other survivor misses a voter too. An answer holds for one demotion in one absence.
+struct Question {
+    absent: ReplicaId,
+    asked_at: Time,
+    is_seconded: bool,
 }
 
 impl Demoter {
@@ -51,12 +57,18 @@ impl Demoter {
     /// Whether to demote this voter now. The other survivor must miss it too, or one broken link
     /// would cost the volume a voter.
     pub fn may_demote(&mut self, cx: &mut Context, group: &mut Group, absent: &Member) -> bool {
-        let is_seconded = self.seconded.take() == Some(absent.id);
+        let is_seconded = self.question.take_if(|it| it.is_seconded).is_some_and(|it| {
+            it.absent == absent.id
+                && cx.now - it.asked_at < RECENT
+                && cx.peers.get(absent.shard).is_some_and(|peer| peer.found_at() <= it.asked_at)
+        });
         if !is_overdue(cx, absent) {
             return false;
         }
         if !is_seconded && cx.now >= self.ask_at && self.has_turn(cx, group) {
             self.ask_at = cx.now + STUCK_AFTER.min(cx.absences.demote_after());
+            self.question =
+                Some(Question { absent: absent.id, asked_at: cx.now, is_seconded: false });
             for survivor in group.other_voters().filter(|it| it.id != absent.id) {
                 group.tell(cx, survivor.id, Body::Misses(absent.id));
             }
@@ -65,7 +77,9 @@ impl Demoter {
     }
 
     pub fn handle_seconded(&mut self, absent: ReplicaId) {
-        self.seconded = Some(absent);
+        if let Some(question) = &mut self.question {
+            question.is_seconded |= question.absent == absent;
+        }
     }
 
     /// Paces the changes of a shard's volumes. If it is not yet this one's turn, it is woken for that.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Index, Member, MemberRole, Stamp, State, VolumeId};
+use baton_proto::{Index, Member, MemberRole, Stamp, State, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::{Verdict, require};
@@ -27,8 +27,10 @@ pub struct Copies {
 struct Step {
     /// The old voters and the new, which differ only in a joint configuration.
     sides: [Vec<Pid>; 2],
-    /// The members that have lost their votes, or are about to, and are kept.
+    /// The members that are losing their votes, and are kept. It leaves out any that
+    /// some voter has not missed since it was given its vote.
     demoted: Vec<Pid>,
+    reached_at: Time,
     /// The voters have been in three racks, and every placement since was in three.
     is_spread: bool,
     placement_version: u64,
@@ -44,7 +46,14 @@ impl Copies {
     }
 
     /// Some store has this state. The first to reach each one does so in the order of the log.
-    pub fn note_state(&mut self, volume: VolumeId, state: &State) {
+    /// `has_missed` tells whether one shard has missed another since some time.
+    pub fn note_state(
+        &mut self,
+        now: Time,
+        volume: VolumeId,
+        state: &State,
+        has_missed: impl Fn(Pid, Pid, Time) -> bool,
+    ) {
         let (layout, index) = (self.layout, state.applied.index);
         let side = |votes: fn(&Member) -> bool| -> Vec<Pid> {
             state.members.iter().filter(|it| votes(it)).map(|it| layout.pid_of(it.shard)).collect()
@@ -53,11 +62,21 @@ impl Copies {
         let placed = state.placement.shards.map(|shard| layout.pid_of(shard));
         let before = self.step(volume, index);
         let are_spread = sides.iter().all(|side| self.racks(side) == REPLICAS);
+        let mut demoted = side(|it| matches!(it.role, MemberRole::Outgoing | MemberRole::Demoted));
+        demoted.retain(|&absent| {
+            let earlier =
+                self.steps.get(&volume).into_iter().flat_map(|it| it.range(..index).rev());
+            let first = earlier.take_while(|(_, it)| it.sides[1].contains(&absent)).last();
+            first.is_some_and(|(_, first)| {
+                sides[1].iter().all(|&it| has_missed(it, absent, first.reached_at))
+            })
+        });
         let step = Step {
             is_spread: self.racks(&placed) == REPLICAS
                 && (are_spread || before.is_some_and(|it| it.is_spread)),
             placement_version: state.placement.version,
-            demoted: side(|it| matches!(it.role, MemberRole::Outgoing | MemberRole::Demoted)),
+            demoted,
+            reached_at: now,
             sides,
         };
         self.steps.entry(volume).or_default().entry(index).or_insert(step);
@@ -85,7 +104,7 @@ impl Copies {
 
     /// Judges every step that a volume took. It may drop a voter and be left with fewer than three
     /// only after the loss of that one's disk, which `has_forgotten` tells of; or if that one stays a
-    /// member, and the other two are in two failure domains.
+    /// member, and the other two have both missed it and are in two failure domains.
     ///
     /// This waits for the end of a run, or it would hide every write that such a step puts at risk.
     pub fn conclude(&self, volumes: &[VolumeId], has_forgotten: impl Fn(Pid) -> bool) -> Verdict {

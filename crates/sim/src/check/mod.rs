@@ -4,6 +4,7 @@
 mod copies;
 mod history;
 mod sectors;
+mod silences;
 mod wiretap;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use std::fmt;
 pub use copies::Copies;
 pub use history::{Author, Fate, History, Operation, Reading};
 pub use sectors::{SECTOR_BYTES, origin, stamped};
+pub use silences::Silences;
 pub use wiretap::{Wiretap, is_promise};
 
 /// P1 to P8 are as in `docs/PROMISES.md`.

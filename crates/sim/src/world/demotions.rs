@@ -14,6 +14,7 @@ impl World {
     /// `None` is the time that real nodes have, which few faults here outlast.
     pub fn demote_after(&mut self, span: Option<Duration>) {
         self.trace.note(self.now, format_args!("ACT demote after {span:?}"));
+        self.silences.note_demote_after(span);
         self.nodes.iter_mut().for_each(|node| node.configure(|it| it.demote_after = span));
     }
 

@@ -68,6 +68,25 @@ fn one_broken_link_costs_no_vote() {
     });
 }
 
+/// H87.
+#[test]
+fn an_agreement_that_the_members_return_overtook_does_not_count_in_its_next_absence() {
+    tell_of_one(|world| {
+        rest(world)?;
+        world.demote_after(Some(ms(4000)));
+        world.inflict(Fault::Pause(ABSENT), FOREVER);
+        assert!(world.run_until_sent(ms(8000), Kind::MissesToo)?.is_some());
+        world.heal()?;
+        world.cut(&[SURVIVOR], &[TARGET], ms(150));
+        world.run_for(ms(1000))?;
+        world.take_traffic();
+        world.partition(&[TARGET], &[ABSENT], FOREVER);
+        world.run_for(ms(8000))?;
+        assert_eq!(world.take_traffic().messages(Kind::Members), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_volume_with_a_demoted_member_is_as_quiet_as_any() {
     tell_of_one(|world| {

@@ -1,0 +1,93 @@
+//! Which shards have gone without an answer from which, by the heartbeats that the network delivered.
+//! It asks no shard whom it misses.
+
+use std::time::Duration;
+
+use baton_proto::limits::SILENCE;
+use baton_proto::peer::{Body, Heartbeat, PeerMessage};
+use baton_proto::{BootId, Message, Time};
+use rustc_hash::FxHashMap;
+
+use crate::network::{Input, Pid};
+
+/// How long real nodes wait before they demote a voter.
+const DEMOTE_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Silences {
+    /// The shortest that the run has had, since a demotion may be committed long after it was agreed.
+    demote_after: Duration,
+    /// The last answer, by who got it and who gave it.
+    answers: FxHashMap<(Pid, Pid), Answer>,
+    /// When the last silence ended that would justify a demotion.
+    ended: FxHashMap<(Pid, Pid), Time>,
+    /// When each last agreed to be built anew, which begins with a demotion too.
+    renewed: FxHashMap<Pid, Time>,
+}
+
+/// Its times are by the clock of the shard that got it.
+struct Answer {
+    boots: [BootId; 2],
+    asked: Time,
+    arrived: Time,
+}
+
+impl Default for Silences {
+    fn default() -> Self {
+        let (answers, ended, renewed) = Default::default();
+        Self { demote_after: DEMOTE_AFTER, answers, ended, renewed }
+    }
+}
+
+impl Silences {
+    pub fn note_demote_after(&mut self, span: Option<Duration>) {
+        self.demote_after = self.demote_after.min(span.unwrap_or(DEMOTE_AFTER));
+    }
+
+    /// `local` is what the clock of `to` shows.
+    pub fn observe(&mut self, (now, local): (Time, Time), from: Pid, to: Pid, input: &Input) {
+        // With no time to wait, a refused connection or a restart is absence enough.
+        let is_hasty = self.demote_after.is_zero();
+        let was_silent = match input {
+            // That lasts until the next answer.
+            Input::Link(_) => is_hasty && self.answers.remove(&(to, from)).is_some(),
+            Input::Message(Message::Peer(PeerMessage::Heartbeat(Heartbeat {
+                boot,
+                echo: Some(echo),
+                ..
+            }))) => {
+                let answer = Answer { boots: [echo.boot, *boot], asked: echo.sent, arrived: local };
+                let was_silent = match self.answers.get(&(to, from)) {
+                    Some(last) if last.boots == answer.boots && last.asked >= answer.asked => {
+                        return;
+                    }
+                    Some(last) if last.boots != answer.boots && is_hasty => true,
+                    _ => self.is_silent(local, from, to),
+                };
+                self.answers.insert((to, from), answer);
+                was_silent
+            }
+            Input::Message(Message::Peer(PeerMessage::Replica(it))) => {
+                self.renewed.extend(matches!(it.body, Body::Renew).then_some((from, now)));
+                false
+            }
+            Input::Message(_) => false,
+        };
+        if was_silent {
+            self.ended.insert((to, from), now);
+        }
+    }
+
+    /// Whether `survivor`, whose clock shows `local`, has had cause to agree to a demotion since then.
+    pub fn has_missed(&self, (survivor, local): (Pid, Time), absent: Pid, since: Time) -> bool {
+        self.is_silent(local, absent, survivor)
+            || self.renewed.get(&absent).is_some_and(|at| *at >= since)
+            || self.ended.get(&(survivor, absent)).is_some_and(|at| *at >= since)
+    }
+
+    /// A clock that has gone back has begun anew with its machine, and tells nothing.
+    fn is_silent(&self, local: Time, from: Pid, to: Pid) -> bool {
+        let enough = self.demote_after.max(SILENCE) / 2;
+        let last = self.answers.get(&(to, from));
+        last.is_none_or(|last| local < last.arrived || local - last.arrived >= enough)
+    }
+}
