@@ -72,13 +72,12 @@ fills, which are now one question to the store. It added about 1,300 lines, test
 - A learner said that it waited for room only once it had declined a patch. On a busy machine the log's writes came first, and took a node to 91.7%.
 - The first fix for that asked only about the learner's first flaw (H85). Once it had skipped some of the log, that was a missed write, which may be fetched up to 92%.
   So it said that it had room, and overwrites built the rest of it in the guests' share. It now judges each write by its own extent, and drops one that doesn't fit.
+- That guard covered only learners, and a replica that is built anew rejoins as a demoted member (H86). It now covers every member without a vote.
+  We had feared that an heir would then never reach the entry that gives it a vote. But the survivor applies that entry alone, so the heir gets it in a snapshot, and a test shows so.
 - Overwrites had a 3 s wait of their own for an absent peer, and began it anew whenever a full node had had room for a moment.
 
 ## Still open
 
 - A finished copy never gives way. After a rebuild, guests can count on 5% of each node and no more.
 - What a voter has lost with a drive is stored beyond 88% if a guest reads it, or a clone borrows it.
-- H86: a replica that is built anew rejoins as a demoted member, and H85's guard covers only learners. So overwrites build it in the guests' room, until its node is full.
-  To guard every member without a vote passes `overwrites_do_not_build_a_renewed_replica_in_the_guests_room`, and was not kept. A demoted member may inherit a vote,
-  and learns of that from the log. If it dropped the writes before that entry, the volume might hang. That has not been tried.
 - H28: its cure, [to drop the replica and build it anew](letting-a-copy-go.md), has no test.

@@ -105,10 +105,11 @@ impl Repair {
     /// it waits for room as soon as there is none, and the target then spares it those.
     ///
     /// Returns how many of the entries it may take. A write to an extent that it has yet to copy
-    /// needs room as that copy would, whatever the target has heard.
+    /// needs room as that copy would, whatever the target has heard. A demoted member that inherits a
+    /// vote hears of that in a snapshot, so no write that it has refused stands in the way.
     pub fn check_room_to_build(cx: &Context, group: &mut Group, entries: &[Entry]) -> usize {
         let (store, volume) = (&cx.store, group.volume);
-        if !group.member(group.me).is_some_and(is_learner) {
+        if group.member(group.me).is_none_or(Member::is_voter) {
             return entries.len();
         }
         let lacks_room = |extent| !store.has_room_to_fetch(volume, extent);

@@ -403,10 +403,9 @@ fn overwrites_do_not_build_a_learner_in_the_guests_room() {
 }
 
 /// A replica that was full and behind begins again as a demoted member, and not as a learner.
-#[test]
-fn overwrites_do_not_build_a_renewed_replica_in_the_guests_room() {
+/// Copies then use up its room, and a guest overwrites all that it has yet to fetch.
+fn tell_of_a_renewed_replica_without_room(sequel: impl Fn(&mut World) -> Verdict) {
     const KEPT: u64 = 32;
-    baton_known_bug::known_bug!("H86" fails with "copies have left node 2");
     let request = |world: &mut World, volume, verb, from: u64, to: u64| {
         (from * EXTENT_SECTORS..to * EXTENT_SECTORS).step_by(512).try_for_each(|first| {
             world.request(verb, volume, first..first + 512);
@@ -443,6 +442,30 @@ fn overwrites_do_not_build_a_renewed_replica_in_the_guests_room() {
         wait(world, ms(10_000), "it has missed a write", |world| first_flaw(world) == Some(0))?;
         request(world, LEAD, Verb::Write, 0, KEPT)?;
         world.run_for(ms(2000))?;
-        world.judge_room(&[2])
+        sequel(world)
     });
+}
+
+/// H86.
+#[test]
+fn overwrites_do_not_build_a_renewed_replica_in_the_guests_room() {
+    tell_of_a_renewed_replica_without_room(|world| world.judge_room(&[2]));
+}
+
+#[test]
+fn a_renewed_replica_that_refuses_writes_for_want_of_room_can_still_inherit_a_vote() {
+    for lost in [TARGET, 1] {
+        tell_of_a_renewed_replica_without_room(|world| {
+            assert!(!world.has_voter_on(LEAD, 2));
+            world.inflict(Fault::PowerOff(lost), FOREVER);
+            world.request(Verb::Write, LEAD, 30 * EXTENT_SECTORS..30 * EXTENT_SECTORS + 8);
+            world.run_for(ms(3000))?;
+            assert!(world.waiting_since().is_some());
+            world.expel(lost, FOREVER)?;
+            drain(world, STALL_MAX)?;
+            assert!(world.has_voter_on(LEAD, 2));
+            assert_eq!(world.refused_for_space(), 0);
+            Ok(())
+        });
+    }
 }
