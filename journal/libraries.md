@@ -16,6 +16,7 @@ run in the simulator, so nothing that they use may start a thread or read a cloc
 | The catalog and the API | `redb`, `prost`, `reqwest`, `axum`, `axum-server`, `utoipa`, `subtle` | [catalog](catalog.md) |
 | The command line | `clap`, `clap_complete`, `comfy-table`, `indicatif`, `jiff`, `parse-size` | [operating](operating.md) |
 | Processes and memory | `rustix`, `procfs`, `signal-hook`, `mimalloc` | [local-cluster](local-cluster.md) |
+| Backups | `object_store`, `zstd`, `blake3`, `ring` | [backup-repository](backup-repository.md) |
 | The benchmark | `hdrhistogram`, `rand_distr` | [benchmark](benchmark.md) |
 | The model check | `stateright` | [simulator](simulator.md) |
 

@@ -34,6 +34,10 @@ kernel_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/guest-kernel
 python_linters=(ruff==0.17.9 mypy==2.5.0)
 linters_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/python-linters
 
+# The tests' S3 server. Debian has none, so it comes from conda-forge.
+s3_server=minio-server=2025.01.20.14.49.07
+s3_server_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/s3-server
+
 say() { echo "setup: $*" >&2; }
 fail() { say "$@"; exit 1; }
 
@@ -133,6 +137,17 @@ install_python_linters() {
     echo "${python_linters[*]}" >"$linters_dir/installed"
 }
 
+install_s3_server() {
+    local conda
+    [[ $(cat "$s3_server_dir/installed" 2>/dev/null) == "$s3_server" ]] && return
+    conda=$(command -v micromamba || command -v mamba || command -v conda) ||
+        fail "the tests' S3 server comes from conda-forge: install micromamba, mamba or conda"
+    say "installing $s3_server into $s3_server_dir"
+    rm -rf "$s3_server_dir"
+    "$conda" create -q -y -p "$s3_server_dir" --override-channels -c conda-forge "$s3_server" >/dev/null
+    echo "$s3_server" >"$s3_server_dir/installed"
+}
+
 command -v cargo >/dev/null || fail "Rust is missing; see https://rustup.rs"
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -151,6 +166,7 @@ test)
     fetch_guest_kernel
     install_rust_tools
     install_python_linters
+    install_s3_server
     ;;
 *) fail "usage: $0 build|package|demo|check|deny|test|openstack|rehearse|compare" ;;
 esac

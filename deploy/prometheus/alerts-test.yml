@@ -308,3 +308,19 @@ tests:
               summary: "Rebuilds, moves or fills wait for 2GiB of room."
               advice: "`baton status` says on which nodes. Free that much, or add drives or nodes."
       - { alertname: BatonCopiesWaitForRoom, eval_time: 20m }
+
+  - name: backups that are overdue
+    interval: 1m
+    input_series:
+      - series: baton_control_backups_overdue{job="baton-control", instance="c1"}
+        values: 0x5 3x10 0x5
+    alert_rule_test:
+      - { alertname: BatonBackupsOverdue, eval_time: 8m }
+      - alertname: BatonBackupsOverdue
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The scheduled backups of 3 VMs are overdue."
+              advice: "`baton backup status` names each, with its last error. See that the workers run."
+      - { alertname: BatonBackupsOverdue, eval_time: 20m }

@@ -190,3 +190,11 @@ groups:
         annotations:
           summary: "An upgrade was begun a week ago, and has not been finalised."
           advice: "`baton upgrade status` shows who lacks it. Then run `baton upgrade finalise`, or roll it back."
+
+      - alert: BatonBackupsOverdue
+        expr: max(baton_control_backups_overdue) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The scheduled backups of {{ $value }} VMs are overdue."
+          advice: "`baton backup status` names each, with its last error. See that the workers run."

@@ -143,3 +143,12 @@ words! {
         Unknown = "unknown",
     }
 }
+
+/// Whether a command has made this attachment for its own copying, and so it is no VM.
+pub fn is_scaffolding(attachment: &str) -> bool {
+    const KINDS: [&str; 4] =
+        ["unfinished-import", "unfinished-export", "unfinished-restore", "standby"];
+    attachment.rsplit_once('-').is_some_and(|(kind, random)| {
+        KINDS.contains(&kind) && random.len() == 16 && u64::from_str_radix(random, 16).is_ok()
+    })
+}

@@ -364,6 +364,44 @@ impl Client {
         self.delete(&path!("snapshots/{}/exports/{}", name, host)).await
     }
 
+    pub async fn schedule_backups(&self, new: &BackupSchedule) -> Result<BackupSchedule, Error> {
+        self.post("backup-schedules", new).await
+    }
+
+    /// Without a VM, it deletes the default schedule.
+    pub async fn unschedule_backups(&self, vm: Option<&str>) -> Result<(), Error> {
+        match vm {
+            Some(vm) => self.delete(&path!("backup-schedules/{}", vm)).await,
+            None => self.delete("default-backup-schedule").await,
+        }
+    }
+
+    pub async fn due_backups(&self, repository: &str) -> Result<Vec<BackupJob>, Error> {
+        let filter = DueBackups { repository: repository.to_owned() };
+        Ok(self.answer::<Page<_>>(Method::GET, "due-backups", &|it| it.query(&filter)).await?.items)
+    }
+
+    pub async fn claim_backup(&self, vm: &str, worker: &str) -> Result<BackupJob, Error> {
+        self.post(&path!("backup-jobs/{}/claim", vm), &BackupClaim { worker: worker.into() }).await
+    }
+
+    pub async fn report_backup(&self, vm: &str, report: &BackupReport) -> Result<BackupJob, Error> {
+        self.post(&path!("backup-jobs/{}/report", vm), report).await
+    }
+
+    pub async fn standby(&self, vm: &str) -> Result<Standby, Error> {
+        self.call(Method::GET, &path!("standbys/{}", vm)).await
+    }
+
+    /// Fails unless its revision is the next.
+    pub async fn put_standby(&self, standby: &Standby) -> Result<Standby, Error> {
+        self.post("standbys", standby).await
+    }
+
+    pub async fn delete_standby(&self, vm: &str) -> Result<(), Error> {
+        self.delete(&path!("standbys/{}", vm)).await
+    }
+
     pub async fn node(&self, name: &str) -> Result<Node, Error> {
         self.call(Method::GET, &path!("nodes/{}", name)).await
     }
@@ -600,5 +638,6 @@ macro_rules! listed {
 listed! {
     Volume = "volumes", Attachment = "attachments", Migration = "migrations",
     Snapshot = "snapshots", Node = "nodes", Host = "hosts", Revocation = "revocations",
-    Certificate = "certificates"
+    Certificate = "certificates", BackupSchedule = "backup-schedules", BackupJob = "backup-jobs",
+    Standby = "standbys"
 }

@@ -1,6 +1,7 @@
 //! The JSON types of Baton's HTTP API, and a [`Client`] for it. Every call is safe to repeat.
 
 mod attachment;
+mod backup;
 mod catalog;
 mod client;
 mod cluster;
@@ -13,6 +14,7 @@ mod version;
 mod volume;
 
 pub use attachment::*;
+pub use backup::*;
 pub use catalog::*;
 pub use client::*;
 pub use cluster::*;

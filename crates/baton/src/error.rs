@@ -30,6 +30,8 @@ pub enum Error {
     Incomplete,
     #[error(transparent)]
     Bench(#[from] baton_bench::Error),
+    #[error(transparent)]
+    Backup(#[from] baton_backup::Error),
     #[error("interrupted")]
     Interrupted,
     #[error("{0} failed: {1}")]
@@ -79,6 +81,7 @@ impl Error {
     }
 
     fn exit_code(&self) -> u8 {
+        use baton_backup::Error as Backup;
         match self {
             Self::Usage(_) | Self::Bench(baton_bench::Error::Workload { .. }) => USAGE,
             Self::Incomplete | Self::Bench(_) => INCOMPLETE,
@@ -92,6 +95,14 @@ impl Error {
                 Some(429 | 503) => TRY_AGAIN,
                 Some(507) => NO_ROOM,
                 _ => FAILED,
+            },
+            Self::Backup(error) => match error {
+                Backup::Usage(_) | Backup::Damaged { .. } => USAGE,
+                Backup::NotFound(_) => NOT_FOUND,
+                Backup::Denied(_) => NOT_ALLOWED,
+                Backup::NoRoom(_) => NO_ROOM,
+                Backup::Storage(_) | Backup::Overtaken(_) => TRY_AGAIN,
+                Backup::Disk(_) => FAILED,
             },
             Self::Json(error) => error.exit_code(),
             _ => FAILED,

@@ -154,7 +154,7 @@ async fn open_remnant(
     Ok(Some(export))
 }
 
-fn unique(name: &str) -> String {
+pub fn unique(name: &str) -> String {
     format!("{name}-{:016x}", rand::random::<u64>())
 }
 

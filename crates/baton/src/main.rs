@@ -3,6 +3,7 @@
 mod allocator;
 mod attachment;
 mod backup;
+mod backups;
 mod bench;
 mod catalog;
 mod cert;
@@ -77,8 +78,12 @@ enum Command {
     Status(Remote),
     /// Create, inspect and change volumes
     Volume(volume::Volumes),
-    /// Take, export and back up snapshots of volumes and of whole VMs
+    /// Take and export snapshots of volumes and of whole VMs
     Snapshot(snapshot::Snapshots),
+    /// Back up whole VMs to a folder or a bucket, by hand or on a schedule, and restore them
+    Backup(Box<backups::Backups>),
+    /// Follow another cluster's backups, ready to take its VMs over
+    Standby(Box<backups::standby::Standbys>),
     /// Give a VM its volumes on a host
     Attachment(attachment::Attachments),
     /// Move a VM's volumes to another host
@@ -143,6 +148,8 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Status(remote) => remote.call(status::show),
         Command::Volume(volumes) => volumes.run(),
         Command::Snapshot(snapshots) => snapshots.run(),
+        Command::Backup(backups) => backups.run(),
+        Command::Standby(standbys) => standbys.run(),
         Command::Attachment(attachments) => attachments.run(),
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),

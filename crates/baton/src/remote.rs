@@ -36,9 +36,20 @@ pub struct Remote {
     /// Print JSON, errors too, and no progress
     #[arg(long, global = true)]
     json: bool,
+    #[arg(skip)]
+    has_many_threads: bool,
 }
 
 impl Remote {
+    /// For a command that moves data itself.
+    pub fn on_many_threads(self) -> Self {
+        Self { has_many_threads: true, ..self }
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs(self.retry_for)
+    }
+
     /// Runs a command against the cluster.
     pub fn call(
         &self,
@@ -47,7 +58,7 @@ impl Remote {
         self.run(async |out| {
             let (apis, token, ca) = self.find()?;
             let client = client(&apis, &token, ca.as_deref())?;
-            let client = client.retrying_for(Duration::from_secs(self.retry_for));
+            let client = client.retrying_for(self.patience());
             let result = async {
                 client.probe().await?;
                 command(&client, out).await
@@ -58,7 +69,10 @@ impl Remote {
 
     /// Runs a command, which may need no cluster.
     pub fn run(&self, command: impl AsyncFnOnce(Output) -> Result<(), Error>) -> Result<(), Error> {
-        let result = runtime()?.block_on(command(Output { json: self.json }));
+        let runtime = if self.has_many_threads { Runtime::new()? } else { runtime()? };
+        let result = runtime.block_on(command(Output { json: self.json }));
+        // After a failure, some threads may still be waiting for an export.
+        runtime.shutdown_timeout(Duration::from_secs(1));
         result.map_err(|error| if self.json { Error::Json(error.into()) } else { error })
     }
 

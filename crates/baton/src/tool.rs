@@ -5,8 +5,12 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
 
 use baton_api::socket_of;
+use baton_backup::Bulk;
+use futures_util::FutureExt;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -77,6 +81,10 @@ impl Interruptions {
         })
     }
 
+    pub async fn pause(&mut self, length: Duration) -> Result<(), Error> {
+        self.cut_short(tokio::time::sleep(length).map(Ok)).await
+    }
+
     pub async fn cut_short<T>(
         &mut self,
         work: impl Future<Output = Result<T, Error>>,
@@ -111,4 +119,10 @@ pub fn check_in_reach(uri: &str, host: &str) -> Result<(), Error> {
             Err(Error::Usage(format!("can't reach {uri}; run this on {host}, as a user who may")))
         }
     }
+}
+
+/// For copying without a tool. `since` is the earlier snapshot with which a snapshot was exported.
+pub fn open_export(uri: &str, host: &str, since: Option<&str>) -> Result<Arc<Bulk>, Error> {
+    check_in_reach(uri, host)?;
+    Ok(Arc::new(Bulk::new(uri, since).map_err(baton_backup::Error::from)?))
 }

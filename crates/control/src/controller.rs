@@ -12,6 +12,8 @@ use crate::attachments::disks::Disks;
 use crate::attachments::exports::Exports;
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
+use crate::backups::schedules::Schedules;
+use crate::backups::standbys::Standbys;
 use crate::catalog::Catalog;
 use crate::certificates::Certificates;
 use crate::copies::Copies;
@@ -298,6 +300,8 @@ impl Controller {
         let doubts = Doubts::new(&catalog, &links, &fleet, &holds);
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
+        let schedules =
+            Schedules::new(&catalog, &versions, &metrics, &snapshots, &snapshot_exports);
         let status = Status::new(
             &name,
             &catalog,
@@ -317,6 +321,7 @@ impl Controller {
             &doubts,
             &Holdups::new(&catalog, &fleet, &write_offs, &approvals),
             &node_problems,
+            &schedules,
         );
         let takeovers = Takeovers::new(&catalog, &targets, &fleet);
         let admissions = Admissions::new(&catalog, &links, &fleet, &registrar, &keys, &exports);
@@ -356,8 +361,10 @@ impl Controller {
             remnant_exports,
             replaced,
             salvages,
+            schedules,
             snapshot_exports,
             snapshots,
+            standbys: Standbys::new(&catalog, &versions),
             status,
             versions: versions.clone(),
             volume_changes,

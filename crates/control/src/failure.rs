@@ -134,6 +134,12 @@ pub enum Failure {
     )]
     SalvageUnfinalised,
     #[error(
+        "schedules and standbys need the upgrade to be finalised: run `baton upgrade finalise`"
+    )]
+    BackupsUnfinalised,
+    #[error("the backup of {0} is not due, or another worker has it: take another job")]
+    BackupNotDue(String),
+    #[error(
         "volume {0} has been salvaged, and needs a second node before it takes writes: start or add \
          one that has room, in another rack. `baton volume export {0}` works meanwhile"
     )]
@@ -402,6 +408,7 @@ impl Failure {
             SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) => Code::Unavailable,
             SourceSilent(..) => Code::Unavailable,
+            BackupsUnfinalised | BackupNotDue(_) => Code::Conflict,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,

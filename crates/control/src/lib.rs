@@ -16,6 +16,7 @@
 //! No I/O, failover or switch waits for anything here.
 
 mod attachments;
+mod backups;
 mod catalog;
 mod certificates;
 mod config;

@@ -44,6 +44,7 @@ pub struct Metrics {
     pub volumes_set_aside: Gauge,
     pub volumes_filling: Gauge,
     pub volume_snapshots: Gauge,
+    pub backups_overdue: Gauge,
 }
 
 impl Metrics {
@@ -92,6 +93,7 @@ impl Metrics {
             ),
             volumes_filling: gauge("volumes_filling", "Volumes still copying from a snapshot"),
             volume_snapshots: gauge("volume_snapshots", "Snapshots, counted once for each volume"),
+            backups_overdue: gauge("backups_overdue", "VMs whose scheduled backup is overdue"),
             volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no such target"),
             volumes_unreadable: gauge(
                 "volumes_unreadable",

@@ -140,6 +140,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     parts.spawn(controller.reception.clone().digest_reports());
     parts.spawn(controller.reception.clone().save_marks());
     parts.spawn(controller.unheld.clone().watch());
+    parts.spawn(controller.calls.schedules.clone().run());
     parts.spawn(controller.reconciler.clone().run());
     match config.etcd.is_empty() {
         true => parts.spawn(controller.leadership.clone().lead()),

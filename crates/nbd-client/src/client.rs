@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -41,9 +41,7 @@ pub struct Client {
 impl Client {
     pub fn connect(uri: &str) -> Result<Self, Error> {
         let Uri { export, socket } = uri.parse()?;
-        let mut stream = UnixStream::connect(socket)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
-        stream.set_write_timeout(Some(PATIENCE))?;
+        let mut stream = dial(&socket)?;
         let size = wire::handshake(&mut stream, &export)?;
         Ok(Self { stream, size, next_cookie: 0, in_flight: HashMap::new() })
     }
@@ -130,4 +128,11 @@ impl Client {
         self.send(command, offset, length, data)?;
         self.receive()?.1.map_err(Error::Refused)
     }
+}
+
+pub(crate) fn dial(socket: &Path) -> Result<UnixStream, Error> {
+    let stream = UnixStream::connect(socket)?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    Ok(stream)
 }

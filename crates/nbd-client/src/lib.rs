@@ -1,14 +1,16 @@
 //! The VM's end of an export: a small NBD client for tests and scripted fleets. The agent also
-//! uses it for the handshake of a connection that it gives to the kernel.
+//! uses it for the handshake of a connection that it gives to the kernel, and backups copy with [`Bulk`].
 //!
 //! It shares no code with the host agent's server, so that a mistake in one shows against the
 //! other. Unlike libnbd and QEMU it sends whatever it is told to, and never reconnects or retries.
 
+mod bulk;
 mod client;
 pub mod wire;
 
 use std::io;
 
+pub use bulk::{Bulk, Map};
 pub use client::{Client, Uri};
 
 /// An error number in a reply.

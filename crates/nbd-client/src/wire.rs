@@ -17,8 +17,11 @@ const REPLY_MAGIC: u32 = 0x6744_6698;
 
 const FIXED_NEWSTYLE: u32 = 1;
 const OPTION_GO: u32 = 7;
+const OPTION_STRUCTURED_REPLY: u32 = 8;
+const OPTION_SET_META_CONTEXT: u32 = 10;
 const OPTION_ACK: u32 = 1;
 const OPTION_INFO: u32 = 3;
+const OPTION_META_CONTEXT: u32 = 4;
 const INFO_EXPORT: u16 = 0;
 const OPTION_REPLY_BYTES_MAX: usize = 64 * 1024;
 
@@ -30,6 +33,7 @@ pub enum Command {
     Flush = 3,
     Trim = 4,
     WriteZeroes = 6,
+    BlockStatus = 7,
 }
 
 /// A request's header. A write's data follows it.
@@ -75,25 +79,67 @@ impl Reply {
 
 /// Opens `export` on a fresh, blocking connection, and returns its size in bytes.
 pub fn handshake(stream: &mut (impl Read + Write), export: &str) -> Result<u64, Error> {
+    greet(stream)?;
+    go(stream, export)
+}
+
+/// The same for a connection that asks for block status. Returns the id of each of the contexts.
+pub(crate) fn handshake_for_status(
+    stream: &mut (impl Read + Write),
+    export: &str,
+    contexts: &[String],
+) -> Result<Vec<u32>, Error> {
+    greet(stream)?;
+    send_option(stream, OPTION_STRUCTURED_REPLY, &[])?;
+    if read_option_reply(stream, OPTION_STRUCTURED_REPLY)?.0 != OPTION_ACK {
+        return Err(Error::Protocol("it has no structured replies"));
+    }
+    let mut query = counted(export);
+    query.put_u32(contexts.len() as u32);
+    query.extend(contexts.iter().flat_map(|it| counted(it)));
+    send_option(stream, OPTION_SET_META_CONTEXT, &query)?;
+    let mut offered = Vec::new();
+    loop {
+        match read_option_reply(stream, OPTION_SET_META_CONTEXT)? {
+            (OPTION_ACK, _) => break,
+            (OPTION_META_CONTEXT, body) => offered.push(body),
+            (refusal, _) => return Err(Error::Export(refusal)),
+        }
+    }
+    go(stream, export)?;
+    let id = |context: &String| {
+        let mut offered = offered.iter().filter_map(|it| it.split_first_chunk());
+        offered.find(|(_, name)| *name == context.as_bytes()).map(|(id, _)| u32::from_be_bytes(*id))
+    };
+    contexts.iter().map(id).collect::<Option<_>>().ok_or(Error::Protocol("it lacks a context"))
+}
+
+fn greet(stream: &mut (impl Read + Write)) -> Result<(), Error> {
     let mut greeting = [0; GREETING.len() + 2];
     stream.read_exact(&mut greeting)?;
     if !greeting.starts_with(GREETING) {
         return Err(Error::Protocol("the greeting is not NBD's"));
     }
+    Ok(stream.write_all(&FIXED_NEWSTYLE.to_be_bytes())?)
+}
 
-    let mut go = Vec::new();
-    go.put_u32(FIXED_NEWSTYLE);
-    go.put_slice(OPTION_MAGIC);
-    go.put_u32(OPTION_GO);
-    go.put_u32(export.len() as u32 + 6);
-    go.put_u32(export.len() as u32);
-    go.put_slice(export.as_bytes());
+fn counted(text: &str) -> Vec<u8> {
+    [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat()
+}
+
+fn send_option(stream: &mut impl Write, option: u32, body: &[u8]) -> Result<(), Error> {
+    let (option, length) = (option.to_be_bytes(), (body.len() as u32).to_be_bytes());
+    Ok(stream.write_all(&[&OPTION_MAGIC[..], &option, &length, body].concat())?)
+}
+
+fn go(stream: &mut (impl Read + Write), export: &str) -> Result<u64, Error> {
+    let mut go = counted(export);
     go.put_u16(0);
-    stream.write_all(&go)?;
+    send_option(stream, OPTION_GO, &go)?;
 
     let mut size = None;
     loop {
-        let (kind, body) = read_option_reply(stream)?;
+        let (kind, body) = read_option_reply(stream, OPTION_GO)?;
         let mut body = &body[..];
         match kind {
             OPTION_ACK => return size.ok_or(Error::Protocol("the export has no size")),
@@ -104,13 +150,13 @@ pub fn handshake(stream: &mut (impl Read + Write), export: &str) -> Result<u64, 
     }
 }
 
-fn read_option_reply(stream: &mut impl Read) -> Result<(u32, Vec<u8>), Error> {
+fn read_option_reply(stream: &mut impl Read, asked: u32) -> Result<(u32, Vec<u8>), Error> {
     let mut header = [0; 20];
     stream.read_exact(&mut header)?;
     let mut rest = &header[..];
     let (magic, option, kind) = (rest.get_u64(), rest.get_u32(), rest.get_u32());
     let length = rest.get_u32() as usize;
-    if magic != OPTION_REPLY_MAGIC || option != OPTION_GO || length > OPTION_REPLY_BYTES_MAX {
+    if magic != OPTION_REPLY_MAGIC || option != asked || length > OPTION_REPLY_BYTES_MAX {
         return Err(Error::Protocol("an option's reply is malformed"));
     }
     let mut body = vec![0; length];

@@ -28,6 +28,8 @@ impl Version {
     pub const ONE_FETCH: Self = Self(19);
     /// Membership is one signed roster, and a catalog is rebuilt from all of its nodes.
     pub const ROSTER: Self = Self(19);
+    /// The catalog has schedules of backups, and standbys.
+    pub const BACKUP_SCHEDULES: Self = Self(19);
     /// Nodes report the room that is promised to copies under way.
     pub const RESERVED_ROOM: Self = Self(19);
     /// A store's sums are AEGIS, and a frame's is made of its blocks'.

@@ -379,7 +379,7 @@ fn a_data_folder_of_an_unknown_format_is_refused() {
 #[test]
 fn systemd_finds_no_fault_with_the_units() {
     let dir = temporary_folder();
-    for role in ["node", "host", "control"] {
+    for role in ["node", "host", "control", "backup"] {
         let name = format!("baton-{role}.service");
         let unit = fs::read_to_string(format!("{DEPLOY}/systemd/{name}")).unwrap();
         fs::write(dir.path().join(&name), unit.replace("/usr/bin/baton", BATON)).unwrap();

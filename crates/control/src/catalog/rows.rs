@@ -17,6 +17,8 @@ use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::backups::job::Job;
+use crate::backups::schedules;
 use crate::failure::Failure;
 
 /// The most rows that one transaction reads, or writes.
@@ -87,6 +89,9 @@ tables! {
     Era: "era", |_| String::new();
     Unconfirmed: "unconfirmed", |row| format!("{}{}", Unconfirmed::prefix(row.up_to.is_some()), row.id);
     Rebuilt: "rebuilt", |_| String::new();
+    baton_api::BackupSchedule: "backup-schedules", |row| schedules::key(row.attachment.as_deref()).into();
+    Job: "backup-jobs", long = true, |job| job.attachment.clone();
+    baton_api::Standby: "standbys", long = true, |standby| standby.name.clone();
     Format: "format", |_| String::new();
 }
 

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use crate::attachments::Attachments;
 use crate::attachments::connections::Connections;
 use crate::attachments::migrations::Migrations;
+use crate::backups::schedules::Schedules;
+use crate::backups::standbys::Standbys;
 use crate::certificates::Certificates;
 use crate::copies::Copies;
 use crate::hosts::Hosts;
@@ -55,8 +57,10 @@ pub struct Calls {
     pub remnant_exports: Arc<RemnantExports>,
     pub replaced: Arc<Replaced>,
     pub salvages: Arc<Salvages>,
+    pub schedules: Arc<Schedules>,
     pub snapshot_exports: Arc<SnapshotExports>,
     pub snapshots: Arc<Snapshots>,
+    pub standbys: Arc<Standbys>,
     pub status: Arc<Status>,
     pub versions: Arc<Versions>,
     pub volume_changes: Arc<VolumeChanges>,

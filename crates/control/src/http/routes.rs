@@ -50,6 +50,15 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(snapshot, delete_snapshot))
             .routes(routes!(export_snapshot))
             .routes(routes!(unexport_snapshot))
+            .routes(routes!(schedule_backups, backup_schedules))
+            .routes(routes!(unschedule_backups))
+            .routes(routes!(unschedule_default))
+            .routes(routes!(backup_jobs))
+            .routes(routes!(due_backups))
+            .routes(routes!(claim_backup))
+            .routes(routes!(report_backup))
+            .routes(routes!(put_standby, standbys))
+            .routes(routes!(standby, delete_standby))
             .routes(routes!(attach, attachments))
             .routes(routes!(attachment, detach))
             .routes(routes!(add_disk, remove_disk))
@@ -783,4 +792,118 @@ async fn distrust_catalog(State(control): Control) -> Result<StatusCode> {
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(State(control): Control) -> Result<Json<Status>> {
     repeat(|| control.status.get()).await.map(Json)
+}
+
+/// Sets a VM's schedule of backups, or the default.
+#[utoipa::path(post, path = "/v1/backup-schedules", request_body = BackupSchedule,
+    responses((status = OK, body = BackupSchedule)))]
+async fn schedule_backups(
+    State(control): Control,
+    Body(body): Body<BackupSchedule>,
+) -> Result<Json<BackupSchedule>> {
+    repeat(|| control.schedules.set(&body)).await.map(Json)
+}
+
+/// Lists the schedules.
+#[utoipa::path(get, path = "/v1/backup-schedules", params(Paging),
+    responses((status = OK, body = Page<BackupSchedule>)))]
+async fn backup_schedules(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<BackupSchedule>>> {
+    repeat(|| control.schedules.page(&paging)).await.map(Json)
+}
+
+/// Deletes a VM's own schedule, so that the default is for it too. Its backups stay.
+#[utoipa::path(delete, path = "/v1/backup-schedules/{name}", params(("name" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn unschedule_backups(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<StatusCode> {
+    intent.taking(&[])?;
+    repeat(|| control.schedules.delete(Some(&name))).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Deletes the default schedule. Backups stay.
+#[utoipa::path(delete, path = "/v1/default-backup-schedule", responses((status = NO_CONTENT)))]
+async fn unschedule_default(State(control): Control, intent: Intent) -> Result<StatusCode> {
+    intent.taking(&[])?;
+    repeat(|| control.schedules.delete(None)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Lists each VM that a schedule covers, with its last and next backup.
+#[utoipa::path(get, path = "/v1/backup-jobs", params(Paging),
+    responses((status = OK, body = Page<BackupJob>)))]
+async fn backup_jobs(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<BackupJob>>> {
+    repeat(|| control.schedules.jobs(&paging)).await.map(Json)
+}
+
+/// For a worker: some of the jobs in its repository that are due, the longest due first.
+#[utoipa::path(get, path = "/v1/due-backups", params(DueBackups),
+    responses((status = OK, body = Page<BackupJob>)))]
+async fn due_backups(
+    State(control): Control,
+    Filtered(filter): Filtered<DueBackups>,
+) -> Result<Json<Page<BackupJob>>> {
+    control.schedules.due(&filter.repository).map(Json)
+}
+
+/// For a worker: takes a job that is due, or keeps it for another minute.
+#[utoipa::path(post, path = "/v1/backup-jobs/{name}/claim", params(("name" = String, Path)),
+    request_body = BackupClaim, responses((status = OK, body = BackupJob)))]
+async fn claim_backup(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<BackupClaim>,
+) -> Result<Json<BackupJob>> {
+    repeat(|| control.schedules.claim(&name, &body.worker)).await.map(Json)
+}
+
+/// For a worker: ends its claim, and says how it went.
+#[utoipa::path(post, path = "/v1/backup-jobs/{name}/report", params(("name" = String, Path)),
+    request_body = BackupReport, responses((status = OK, body = BackupJob)))]
+async fn report_backup(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<BackupReport>,
+) -> Result<Json<BackupJob>> {
+    repeat(|| control.schedules.report(&name, &body)).await.map(Json)
+}
+
+/// For `baton standby`: stores the next revision of a standby's record.
+#[utoipa::path(post, path = "/v1/standbys", request_body = Standby,
+    responses((status = OK, body = Standby)))]
+async fn put_standby(State(control): Control, Body(body): Body<Standby>) -> Result<Json<Standby>> {
+    repeat(|| control.standbys.put(&body)).await.map(Json)
+}
+
+/// Lists the standbys.
+#[utoipa::path(get, path = "/v1/standbys", params(Paging),
+    responses((status = OK, body = Page<Standby>)))]
+async fn standbys(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Standby>>> {
+    repeat(|| control.standbys.page(&paging)).await.map(Json)
+}
+
+/// Gives a standby, with the last backup that it has whole.
+#[utoipa::path(get, path = "/v1/standbys/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Standby)))]
+async fn standby(State(control): Control, Names([name]): Names<1>) -> Result<Json<Standby>> {
+    repeat(|| control.standbys.get(&name)).await.map(Json)
+}
+
+/// For `baton standby`: deletes a standby's record, and nothing else.
+#[utoipa::path(delete, path = "/v1/standbys/{name}", params(("name" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn delete_standby(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<StatusCode> {
+    intent.taking(&[])?;
+    repeat(|| control.standbys.delete(&name)).await.map(|()| StatusCode::NO_CONTENT)
 }

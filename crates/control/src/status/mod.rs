@@ -16,6 +16,7 @@ use self::nodes::NodeProblems;
 use self::volumes::VolumeProblems;
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
+use crate::backups::schedules::Schedules;
 use crate::catalog::rows::{Rebuilt, Unfinished, Work};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::Result;
@@ -51,6 +52,7 @@ part! {
         doubts: Arc<Doubts>,
         holdups: Arc<Holdups>,
         node_problems: Arc<NodeProblems>,
+        schedules: Arc<Schedules>,
     }
 }
 
@@ -142,6 +144,7 @@ impl Status {
             problems.extend(holds.unwrap_or_default());
             problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problem());
+            problems.extend(self.schedules.problems());
         }
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);

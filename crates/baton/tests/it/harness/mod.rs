@@ -3,6 +3,7 @@
 mod api;
 mod command;
 mod load;
+mod s3;
 mod volatile;
 
 use std::ops::Deref;
@@ -16,6 +17,7 @@ use tempfile::TempDir;
 pub use api::{Answer, Api};
 pub use command::{Background, Ran, baton, run};
 pub use load::{Load, Written};
+pub use s3::S3;
 pub use volatile::VolatileFolder;
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");

@@ -1,0 +1,126 @@
+//! Schedules of backups, and standbys. The cluster knows where a repository is, but none of its keys.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::words;
+
+/// Which of a VM's backups are kept: each that any rule keeps, and always the newest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retention {
+    /// This many of the newest.
+    pub last: u32,
+    /// The newest of each day in UTC, for this many days that have one.
+    pub daily: u32,
+    /// The same for weeks, which begin on Monday.
+    pub weekly: u32,
+    /// The same for months.
+    pub monthly: u32,
+}
+
+/// How often a VM is backed up, and where to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupSchedule {
+    /// Null for the default, which is for every VM that has no schedule of its own.
+    pub attachment: Option<String>,
+    /// `s3://BUCKET/PREFIX`, or an absolute path. Only workers that serve it take these backups.
+    pub repository: String,
+    /// With 0 no backups are made, which exempts a VM from the default.
+    pub every_s: u32,
+    /// Null keeps them all.
+    pub keep: Option<Retention>,
+}
+
+/// How one VM's scheduled backups are going. Times are in RFC 3339, by the controller's clock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BackupJob {
+    pub attachment: String,
+    pub repository: String,
+    pub keep: Option<Retention>,
+    /// When the last good one began.
+    pub last: Option<String>,
+    pub next: String,
+    /// The last good one is older than one and a half periods.
+    pub overdue: bool,
+    /// Who is making one now.
+    pub worker: Option<String>,
+    /// Why the last try failed.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct DueBackups {
+    pub repository: String,
+}
+
+/// A worker that has not repeated its claim for this long is taken to be dead.
+pub const BACKUP_CLAIM_S: u64 = 60;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupClaim {
+    /// A name that only this try uses.
+    pub worker: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupReport {
+    /// As in its claim.
+    pub worker: String,
+    /// The backup is whole. Pruning may still have failed.
+    pub made: bool,
+    pub error: Option<String>,
+}
+
+/// The two names that a VM's snapshots for one repository take by turns. One stays between backups,
+/// to tell the next what has changed.
+pub fn backup_snapshots(vm: &str, repository: &str) -> [String; 2] {
+    let sum = blake3::hash(format!("{vm} {repository}").as_bytes()).to_hex();
+    ['a', 'b'].map(|turn| format!("backup.{vm:.100}.{sum:.16}.{turn}"))
+}
+
+/// Volumes that follow a VM's backups. `baton standby` does the work, and keeps this record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Standby {
+    /// The VM's name.
+    pub name: String,
+    /// Drawn at random, to tell it from an earlier one of that name.
+    pub id: String,
+    /// 1 at first, and one more with each change.
+    pub revision: u64,
+    pub repository: String,
+    pub state: StandbyState,
+    /// The id of each volume that it has made.
+    pub volumes: BTreeMap<String, u64>,
+    /// The last backup that it has whole.
+    pub applied: Option<StandbyUpdate>,
+    /// One that is being written to the volumes, or was when its follower stopped.
+    pub applying: Option<StandbyUpdate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StandbyUpdate {
+    /// The backup's id, which begins with its instant.
+    pub backup: String,
+    /// In the VM's order.
+    pub volumes: Vec<String>,
+    /// That of the attachment through which it is written, and of the snapshot that then keeps it.
+    pub name: String,
+}
+
+words! {
+    StandbyState {
+        Following = "following",
+        Promoting = "promoting",
+        Promoted = "promoted",
+    }
+}

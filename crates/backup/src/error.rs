@@ -1,0 +1,72 @@
+//! What can go wrong with a repository.
+
+use std::error::Error as _;
+use std::{io, iter};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A bad location, name or key.
+    #[error("{0}")]
+    Usage(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("the repository's object {object} {sign}")]
+    Damaged { object: String, sign: &'static str },
+    #[error("the repository refuses access: {0}")]
+    Denied(String),
+    #[error("{0}")]
+    NoRoom(String),
+    /// It is safe to repeat.
+    #[error("the repository failed: {0}")]
+    Storage(String),
+    /// It is safe to repeat.
+    #[error("{0}; try again")]
+    Overtaken(&'static str),
+    #[error("a volume's export failed: {0}")]
+    Disk(String),
+}
+
+pub(crate) const MISSING: &str = "is missing";
+pub(crate) const CHANGED: &str = "is damaged, or has been changed";
+
+impl Error {
+    pub(crate) fn damaged(object: impl ToString, sign: &'static str) -> Self {
+        Self::Damaged { object: object.to_string(), sign }
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        use io::ErrorKind::*;
+        use object_store::Error as Store;
+        let causes = || iter::successors(error.source(), |&it| it.source());
+        let kind = causes().find_map(|it| it.downcast_ref::<io::Error>()).map(io::Error::kind);
+        let mut text = error.to_string();
+        // Of a failed connection's layers of errors, only the innermost says anything.
+        if let Some(cause) =
+            causes().last().map(ToString::to_string).filter(|it| !text.contains(it))
+        {
+            text = format!("{text}: {cause}");
+        }
+        match (&error, kind) {
+            (Store::PermissionDenied { .. } | Store::Unauthenticated { .. }, _)
+            | (_, Some(PermissionDenied | ReadOnlyFilesystem)) => Self::Denied(text),
+            (_, Some(StorageFull | QuotaExceeded)) => Self::NoRoom(text),
+            _ if text.contains("NoSuchBucket") => {
+                Self::NotFound("that bucket does not exist; create it first".into())
+            }
+            _ => Self::Storage(text),
+        }
+    }
+}
+
+impl From<baton_nbd_client::Error> for Error {
+    fn from(error: baton_nbd_client::Error) -> Self {
+        match error {
+            baton_nbd_client::Error::Refused(baton_nbd_client::Errno::NOSPC) => {
+                Self::NoRoom("the cluster has no room for the backup's data".into())
+            }
+            _ => Self::Disk(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Holds, which let backups, restores and sweeps run side by side with no lock.
+//!
+//! Manifests and holds are *roots*. A sweep deletes the objects that no root reaches. That is safe
+//! however long it pauses, because such an object is never needed again:
+//!
+//! - A new root takes objects over only from another root, and counts only if that other is still
+//!   there after the new one is stored.
+//! - New objects are named by a run, which a hold keeps from before the first is stored. A run is
+//!   taken over in the same way, so one that has lost its last hold is never used again.
+//!
+//! Clocks decide only when a hold is given up. A backup that has lost its hold fails.
+
+use serde::{Deserialize, Serialize};
+
+use crate::page::RunId;
+use crate::repository::HOLD;
+use crate::seal::random;
+use crate::{BackupId, Error, Manifest, Result, Vm};
+
+/// What a hold keeps. Stored as JSON.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Kept {
+    /// All that this reaches.
+    pub backup: Option<Manifest>,
+    /// All that is named by this.
+    pub run: Option<RunId>,
+}
+
+/// Until it is released or given up, what it keeps is not swept.
+#[must_use]
+pub struct Hold {
+    vm: Vm,
+    /// A reader that may not write has none.
+    name: Option<String>,
+}
+
+impl Hold {
+    /// `None` if one of the roots that it takes over from has gone.
+    pub(crate) async fn take_over(
+        vm: &Vm,
+        holder: &str,
+        kept: &Kept,
+        from: &[String],
+    ) -> Result<Option<Self>> {
+        let name = format!("{holder}.{}{HOLD}", hex::encode(random::<8>()));
+        vm.put_root(&name, kept).await?;
+        let hold = Self { vm: vm.clone(), name: Some(name) };
+        for root in from {
+            if !vm.has_root(root).await? {
+                hold.release().await;
+                return Ok(None);
+            }
+        }
+        Ok(Some(hold))
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.name.clone().expect("a writer's hold is stored")
+    }
+
+    /// If this fails, a later sweep gives the hold up.
+    pub async fn release(self) {
+        if let Some(name) = &self.name {
+            drop(self.vm.delete_root(name).await);
+        }
+    }
+
+    /// Leaves it in place, and releases all others of this holder.
+    pub async fn keep_alone(self, holder: &str) {
+        for name in self.vm.holds_of(holder).await.unwrap_or_default() {
+            if self.name.as_ref().is_some_and(|own| *own != name) {
+                drop(self.vm.delete_root(&name).await);
+            }
+        }
+    }
+}
+
+impl Vm {
+    /// Keeps a backup readable, even if it is deleted. Where nothing can be written there is no
+    /// hold, and a read of a backup that is pruned meanwhile fails.
+    pub async fn hold(&self, id: BackupId, holder: &str) -> Result<(Manifest, Hold)> {
+        let manifest = self.manifest(id).await?;
+        let kept = Kept { backup: Some(manifest.clone()), run: None };
+        match Hold::take_over(self, holder, &kept, &[id.to_string()]).await {
+            Ok(Some(hold)) => Ok((manifest, hold)),
+            Ok(None) => Err(Error::NotFound(format!("backup {id} has just been deleted"))),
+            Err(_) => Ok((manifest, Hold { vm: self.clone(), name: None })),
+        }
+    }
+
+    /// A backup that is listed, or that this holder still keeps.
+    pub async fn find_held(&self, id: BackupId, holder: &str) -> Result<Option<Manifest>> {
+        let mut held = self.kept_by(holder).await?.into_iter().filter_map(|(_, it)| it.backup);
+        match (held.find(|it| it.id == id), self.manifest(id).await) {
+            (Some(manifest), _) | (_, Ok(manifest)) => Ok(Some(manifest)),
+            (_, Err(Error::NotFound(_) | Error::Damaged { .. })) => Ok(None),
+            (_, Err(error)) => Err(error),
+        }
+    }
+
+    /// That holder's holds that can be read, by name.
+    pub(crate) async fn kept_by(&self, holder: &str) -> Result<Vec<(String, Kept)>> {
+        let mut holds = Vec::new();
+        for name in self.holds_of(holder).await? {
+            match self.get_root(&name).await {
+                Ok(None) | Err(Error::Damaged { .. }) => {}
+                Ok(Some(kept)) => holds.push((name, kept)),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(holds)
+    }
+
+    async fn holds_of(&self, holder: &str) -> Result<Vec<String>> {
+        let prefix = format!("{holder}.");
+        Ok(self.roots().await?.holds.into_keys().filter(|it| it.starts_with(&prefix)).collect())
+    }
+}

@@ -1,0 +1,42 @@
+//! A repository of VMs' backups, in a folder or in object storage.
+//!
+//! ```text
+//! baton-backups.json           the format's number, and which key the rest is sealed with
+//! vms/VM/backups/ID            a manifest: for each disk, the page of each GiB that has data
+//! vms/VM/backups/ID.made       empty: it tells a manifest that is lost from one that was deleted
+//! vms/VM/backups/RANDOM.hold   what a running backup or restore needs
+//! vms/VM/data/RUN-SUM          a page, which says where each block of its GiB is; or a pack of blocks
+//! ```
+//!
+//! No object ever changes. A backup shares the pages and packs of the one before it, and names them
+//! itself, so no manifest needs another. [`hold`] says why pruning needs no lock.
+//! Users keep these objects for years: `samples/backups` must open in every later release.
+
+mod disk;
+mod error;
+mod hold;
+mod location;
+mod manifest;
+mod page;
+mod prune;
+mod read;
+mod repository;
+mod seal;
+mod tasks;
+#[cfg(test)]
+mod tests;
+mod write;
+
+pub use baton_nbd_client::{Bulk, Map};
+pub use disk::{Progress, Sink, Source};
+pub use error::Error;
+pub use hold::Hold;
+pub use location::Location;
+pub use manifest::{BackupId, Disk, Manifest, Origin};
+pub use prune::{ABANDON_AFTER, Swept, expired};
+pub use read::{Before, Verdict};
+pub use repository::{Repository, Vm};
+pub use seal::Key;
+pub use write::{NewBackup, NewDisk};
+
+type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,0 +1,310 @@
+//! Opening a repository, and getting, putting and listing its objects.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use baton_proto::{NAME_RULE, is_valid_name};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::error::{CHANGED, MISSING};
+use crate::page::{ObjectId, Pack, Page};
+use crate::seal::{Sealer, Sum};
+use crate::tasks::{PACKS_AT_ONCE, blocking};
+use crate::{BackupId, Error, Key, Location, Manifest, Result};
+
+const LABEL: &str = "baton-backups.json";
+const FORMAT: u32 = 1;
+const RECEIPT: &str = ".made";
+pub(crate) const HOLD: &str = ".hold";
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    format: u32,
+    /// Present, but null if there is no key.
+    #[serde(deserialize_with = "Option::deserialize")]
+    key_id: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Repository(Arc<Shared>);
+
+struct Shared {
+    location: Location,
+    store: Arc<dyn ObjectStore>,
+    sealer: Sealer,
+    packs: Semaphore,
+}
+
+/// One VM's part of a repository. It shares nothing with the others.
+#[derive(Clone)]
+pub struct Vm {
+    shared: Arc<Shared>,
+    name: Arc<str>,
+}
+
+/// All that keeps a VM's pages and packs from being swept.
+#[derive(Default, PartialEq)]
+pub(crate) struct Roots {
+    pub backups: BTreeSet<BackupId>,
+    /// With when each was made.
+    pub holds: BTreeMap<String, SystemTime>,
+}
+
+impl Repository {
+    /// With `create`, a place that has no repository gets one. A request that fails is repeated for
+    /// up to `patience`.
+    pub async fn open(
+        location: &Location,
+        key: Option<Key>,
+        create: bool,
+        patience: Duration,
+    ) -> Result<Self> {
+        Self::on(location.connect(create, patience)?, location.clone(), key, create).await
+    }
+
+    pub(crate) async fn on(
+        store: Arc<dyn ObjectStore>,
+        location: Location,
+        key: Option<Key>,
+        create: bool,
+    ) -> Result<Self> {
+        let (sealer, packs) = (Sealer(key), Semaphore::new(PACKS_AT_ONCE));
+        let this = Self(Arc::new(Shared { location, store, sealer, packs }));
+        let Shared { location, store, sealer, .. } = &*this.0;
+        let mut label = this.0.get(LABEL).await?;
+        if label.is_none() {
+            if this.vms().await?.is_empty() {
+                if !create {
+                    return Err(Error::NotFound(format!("{location} has no backups")));
+                }
+                let label = json(&Label { format: FORMAT, key_id: sealer.key_id() });
+                store.put(&LABEL.into(), label.into()).await?;
+            }
+            label = this.0.get(LABEL).await?;
+        }
+        let label = label.ok_or_else(|| Error::damaged(LABEL, MISSING))?;
+        let Label { format, key_id } =
+            serde_json::from_slice(&label).map_err(|_| Error::damaged(LABEL, CHANGED))?;
+        let objection = match (key_id, sealer.key_id()) {
+            _ if format != FORMAT => "is in the format of a later release of Baton",
+            (its, ours) if its == ours => return Ok(this),
+            (Some(_), None) => "is encrypted: give its key with --key-file",
+            (None, _) => "is not encrypted: leave out the key, or begin another repository",
+            _ => "is encrypted with another key",
+        };
+        Err(Error::Usage(format!("{location} {objection}")))
+    }
+
+    pub fn location(&self) -> &Location {
+        &self.0.location
+    }
+
+    pub fn vm(&self, name: &str) -> Result<Vm> {
+        match is_valid_name(name) {
+            true => Ok(Vm { shared: self.0.clone(), name: name.into() }),
+            false => {
+                Err(Error::Usage(format!("{name:?} is not a name, which must be {NAME_RULE}")))
+            }
+        }
+    }
+
+    /// In order of name. Some may have no backups.
+    pub async fn vms(&self) -> Result<Vec<Vm>> {
+        let folders = self.0.store.list_with_delimiter(Some(&"vms".into())).await?.common_prefixes;
+        let names = BTreeSet::from_iter(folders.iter().filter_map(Path::filename));
+        Ok(names.into_iter().filter_map(|name| self.vm(name).ok()).collect())
+    }
+}
+
+impl Shared {
+    async fn get(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        let bytes = async { self.store.get(&path.into()).await?.bytes().await };
+        Ok(if_found(bytes.await)?.map(Vec::from))
+    }
+}
+
+impl Vm {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn location(&self) -> &Location {
+        &self.shared.location
+    }
+
+    /// The oldest first. One that was cut short is not among them.
+    pub async fn backups(&self) -> Result<Vec<BackupId>> {
+        Ok(self.roots().await?.backups.into_iter().collect())
+    }
+
+    pub async fn newest(&self) -> Result<BackupId> {
+        let none =
+            || Error::NotFound(format!("{} has no backup of {}", self.location(), self.name));
+        self.backups().await?.pop().ok_or_else(none)
+    }
+
+    pub async fn manifest(&self, id: BackupId) -> Result<Manifest> {
+        match self.get_root(&id.to_string()).await? {
+            Some(manifest) => Ok(manifest),
+            None if self.has_root(&format!("{id}{RECEIPT}")).await? => {
+                Err(Error::damaged(self.root_path(id), MISSING))
+            }
+            None => Err(Error::NotFound(format!("{} has no backup {id}", self.name))),
+        }
+    }
+
+    /// The next [sweep](Self::sweep) frees what only this backup has.
+    pub async fn delete(&self, id: BackupId) -> Result<()> {
+        self.delete_root(&format!("{id}{RECEIPT}")).await?;
+        self.delete_root(&id.to_string()).await
+    }
+
+    pub(crate) async fn publish(&self, manifest: &Manifest) -> Result<()> {
+        self.put_root(&manifest.id.to_string(), manifest).await?;
+        let receipt = self.root_path(manifest.id) + RECEIPT;
+        self.shared.store.put(&receipt.into(), Vec::new().into()).await?;
+        // It may have been pruned between the two, which must not look like a loss.
+        if !self.has_root(&manifest.id.to_string()).await? {
+            self.delete(manifest.id).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn roots(&self) -> Result<Roots> {
+        let mut roots = Roots::default();
+        for object in self.list(self.root_path("")).await? {
+            let name = object.location.filename().unwrap_or_default();
+            if name.ends_with(HOLD) {
+                roots.holds.insert(name.into(), object.last_modified.into());
+            } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(name).parse() {
+                roots.backups.insert(id);
+            }
+        }
+        Ok(roots)
+    }
+
+    pub(crate) async fn has_root(&self, name: &str) -> Result<bool> {
+        Ok(if_found(self.shared.store.head(&self.root_path(name).into()).await)?.is_some())
+    }
+
+    pub(crate) async fn get_root<T>(&self, name: &str) -> Result<Option<T>>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        self.get(self.root_path(name), |_, contents| serde_json::from_slice(&contents).ok()).await
+    }
+
+    pub(crate) async fn put_root(&self, name: &str, root: &impl Serialize) -> Result<()> {
+        self.put(self.root_path(name), json(root)).await.map(drop)
+    }
+
+    pub(crate) async fn delete_root(&self, name: &str) -> Result<()> {
+        if_found(self.shared.store.delete(&self.root_path(name).into()).await).map(drop)
+    }
+
+    /// Every page and pack, with the bytes that it takes.
+    pub(crate) async fn objects(&self) -> Result<HashMap<ObjectId, u64>> {
+        let entry = |it: ObjectMeta| Some((ObjectId::parse(it.location.filename()?)?, it.size));
+        Ok(self.list(self.data_path("")).await?.into_iter().filter_map(entry).collect())
+    }
+
+    pub(crate) async fn get_page(&self, id: ObjectId) -> Result<Page> {
+        self.get_object(id, |contents| Page::decode(&contents)).await
+    }
+
+    pub(crate) async fn get_pack(&self, pack: Pack) -> Result<Vec<u8>> {
+        self.get_object(pack.id, move |it| (it.len() as u64 == pack.bytes()).then_some(it)).await
+    }
+
+    /// Returns the bytes that it takes.
+    pub(crate) async fn put_object(&self, id: ObjectId, contents: Vec<u8>) -> Result<u64> {
+        self.put(self.data_path(id), contents).await
+    }
+
+    pub(crate) async fn delete_objects(&self, ids: Vec<ObjectId>) -> Result<()> {
+        let paths = Vec::from_iter(ids.into_iter().map(|id| Ok(self.data_path(id).into())));
+        let mut deletions = self.shared.store.delete_stream(stream::iter(paths).boxed());
+        while let Some(deletion) = deletions.next().await {
+            if_found(deletion)?;
+        }
+        let this = self.clone();
+        blocking(move || {
+            this.location().remove_partial_files(&this.data_path(""));
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) fn sum(&self, contents: &[u8]) -> Sum {
+        self.shared.sealer.sum(contents)
+    }
+
+    /// To be kept while a pack is in memory.
+    pub(crate) async fn room_for_pack(&self) -> SemaphorePermit<'_> {
+        self.shared.packs.acquire().await.expect("it is never closed")
+    }
+
+    fn root_path(&self, name: impl std::fmt::Display) -> String {
+        format!("vms/{}/backups/{name}", self.name)
+    }
+
+    fn data_path(&self, name: impl std::fmt::Display) -> String {
+        format!("vms/{}/data/{name}", self.name)
+    }
+
+    async fn list(&self, folder: String) -> Result<Vec<ObjectMeta>> {
+        Ok(self.shared.store.list(Some(&folder.into())).try_collect().await?)
+    }
+
+    async fn get_object<T: Send + 'static>(
+        &self,
+        id: ObjectId,
+        decode: impl FnOnce(Vec<u8>) -> Option<T> + Send + 'static,
+    ) -> Result<T> {
+        let check = move |sealer: &Sealer, contents: Vec<u8>| {
+            Some(contents).filter(|it| sealer.sum(it) == id.1).and_then(decode)
+        };
+        let found = self.get(self.data_path(id), check).await?;
+        found.ok_or_else(|| Error::damaged(self.data_path(id), MISSING))
+    }
+
+    async fn get<T: Send + 'static>(
+        &self,
+        path: String,
+        decode: impl FnOnce(&Sealer, Vec<u8>) -> Option<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let Some(stored) = self.shared.get(&path).await? else { return Ok(None) };
+        let shared = self.shared.clone();
+        blocking(move || {
+            let decoded =
+                shared.sealer.open(&path, stored).and_then(|it| decode(&shared.sealer, it));
+            decoded.map(Some).ok_or_else(|| Error::damaged(path, CHANGED))
+        })
+        .await
+    }
+
+    async fn put(&self, path: String, contents: Vec<u8>) -> Result<u64> {
+        let (shared, to) = (self.shared.clone(), Path::from(&*path));
+        let stored = blocking(move || Ok(shared.sealer.seal(&path, &contents))).await?;
+        let bytes = stored.len() as u64;
+        self.shared.store.put(&to, stored.into()).await?;
+        Ok(bytes)
+    }
+}
+
+fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it is plain data")
+}
+
+fn if_found<T>(answer: object_store::Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        answer => Ok(Some(answer?)),
+    }
+}

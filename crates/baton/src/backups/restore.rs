@@ -1,0 +1,122 @@
+//! Making new volumes from a backup.
+
+use baton_api::{Client, Code, Meant, Volume};
+use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm};
+use futures_util::future::try_join_all;
+
+use super::Bar;
+use crate::error::Error;
+use crate::image::unique;
+use crate::output::Output;
+use crate::remote::if_found;
+use crate::tool::{Interruptions, open_export};
+
+#[derive(clap::Args)]
+pub struct Restore {
+    vm: String,
+    /// [default: its newest]
+    backup: Option<BackupId>,
+    /// The host agent that runs on this machine
+    #[arg(long)]
+    host: String,
+    /// Put this before each volume's name, to restore beside the originals
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Only these of its volumes
+    #[arg(long, value_name = "VOLUME", value_delimiter = ',')]
+    only: Vec<String>,
+}
+
+impl Restore {
+    pub async fn run(
+        self,
+        api: &Client,
+        repository: &Repository,
+        out: Output,
+    ) -> Result<(), Error> {
+        let vm = repository.vm(&self.vm)?;
+        let id = match self.backup {
+            Some(id) => id,
+            None => vm.newest().await?,
+        };
+        let (manifest, hold) = vm.hold(id, "restore").await?;
+        let restored = self.restore(api, &vm, &manifest, out).await;
+        hold.release().await;
+        out.list(try_join_all(restored?.iter().map(|name| api.volume(name))).await?)
+    }
+
+    /// Leaves all of the volumes whole, or none of them.
+    async fn restore(
+        &self,
+        api: &Client,
+        vm: &Vm,
+        manifest: &Manifest,
+        out: Output,
+    ) -> Result<Vec<String>, Error> {
+        if let Some(absent) = self.only.iter().find(|it| manifest.disk(it).is_none()) {
+            let complaint = format!("backup {} has no volume {absent}", manifest.id);
+            return Err(baton_backup::Error::NotFound(complaint).into());
+        }
+        let is_wanted = |disk: &&Disk| self.only.is_empty() || self.only.contains(&disk.volume);
+        let disks = Vec::from_iter(manifest.disks.iter().filter(is_wanted));
+        let names = Vec::from_iter(disks.iter().map(|it| format!("{}{}", self.prefix, it.volume)));
+        api.host(&self.host).await?;
+        for name in &names {
+            if if_found(api.volume(name).await)?.is_some() {
+                return Err(Error::Conflict(format!(
+                    "{name} exists; give --prefix to restore beside it"
+                )));
+            }
+        }
+
+        let (run, mut made) = (unique("unfinished-restore"), Vec::<Volume>::new());
+        let (mut interruptions, mut left) = (Interruptions::catch()?, Vec::new());
+        let copied = async {
+            for (name, disk) in names.iter().zip(&disks) {
+                let volume = api.create_new_volume(name, disk.size_bytes, &run).await;
+                if volume
+                    .as_ref()
+                    .is_err_and(|it| it.code().is_none_or(|it| it == Code::Unavailable))
+                {
+                    left.push(name.clone());
+                }
+                made.push(volume?);
+            }
+            let exports = api.attach(&run, &self.host, &names).await?.exports;
+            for volume in &made {
+                if api.volume(&volume.name).await?.id != volume.id {
+                    return Err(Error::Conflict(format!("{} is another volume now", volume.name)));
+                }
+            }
+            let bar = Bar::new(out, format!("restoring {}", manifest.id));
+            let copy = async |(name, disk): (&String, &&Disk)| {
+                let sink = open_export(&exports[name], &self.host, None)?;
+                Ok(vm.restore(disk, Before::Zeros, sink, bar.clone()).await?)
+            };
+            interruptions.cut_short(try_join_all(names.iter().zip(&disks).map(copy))).await
+        };
+        let copied = copied.await;
+        let detached = api.detach(&run).await;
+        let Err(cause) = copied else {
+            let stuck = |error| {
+                format!("the volumes are whole, but attachment {run} must be deleted: {error}")
+            };
+            return detached.map(|()| names).map_err(|error| Error::Conflict(stuck(error)));
+        };
+        for Volume { name, id, .. } in made {
+            if api.meaning(Meant::id(id)).delete_volume(&name).await.is_err() {
+                left.push(name);
+            }
+        }
+        match left.is_empty() {
+            true => Err(cause),
+            false => Err(Error::Program(
+                "the restore".into(),
+                format!(
+                    "{cause}. Delete what it has left of {}, which is incomplete",
+                    left.join(", ")
+                ),
+            )),
+        }
+    }
+}

@@ -1,0 +1,444 @@
+//! `baton standby`: volumes that follow a VM's backups.
+//!
+//! Each update attaches the volumes under a name of its own, writes the differences, and takes a
+//! snapshot of that name. They stay attached, so nothing else writes to them. Volumes under any other
+//! attachment, or none, may be half written, and are first reverted to the last update's snapshot.
+//!
+//! Whoever is to touch the volumes first stores a new revision of the standby's record. It then reads
+//! a volume, sees that its revision is still the last, and acts only on the volume as it was read. So
+//! a follower that has been overtaken, even one that wakes after a promotion, changes no data.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_api::{
+    Client, Code, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange, is_scaffolding,
+};
+use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm};
+use futures_util::future::try_join_all;
+use jiff::{SignedDuration, Timestamp};
+use serde::Serialize;
+
+use super::create::discard;
+use super::{Bar, Place, parse_time};
+use crate::error::Error;
+use crate::image::unique;
+use crate::output::{Output, Row, or_dash};
+use crate::remote::{Remote, if_found};
+use crate::size;
+use crate::tool::{Interruptions, open_export};
+
+const EXAMPLES: &str = "\
+Examples:
+  baton standby follow db --host h1 --repository s3://backups/site-a
+  baton standby list
+  baton standby promote db
+  baton attachment create db --host h1 db-root db-data";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Standbys {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Keep volumes here up to date with VMs' backups, by writing only what has changed
+    Follow(Follow),
+    /// Show how far behind each standby is
+    #[command(alias = "ls")]
+    List,
+    /// Make a standby's volumes usable, as of its last whole backup; this needs no repository
+    Promote { vm: String },
+    /// Forget a standby. Its volumes are deleted, unless it has been promoted
+    #[command(alias = "rm")]
+    Delete { vm: String },
+}
+
+#[derive(clap::Args)]
+struct Follow {
+    #[arg(required_unless_present = "all")]
+    vms: Vec<String>,
+    /// Every VM that the repository has, now or later
+    #[arg(long, conflicts_with = "vms")]
+    all: bool,
+    /// The host agent that runs on this machine
+    #[arg(long, env = "BATON_HOST")]
+    host: String,
+    /// How often to look for new backups
+    #[arg(long, value_name = "TIME", value_parser = parse_time, default_value = "1m")]
+    every: Duration,
+    /// Catch up, and end
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    place: Place,
+}
+
+impl Standbys {
+    pub fn run(self) -> Result<(), Error> {
+        let remote = self.remote.on_many_threads();
+        remote.call(async |api, out| match self.verb {
+            Verb::Follow(it) => it.run(api, &it.place.open(false, &remote).await?, out).await,
+            Verb::List => {
+                out.list(api.all::<Standby>().await?.into_iter().map(Shown::from).collect())
+            }
+            Verb::Promote { vm } => {
+                out.one(Shown::from(Turn::at(api, &vm).await?.promote().await?))
+            }
+            Verb::Delete { vm } => {
+                if let Some(record) = if_found(api.standby(&vm).await)? {
+                    Turn { api, record }.delete().await?;
+                }
+                out.done(format!("{vm} has no standby here"))
+            }
+        })
+    }
+}
+
+impl Follow {
+    async fn run(&self, api: &Client, repository: &Repository, out: Output) -> Result<(), Error> {
+        api.host(&self.host).await?;
+        if self.once {
+            return self.round(api, repository, out).await.map(drop);
+        }
+        let follow = async {
+            loop {
+                match self.round(api, repository, out).await {
+                    Ok(false) if !self.all => return Ok(()),
+                    Ok(_) => {}
+                    Err(error) => eprintln!("warning: {error}"),
+                }
+                tokio::time::sleep(self.every).await;
+            }
+        };
+        match Interruptions::catch()?.cut_short(follow).await {
+            Err(Error::Interrupted) => Ok(()),
+            ended => ended,
+        }
+    }
+
+    /// Returns whether any is yet to be promoted. One VM's failure holds up no other.
+    async fn round(
+        &self,
+        api: &Client,
+        repository: &Repository,
+        out: Output,
+    ) -> Result<bool, Error> {
+        let vms = match self.all {
+            true => repository.vms().await?,
+            false => self.vms.iter().map(|vm| repository.vm(vm)).collect::<Result<_, _>>()?,
+        };
+        let (mut any_follows, mut failure) = (false, None);
+        for vm in &vms {
+            match self.catch_up(api, vm, out).await {
+                Ok(follows) => any_follows |= follows,
+                Err(error) if failure.is_none() => failure = Some(error),
+                Err(error) => eprintln!("warning: {}: {error}", vm.name()),
+            }
+        }
+        failure.map_or(Ok(any_follows), Err)
+    }
+
+    async fn catch_up(&self, api: &Client, vm: &Vm, out: Output) -> Result<bool, Error> {
+        let repository = vm.location().to_string();
+        let record = if_found(api.standby(vm.name()).await)?.unwrap_or_else(|| Standby {
+            name: vm.name().into(),
+            id: unique("standby"),
+            revision: 0,
+            repository: repository.clone(),
+            state: StandbyState::Following,
+            volumes: BTreeMap::new(),
+            applied: None,
+            applying: None,
+        });
+        if record.state != StandbyState::Following {
+            if !self.all {
+                eprintln!("{} has been promoted, and follows no more", vm.name());
+            }
+            return Ok(false);
+        }
+        if record.repository != repository {
+            return Err(Error::Conflict(format!(
+                "standby {} follows {}",
+                record.name, record.repository
+            )));
+        }
+        let newest = match vm.newest().await {
+            Err(baton_backup::Error::NotFound(_)) if self.all => return Ok(true),
+            newest => newest?,
+        };
+        let applied = backup_of(&record.applied);
+        if applied >= Some(newest) {
+            return Ok(true);
+        }
+
+        // The hold stays, so that the next differences can be found even if this backup is pruned.
+        let holder = record.id.clone();
+        let before = match applied {
+            Some(id) => vm.find_held(id, &holder).await?,
+            None => None,
+        };
+        let (manifest, hold) = vm.hold(newest, &holder).await?;
+        match (Turn { api, record }).apply(vm, &manifest, before.as_ref(), &self.host, out).await {
+            Ok(written_bytes) => {
+                hold.keep_alone(&holder).await;
+                let news = serde_json::json!({ "vm": vm.name(), "id": newest, "written_bytes": written_bytes });
+                let written = size::show(written_bytes);
+                out.show(&news, |_| format!("{} is as of {newest}; {written} written", vm.name()))?;
+                Ok(true)
+            }
+            Err(error) => {
+                hold.release().await;
+                Err(error)
+            }
+        }
+    }
+}
+
+/// One party's work on a standby, which goes on only while nobody else changes the record.
+struct Turn<'a> {
+    api: &'a Client,
+    record: Standby,
+}
+
+impl<'a> Turn<'a> {
+    async fn at(api: &'a Client, vm: &str) -> Result<Self, Error> {
+        Ok(Self { api, record: api.standby(vm).await? })
+    }
+
+    /// Returns how much it has written.
+    async fn apply(
+        mut self,
+        vm: &Vm,
+        manifest: &Manifest,
+        before: Option<&Manifest>,
+        host: &str,
+        out: Output,
+    ) -> Result<u64, Error> {
+        let (api, name) = (self.api, unique("standby"));
+        let volumes = Vec::from_iter(manifest.disks.iter().map(|disk| disk.volume.clone()));
+        for volume in volumes.iter().filter(|_| self.record.revision == 0) {
+            if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
+        }
+        let update = StandbyUpdate {
+            backup: manifest.id.to_string(),
+            volumes: volumes.clone(),
+            name: name.clone(),
+        };
+        let unfinished = self.record.applying.replace(update);
+        self.save().await?;
+        self.discard(unfinished).await?;
+        self.settle().await?;
+
+        let mut held = Vec::new();
+        for disk in &manifest.disks {
+            let is_new = self.prepare(disk).await?;
+            let old = before.and_then(|it| it.disk(&disk.volume));
+            held.push(if is_new {
+                Before::Zeros
+            } else {
+                old.map_or(Before::Unknown, Before::Backup)
+            });
+        }
+        self.save().await?;
+        let exports = api.attach(&name, host, &volumes).await?.exports;
+        for volume in &volumes {
+            let found = self.volume(volume).await.and_then(|it| it.ok_or_else(|| not_ours(volume)));
+            if let Err(error) = found {
+                api.detach(&name).await?;
+                return Err(error);
+            }
+        }
+        let bar = Bar::new(out, format!("updating {}", vm.name()));
+        let copy = async |(disk, held): (&Disk, _)| {
+            let sink = open_export(&exports[&disk.volume], host, None)?;
+            Ok::<_, Error>(vm.restore(disk, held, sink, bar.clone()).await?)
+        };
+        let written = try_join_all(manifest.disks.iter().zip(held).map(copy)).await?;
+
+        let snapshot = api.take_snapshot(&name, &volumes).await?;
+        let earlier = std::mem::replace(&mut self.record.applied, self.record.applying.take());
+        let saved = self.save().await;
+        if matches!(&saved, Err(Error::Api(error)) if error.code() == Some(Code::Changed)) {
+            discard(api, Some(snapshot)).await?;
+        }
+        saved?;
+        self.discard(earlier).await?;
+        Ok(written.into_iter().sum())
+    }
+
+    /// Sees that the disk has a volume of its size. Returns whether that is new.
+    async fn prepare(&mut self, disk: &Disk) -> Result<bool, Error> {
+        let Disk { volume: name, size_bytes, .. } = disk;
+        match self.volume(name).await? {
+            Some(volume) if volume.size_bytes == *size_bytes => Ok(false),
+            Some(volume) if volume.size_bytes < *size_bytes => {
+                let change = VolumeChange { size_bytes: Some(*size_bytes), limits: None };
+                Ok(self
+                    .api
+                    .meaning(volume.meant())
+                    .change_volume(name, &change)
+                    .await
+                    .map(|_| false)?)
+            }
+            Some(_) => Err(Error::Conflict(format!(
+                "{name} has been replaced by a smaller volume: run `baton standby delete {}`, and follow afresh",
+                self.record.name
+            ))),
+            None => match self.api.create_new_volume(name, *size_bytes, &self.record.id).await {
+                Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),
+                volume => {
+                    self.record.volumes.insert(name.clone(), volume?.id);
+                    Ok(true)
+                }
+            },
+        }
+    }
+
+    async fn promote(mut self) -> Result<Standby, Error> {
+        if self.record.applied.is_none() {
+            return Err(Error::Conflict(format!(
+                "standby {} has no whole backup yet",
+                self.record.name
+            )));
+        }
+        if self.record.state != StandbyState::Promoted {
+            self.record.state = StandbyState::Promoting;
+            let unfinished = self.record.applying.take();
+            self.save().await?;
+            self.discard(unfinished).await?;
+            self.settle().await?;
+            self.record.state = StandbyState::Promoted;
+            self.save().await?;
+        }
+        self.discard(self.record.applied.clone()).await?;
+        Ok(self.record)
+    }
+
+    async fn delete(mut self) -> Result<(), Error> {
+        if self.record.state == StandbyState::Following {
+            let updates = [self.record.applying.take(), self.record.applied.take()];
+            self.save().await?;
+            for update in updates {
+                self.discard(update).await?;
+            }
+            self.settle().await?;
+        }
+        Ok(self.api.delete_standby(&self.record.name).await?)
+    }
+
+    /// Leaves the volumes of the last whole backup, detached and as of that backup, and no others.
+    async fn settle(&mut self) -> Result<(), Error> {
+        let (api, names) = (self.api, Vec::from_iter(self.record.volumes.keys().cloned()));
+        let (applied, mut unchanged) = (self.record.applied.clone(), Vec::new());
+        for name in &names {
+            let Some(attachment) = self.volume(name).await?.and_then(|it| it.attachment) else {
+                continue;
+            };
+            if !is_scaffolding(&attachment) {
+                return Err(Error::Conflict(format!(
+                    "{name} is a standby's, but is attached to {attachment}"
+                )));
+            }
+            if let Some(applied) = applied.as_ref().filter(|it| it.name == attachment) {
+                unchanged = applied.volumes.clone();
+            }
+            api.detach(&attachment).await?;
+        }
+        for name in names.iter().filter(|name| !unchanged.contains(name)) {
+            match (
+                self.volume(name).await?,
+                applied.as_ref().filter(|it| it.volumes.contains(name)),
+            ) {
+                (Some(volume), Some(applied)) => {
+                    api.meaning(volume.meant()).revert(name, &applied.name).await?;
+                }
+                (None, Some(_)) => {
+                    let vm = &self.record.name;
+                    return Err(Error::Conflict(format!(
+                        "{name} has been deleted: run `baton standby delete {vm}`"
+                    )));
+                }
+                (volume, None) => {
+                    if let Some(volume) = volume {
+                        api.meaning(volume.meant()).delete_volume(name).await?;
+                    }
+                    self.record.volumes.remove(name);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The standby's own volume of that name, as it was at a moment within this turn.
+    async fn volume(&self, name: &str) -> Result<Option<Volume>, Error> {
+        let volume = if_found(self.api.volume(name).await)?;
+        let latest = self.api.standby(&self.record.name).await?;
+        if (&latest.id, latest.revision) != (&self.record.id, self.record.revision) {
+            return Err(Error::Conflict(format!(
+                "another command has taken over standby {}",
+                latest.name
+            )));
+        }
+        Ok(volume.filter(|it| self.record.volumes.get(name) == Some(&it.id)))
+    }
+
+    async fn save(&mut self) -> Result<(), Error> {
+        self.record.revision += 1;
+        Ok(self.api.put_standby(&self.record).await.map(drop)?)
+    }
+
+    /// Deletes the update's snapshot, if it has one.
+    async fn discard(&self, update: Option<StandbyUpdate>) -> Result<(), Error> {
+        let Some(update) = update else { return Ok(()) };
+        discard(self.api, if_found(self.api.snapshot(&update.name).await)?).await
+    }
+}
+
+fn not_ours(volume: &str) -> Error {
+    Error::Conflict(format!(
+        "this cluster has a volume {volume} of its own, so a standby can't have that name"
+    ))
+}
+
+fn backup_of(update: &Option<StandbyUpdate>) -> Option<BackupId> {
+    update.as_ref()?.backup.parse().ok()
+}
+
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    record: Standby,
+    /// The age of its last whole backup: the work that a promotion now would lose.
+    behind_s: Option<i64>,
+}
+
+impl From<Standby> for Shown {
+    fn from(record: Standby) -> Self {
+        let applied = backup_of(&record.applied).filter(|_| record.state != StandbyState::Promoted);
+        Self {
+            behind_s: applied.map(|id| Timestamp::now().duration_since(id.instant()).as_secs()),
+            record,
+        }
+    }
+}
+
+impl Row for Shown {
+    const HEADER: &[&str] = &["VM", "STATE", "AS OF", "BEHIND", "APPLYING", "VOLUMES"];
+
+    fn cells(&self) -> Vec<String> {
+        let Standby { name, state, applied, applying, .. } = &self.record;
+        vec![
+            name.clone(),
+            state.to_string(),
+            or_dash(backup_of(applied)),
+            or_dash(self.behind_s.map(|it| format!("{:#}", SignedDuration::from_secs(it)))),
+            or_dash(backup_of(applying)),
+            or_dash(applied.as_ref().map(|it| it.volumes.join(" "))),
+        ]
+    }
+}

@@ -1,0 +1,30 @@
+//! The cluster's part in backups: it says when each is due, and keeps the records of standbys.
+//!
+//! No data passes through a controller, and no key of a repository. Workers have those, and ask for work.
+
+pub mod job;
+pub mod schedules;
+pub mod standbys;
+
+use baton_proto::Version;
+
+use crate::failure::{Failure, Result};
+use crate::members::Versions;
+
+const TEXT_CHARS_MAX: usize = 1024;
+
+fn check_finalised(versions: &Versions) -> Result<()> {
+    (versions.in_force() >= Version::BACKUP_SCHEDULES)
+        .then_some(())
+        .ok_or(Failure::BackupsUnfinalised)
+}
+
+fn check_repository(text: &str) -> Result<()> {
+    let bucket = text.strip_prefix("s3://").and_then(|rest| rest.split('/').next());
+    let is_place = text.starts_with('/') || bucket.is_some_and(baton_proto::is_valid_name);
+    let is_plain = text.len() <= TEXT_CHARS_MAX && !text.contains(char::is_control);
+    let rule = "`repository` must be s3://BUCKET/PREFIX or an absolute path, with no / at its end";
+    (is_place && is_plain && !text.ends_with('/'))
+        .then_some(())
+        .ok_or(Failure::Malformed(rule.into()))
+}

@@ -1,0 +1,59 @@
+//! The records of standbys. Each change names the revision that it makes, so that of two followers,
+//! or of a follower and a promotion, only one goes on.
+
+use std::sync::Arc;
+
+use baton_api::{Page, Paging, Standby};
+
+use super::{check_finalised, check_repository};
+use crate::catalog::Catalog;
+use crate::failure::{Failure, Result, check_name};
+use crate::intent::Caller;
+use crate::members::Versions;
+use crate::part::part;
+
+part! {
+    pub struct Standbys {
+        catalog: Catalog,
+        versions: Arc<Versions>,
+    }
+}
+
+impl Standbys {
+    pub async fn put(&self, new: &Standby) -> Result<Standby> {
+        [&new.name, &new.id]
+            .into_iter()
+            .chain(new.volumes.keys())
+            .try_for_each(|it| check_name(it))?;
+        check_repository(&new.repository)?;
+        check_finalised(&self.versions)?;
+        let mut transaction = self.catalog.transaction();
+        let follows = match transaction.get::<Standby>(&new.name).await? {
+            Some(old) => old == *new || (&old.id, old.revision + 1) == (&new.id, new.revision),
+            None => new.revision == 1,
+        };
+        if !follows {
+            return Err(Failure::Changed("standby", new.name.clone()));
+        }
+        Caller::check_current()?;
+        transaction.put(new);
+        transaction.commit().await?;
+        Ok(new.clone())
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Standby> {
+        self.catalog.known("standby", name).await
+    }
+
+    pub async fn page(&self, paging: &Paging) -> Result<Page<Standby>> {
+        crate::paging::page(&self.catalog, paging).await
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(standby) = transaction.get::<Standby>(name).await? else { return Ok(()) };
+        Caller::check_current()?;
+        transaction.delete(&standby);
+        Ok(transaction.commit().await?)
+    }
+}
