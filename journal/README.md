@@ -82,6 +82,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [A repository of backups](backup-repository.md): packs of changed blocks, pruned with no lock.
 - [Who runs backups](backup-schedules.md): workers that alone have the keys; and standbys.
+- [Other hypervisors' images](foreign-images.md): headers are read before qemu-img sees them.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Sums in backups](backup-sums.md): of what a file's tables hold, in labels that go where the file goes.
 - [True reports](true-reports.md): counts are sets, waits ask the targets, and the page drops what it can't renew.

@@ -19,14 +19,18 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{self, Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
+use baton_backup::{Bulk, Source};
 use baton_proto::union;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::task::spawn_blocking;
 
 use crate::chain::{BASE_SUM, BUILDS_ON, Chain, Format, HOLDS, SUM, is_labelled};
 use crate::draft::Draft;
@@ -34,11 +38,12 @@ use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
 use crate::size;
 use crate::sums::{CLUSTER_BYTES, Contents, NO_BASE};
-use crate::tool::{Interruptions, NBDINFO, QEMU_IMG, QEMU_IO, check_in_reach};
+use crate::tool::{Interruptions, QEMU_IMG, QEMU_IO, open_export};
 
 const READ_BYTES_MAX: u64 = 1 << 20;
 const STEPS_AT_ONCE: usize = 16;
 const ZERO_BYTES_MAX: u64 = 1 << 30;
+const MAP_BYTES: u64 = 16 << 30;
 const TURN_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -77,6 +82,8 @@ struct Image {
     base: Option<String>,
     /// The data in it.
     copied_bytes: u64,
+    #[serde(skip)]
+    size_bytes: u64,
     #[serde(skip)]
     labels: Vec<String>,
     /// What it builds on.
@@ -154,8 +161,9 @@ impl Backup {
         let mut plans = Vec::new();
         for image in images.iter_mut() {
             let uri = &export.exports[&image.volume];
-            check_in_reach(uri, &self.host)?;
-            let steps = plan(uri, self.since.as_deref().filter(|_| image.base.is_some())).await?;
+            let since = self.since.as_deref().filter(|_| image.base.is_some());
+            let source = open_export(uri, &self.host, since)?;
+            let steps = plan(source, image.size_bytes, since.is_some()).await?;
             image.copied_bytes = steps.iter().map(Step::copied_bytes).sum();
             plans.push((uri, steps));
         }
@@ -174,7 +182,7 @@ impl Image {
     fn plan(
         folder: &Path,
         snapshot: &Snapshot,
-        SnapshotDisk { volume, .. }: &SnapshotDisk,
+        SnapshotDisk { volume, size_bytes, .. }: &SnapshotDisk,
         since: Option<&Snapshot>,
     ) -> Result<Self, Error> {
         let file = |snapshot: &Snapshot| format!("{volume}@{}.qcow2", snapshot.name);
@@ -204,7 +212,8 @@ impl Image {
             labels.push(format!("{BUILDS_ON}{}", identity(since)));
         }
         let base = since.map(file);
-        Ok(Self { volume: volume.clone(), path, base, copied_bytes: 0, labels, chain })
+        let (volume, size_bytes) = (volume.clone(), *size_bytes);
+        Ok(Self { volume, path, base, copied_bytes: 0, size_bytes, labels, chain })
     }
 
     async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<Draft, Error> {
@@ -268,35 +277,20 @@ impl Image {
     }
 }
 
-async fn plan(uri: &str, since: Option<&str>) -> Result<Vec<Step>, Error> {
-    const HOLE: u32 = 1;
-    const DIRTY: u32 = 1;
-    let data = clusters(uri, "base:allocation", |state| state & HOLE == 0).await?;
-    let Some(since) = since else { return Ok(steps(&data, &data)) };
-    let context = format!("qemu:dirty-bitmap:{since}");
-    Ok(steps(&clusters(uri, &context, |state| state & DIRTY != 0).await?, &data))
-}
-
-/// The clusters in which some block has a state that `counts`, in one of an export's contexts.
-async fn clusters(
-    uri: &str,
-    context: &str,
-    counts: impl Fn(u32) -> bool,
-) -> Result<Vec<Range<u64>>, Error> {
-    let map = NBDINFO.run(|it| it.arg(format!("--map={context}")).arg(uri)).await?;
-    let extent = |line: &str| {
-        let mut words = line.split_whitespace();
-        let (offset, length): (u64, u64) =
-            (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-        Some((offset..offset + length, words.next()?.parse::<u32>().ok()?))
+async fn plan(export: Arc<Bulk>, size: u64, is_incremental: bool) -> Result<Vec<Step>, Error> {
+    let map = async |start: u64| {
+        let (export, bytes) = (export.clone(), start..size.min(start + MAP_BYTES));
+        let map = spawn_blocking(move || Source::map(&*export, bytes)).await;
+        Ok::<_, Error>(map.expect("it does not panic")?)
     };
-    let extents: Option<Vec<_>> = String::from_utf8_lossy(&map).lines().map(extent).collect();
-    let extents = extents.ok_or_else(|| NBDINFO.failed("its map is not as expected"))?;
-    let size = extents.last().map_or(0, |(last, _)| last.end);
-    let widen = |(run, _): (Range<u64>, _)| {
+    let starts = stream::iter((0..size).step_by(MAP_BYTES as usize));
+    let maps: Vec<_> = starts.map(map).buffered(STEPS_AT_ONCE).try_collect().await?;
+    let widen = |run: &Range<u64>| {
         run.start / CLUSTER_BYTES * CLUSTER_BYTES..run.end.next_multiple_of(CLUSTER_BYTES).min(size)
     };
-    Ok(union(extents.into_iter().filter(|(_, state)| counts(*state)).map(widen).collect()))
+    let data = union(maps.iter().flat_map(|it| &it.data).map(widen).collect());
+    let changed = union(maps.iter().flat_map(|it| &it.changed).map(widen).collect());
+    Ok(steps(if is_incremental { &changed } else { &data }, &data))
 }
 
 /// What is `wanted` is copied where it has `data`, and zeroed elsewhere. Both are in order.

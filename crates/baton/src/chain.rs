@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use baton_proto::is_valid_name;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::error::Error;
 use crate::foreign::{SECTOR_BYTES, objection};
@@ -33,20 +33,36 @@ pub const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
 pub enum Format {
     Raw,
     Qcow2,
+    Vmdk,
+    Vhdx,
+    #[value(alias = "vpc")]
+    Vhd,
+    Vdi,
 }
 
 impl Format {
+    /// QEMU's.
     pub fn name(self) -> &'static str {
         match self {
             Self::Raw => "raw",
             Self::Qcow2 => "qcow2",
+            Self::Vmdk => "vmdk",
+            Self::Vhdx => "vhdx",
+            Self::Vhd => "vpc",
+            Self::Vdi => "vdi",
         }
     }
 
     /// The one that a file's name ends in.
     pub fn named_by(path: &Path) -> Option<Self> {
-        let extension = path.extension()?;
-        [Self::Raw, Self::Qcow2].into_iter().find(|format| extension == format.name())
+        let extension = path.extension()?.to_str()?;
+        // VMware's flat extents are raw.
+        let is_flat = path.to_string_lossy().ends_with("-flat.vmdk");
+        clap::ValueEnum::from_str(extension, true).ok().filter(|_| !is_flat)
+    }
+
+    fn is_foreign(self) -> bool {
+        !matches!(self, Self::Raw | Self::Qcow2)
     }
 }
 
@@ -95,8 +111,34 @@ impl Chain {
         Ok(chain)
     }
 
-    pub fn size_bytes(&self) -> u64 {
-        self.layers[0].size_bytes
+    pub async fn size_bytes(&self) -> Result<u64, Error> {
+        if !self.format.is_foreign() {
+            return Ok(self.layers[0].size_bytes);
+        }
+        self.check_private()?;
+        let alone = self.alone(&self.path)?;
+        let info = QEMU_IMG.spawn(|it| it.args(["info", "--output=json", &alone]))?;
+        let info = info.wait_with_output().await?;
+        let size = serde_json::from_slice(&info.stdout)
+            .ok()
+            .and_then(|it: Value| it["virtual-size"].as_u64());
+        size.ok_or_else(|| {
+            let said = String::from_utf8_lossy(&info.stderr).replace(&alone, "it");
+            refuse(&self.path, format!("can't be read: {}", said.trim()))
+        })
+    }
+
+    /// Each file from the oldest on, with the name of the snapshot that it holds.
+    pub fn links(&self) -> Result<Vec<(&str, File)>, Error> {
+        let mut links = Vec::new();
+        for (path, layer) in self.paths().iter().zip(&self.layers).rev() {
+            let (_, snapshot) = layer
+                .label(HOLDS)
+                .and_then(names_in)
+                .ok_or_else(|| refuse(path, "is not a backup"))?;
+            links.push((snapshot, self.file(path).map_err(Error::file(path))?));
+        }
+        Ok(links)
     }
 
     /// The snapshot that it holds, if it is a backup.
@@ -168,13 +210,10 @@ impl Chain {
 
     /// qemu-img reads zeros for whatever lies beyond the end of a file that has been cut short.
     async fn check_whole(&self) -> Result<(), Error> {
-        // It also exits with 3 for clusters that are merely wasted.
-        const HARMLESS: [Option<i32>; 2] = [Some(0), Some(3)];
-        for path in self.paths().iter().filter(|_| self.format == Format::Qcow2) {
-            let file =
-                json!({ "driver": "file", "filename": self.in_folder(path)?.to_string_lossy() });
-            let alone =
-                format!("json:{}", json!({ "driver": "qcow2", "backing": null, "file": file }));
+        // It also exits with 3 for clusters that are merely wasted, and with 63 if it has no check.
+        const HARMLESS: [Option<i32>; 3] = [Some(0), Some(3), Some(63)];
+        for path in self.paths().iter().filter(|_| self.format != Format::Raw) {
+            let alone = self.alone(path)?;
             let check = QEMU_IMG.spawn(|it| it.args(["check", "-q"]).arg(alone))?;
             let checked = check.wait_with_output().await?;
             if !HARMLESS.contains(&checked.status.code()) {
@@ -188,7 +227,19 @@ impl Chain {
 
     /// The path by which qemu-img is to open it.
     pub fn source(&self) -> io::Result<PathBuf> {
-        self.in_folder(&self.path)
+        match self.format.is_foreign() {
+            true => self.alone(&self.path).map(PathBuf::from),
+            false => self.in_folder(&self.path),
+        }
+    }
+
+    /// What makes qemu-img open one of its files, and no backing file.
+    fn alone(&self, path: &Path) -> io::Result<String> {
+        let file = json!({ "driver": "file", "filename": self.in_folder(path)?.to_string_lossy() });
+        Ok(format!(
+            "json:{}",
+            json!({ "driver": self.format.name(), "backing": null, "file": file })
+        ))
     }
 
     /// A header can be changed and put back unseen, through a mapping or on a device. So qemu-img
@@ -196,7 +247,7 @@ impl Chain {
     pub fn check_private(&self) -> Result<(), Error> {
         let why = "is a device, or another user can write to it or to a backup that it builds on: \
                    import a copy that only you can write to";
-        match self.format == Format::Qcow2 && self.layers.iter().any(|layer| layer.is_shared) {
+        match self.format != Format::Raw && self.layers.iter().any(|layer| layer.is_shared) {
             true => Err(refuse(&self.path, why)),
             false => Ok(()),
         }
@@ -280,6 +331,9 @@ impl Layer {
                     "can't be read as qcow2: it is damaged, cut short or of another format",
                 )
             })?,
+            _ => crate::headers::check(file, format)
+                .map(|()| Self::default())
+                .map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?,
         };
         let is_ours = [0, geteuid().as_raw()].contains(&metadata.uid());
         let is_shared =
@@ -369,8 +423,13 @@ pub fn is_labelled(path: &Path, labels: &[String], backing: Option<&str>) -> io:
 
 /// The name of the backup that a label speaks of.
 fn file_of(label: &str) -> Option<String> {
+    names_in(label).map(|(volume, snapshot)| format!("{volume}@{snapshot}.qcow2"))
+}
+
+/// A label's volume and snapshot.
+fn names_in(label: &str) -> Option<(&str, &str)> {
     let (volume, snapshot) = label.split_once(" of ")?.0.split_once('@')?;
-    (is_valid_name(volume) && is_valid_name(snapshot)).then(|| format!("{volume}@{snapshot}.qcow2"))
+    (is_valid_name(volume) && is_valid_name(snapshot)).then_some((volume, snapshot))
 }
 
 fn open(path: &Path, flags: OFlags) -> io::Result<File> {

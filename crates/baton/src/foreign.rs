@@ -15,6 +15,8 @@ struct Kind {
     extensions: &'static [&'static str],
     /// The command that gets a disk out of it.
     cure: &'static str,
+    /// What it can be imported as.
+    format: Option<Format>,
 }
 
 const fn kind(
@@ -23,15 +25,22 @@ const fn kind(
     extensions: &'static [&'static str],
     cure: &'static str,
 ) -> Kind {
-    Kind { name, magics, extensions, cure }
+    Kind { name, magics, extensions, cure, format: None }
+}
+
+const fn image(
+    name: &'static str,
+    magics: &'static [(usize, &'static [u8])],
+    format: Format,
+) -> Kind {
+    Kind { format: Some(format), ..kind(name, magics, &[], CONVERT) }
 }
 
 const CONVERT: &str = "qemu-img convert -O qcow2";
 
-/// The flat forms of VMDK and VHD are raw, so their names prove nothing.
 #[rustfmt::skip]
 const KINDS: &[Kind] = &[
-    kind("a tar or OVA archive", &[(257, b"ustar")], &["tar", "ova", "xva"], "tar -xf"),
+    kind("a tar or OVA archive", &[(257, b"ustar")], &["ova", "tar", "xva"], "tar -xf"),
     kind("a gzip file", &[(0, b"\x1f\x8b\x08")], &["gz", "tgz"], "gunzip"),
     kind("an xz file", &[(0, b"\xfd7zXZ\0")], &["xz", "txz"], "unxz"),
     kind("a zstd file", &[(0, b"\x28\xb5\x2f\xfd"), (0, b"\x50\x2a\x4d\x18")], &["zst", "zstd"], "unzstd"),
@@ -49,10 +58,10 @@ const KINDS: &[Kind] = &[
     kind("an ar archive", &[(0, b"!<arch>\n")], &[], "ar x"),
     kind("a cabinet archive", &[(0, b"MSCF\0")], &["cab"], "cabextract"),
     kind("a Proxmox archive", &[(0, b"VMA\0")], &["vma"], "vma extract"),
-    kind("a VMDK image", &[(0, b"KDMV"), (0, b"COWD"), (0, b"# Disk DescriptorFile")], &[], CONVERT),
-    kind("a VHDX image", &[(0, b"vhdxfile")], &["vhdx"], CONVERT),
-    kind("a VHD image", &[(0, b"conectix")], &[], CONVERT),
-    kind("a VDI image", &[(0, b"<<< "), (64, b"\x7f\x10\xda\xbe")], &["vdi"], CONVERT),
+    image("a VMDK image", &[(0, b"KDMV"), (0, b"COWD"), (0, b"# Disk DescriptorFile")], Format::Vmdk),
+    image("a VHDX image", &[(0, b"vhdxfile")], Format::Vhdx),
+    image("a VHD image", &[(0, b"conectix")], Format::Vhd),
+    image("a VDI image", &[(0, b"<<< "), (64, b"\x7f\x10\xda\xbe")], Format::Vdi),
     kind("a QED image", &[(0, b"QED\0")], &["qed"], CONVERT),
     kind("a Parallels image", &[(0, b"WithoutFreeSpace"), (0, b"WithouFreSpacExt")], &[], CONVERT),
 ];
@@ -72,17 +81,21 @@ pub fn objection(
     let is_named = |it: &&Kind| it.extensions.iter().any(|it| extension.eq_ignore_ascii_case(it));
     let has = |&(at, magic): &(usize, _)| start.get(at..).is_some_and(|it| it.starts_with(magic));
     let found = KINDS.iter().find(|kind| kind.magics.iter().any(has));
-    let Kind { name, cure, .. } = match format {
+    let Kind { name, cure, extensions, format: its, .. } = match format {
         None => found.or_else(|| KINDS.iter().find(is_named)),
         // `--format raw` is easily said of what an archive holds.
         Some(Format::Raw) => {
             found.filter(|kind| is_named(kind) || !file_bytes.is_multiple_of(SECTOR_BYTES))
         }
-        Some(Format::Qcow2) => found,
+        Some(_) => found.filter(|kind| kind.format != format),
     }?;
+    let shortcut = match (its, extensions) {
+        (Some(format), _) => format!("give --format {}, or ", format.name()),
+        (_, [ending @ ("gz" | "xz" | "ova"), ..]) => format!("end its name in .{ending}, or "),
+        _ => String::new(),
+    };
     Some(format!(
-        "looks like {name}, and not a raw or qcow2 disk: run `{cure}` on it, and import the disk \
-         that comes out. A raw disk that only begins like that must be named *.raw, and be whole \
-         sectors long"
+        "looks like {name}: {shortcut}run `{cure}` on it and import the disk that comes out. A raw \
+         disk that only begins like that must be named *.raw, and be whole sectors long"
     ))
 }

@@ -1,10 +1,16 @@
 //! Import and export: a volume is attached to this machine for a while, and qemu-img copies it.
 
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::mem::take;
+use std::ops::Range;
 use std::path::{self, Path, PathBuf};
 
 use baton_api::{Client, Code, CopyFilter, Meant, NewRemnantExport, RemnantExport, Volume};
-use baton_proto::limits::BLOCK_BYTES;
+use baton_backup::Sink;
+use baton_proto::limits::{BLOCK_BYTES, SNAPSHOTS_MAX};
+use baton_proto::union;
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -12,25 +18,34 @@ use crate::chain::{Chain, Format};
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output};
+use crate::remote::if_found;
 use crate::size;
-use crate::tool::{Interruptions, QEMU_IMG, check_in_reach};
+use crate::sums::{Contents, NO_BASE};
+use crate::tool::{Interruptions, QEMU_IMG, check_in_reach, open_export};
+use crate::unpack::unpack;
 
 #[derive(clap::Args)]
 pub struct Import {
     /// The new volume
     name: String,
-    /// The file to read. Of a chain of backups, the last
+    /// The file to read, which may end in .gz, .xz or .ova. Of a chain of backups, the last
     image: PathBuf,
     /// The host agent that runs on this machine
     #[arg(long)]
     host: String,
-    /// It is never guessed from the contents [default: qcow2 if the image's name ends in .qcow2,
-    /// and otherwise raw]
+    /// It is never guessed from the contents [default: what the image's name ends in, and
+    /// otherwise raw]
     #[arg(long)]
     format: Option<Format>,
     /// The volume's size [default: the image's]
     #[arg(long, value_parser = size::parse)]
     size: Option<u64>,
+    /// Which file of an .ova that has several disks
+    #[arg(long, value_name = "NAME")]
+    disk: Option<String>,
+    /// Keep each link of a chain of backups as a snapshot, named VOLUME.SNAPSHOT
+    #[arg(long)]
+    snapshots: bool,
 }
 
 #[derive(clap::Args)]
@@ -50,8 +65,11 @@ pub struct Export {
 
 impl Import {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
-        let image = Chain::open(&self.image, self.format.or(Format::named_by(&self.image)))?;
-        let needed = image.size_bytes();
+        let mut interruptions = Interruptions::catch()?;
+        let bar = out.progress("unpacking".into(), u64::MAX, "{bytes}");
+        let file = interruptions.cut_short(unpack(&self.image, self.disk.as_deref(), &bar)).await?;
+        let image = Chain::open(&file.path, self.format.or(Format::named_by(&file.path)))?;
+        let needed = image.size_bytes().await?;
         let size = self.size.unwrap_or(needed.next_multiple_of(BLOCK_BYTES as u64));
         if size < needed {
             return Err(Error::Usage(format!("the image needs {}", size::show(needed))));
@@ -67,8 +85,8 @@ impl Import {
             Err(error) => return Err(error.into()),
             Ok(_) => return Err(exists()),
         }
-        image.verify().await?;
-        let mut interruptions = Interruptions::catch()?;
+        let links = if self.snapshots { self.links(api, &image).await? } else { Vec::new() };
+        interruptions.cut_short(image.verify()).await?;
         let volume = match api.create_new_volume(&self.name, size, &run).await {
             Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
             Err(error) => {
@@ -81,11 +99,31 @@ impl Import {
         let copy = async |uri: &str| {
             let options = ["-n", "--target-is-zero", "-W", "-f", image.format.name(), "-O", "raw"];
             let source = image.source()?;
-            interruptions.cut_short(convert(&options, source.as_ref(), uri.as_ref(), &bar)).await?;
+            let copy = async {
+                if links.is_empty() {
+                    return convert(&options, source.as_ref(), uri.as_ref(), &bar).await;
+                }
+                let export = open_export(uri, &self.host, None)?;
+                for (snapshot, file) in &links {
+                    write_link(file, &*export, &bar).await?;
+                    api.take_snapshot(snapshot, &[&self.name]).await?;
+                }
+                Ok(())
+            };
+            interruptions.cut_short(copy).await?;
             image.check_unchanged()
         };
         if let Err(error) = while_attached(api, &run, &volume, &self.host, copy).await {
-            if let Err(left) = api.meaning(Meant::id(volume.id)).delete_volume(&self.name).await {
+            let undo = async {
+                for (name, _) in &links {
+                    let snapshot = if_found(api.snapshot(name).await)?;
+                    if let Some(ours) = snapshot.filter(|it| it.volumes == [&*self.name]) {
+                        api.meaning(ours.meant()).delete_snapshot(name).await?;
+                    }
+                }
+                Ok::<_, Error>(api.meaning(Meant::id(volume.id)).delete_volume(&self.name).await?)
+            };
+            if let Err(left) = undo.await {
                 eprintln!("{} is incomplete, and could not be deleted: {left}", self.name);
                 return Err(maybe_left(error));
             }
@@ -93,6 +131,43 @@ impl Import {
         }
         out.one(api.volume(&self.name).await?)
     }
+
+    /// The chain's files from the oldest on, each with the name that its snapshot is to have.
+    async fn links(&self, api: &Client, chain: &Chain) -> Result<Vec<(String, File)>, Error> {
+        let name = |(snapshot, file)| (format!("{}.{snapshot}", self.name), file);
+        let links = Vec::from_iter(chain.links()?.into_iter().map(name));
+        if links.len() > SNAPSHOTS_MAX {
+            return Err(Error::Usage(format!("a volume can have only {SNAPSHOTS_MAX} snapshots")));
+        }
+        for (name, _) in &links {
+            if if_found(api.snapshot(name).await)?.is_some() {
+                return Err(Error::Conflict(format!(
+                    "snapshot {name} exists; import to a new name"
+                )));
+            }
+        }
+        Ok(links)
+    }
+}
+
+/// Writes what one file adds to its chain.
+async fn write_link(file: &File, export: &dyn Sink, bar: &ProgressBar) -> Result<(), Error> {
+    const CLUSTERS_AT_ONCE: usize = 256;
+    let (mut data, mut parts, mut zeros) = (Vec::new(), Vec::new(), Vec::new());
+    let each = |place: Range<u64>, cluster: &[u8]| {
+        bar.set_position(place.end);
+        match cluster.len() {
+            0 => zeros.push(place),
+            length => parts.push((place.start, data.len()..data.len() + length)),
+        }
+        data.extend(cluster);
+        if parts.len() == CLUSTERS_AT_ONCE {
+            export.write(&take(&mut data), &take(&mut parts)).map_err(io::Error::other)?;
+        }
+        Ok(())
+    };
+    Contents::visit(file, NO_BASE, each).await?;
+    Ok(export.write(&data, &parts).and_then(|()| export.zero(&union(zeros)))?)
 }
 
 impl Export {

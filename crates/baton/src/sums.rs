@@ -24,6 +24,15 @@ impl Contents {
     /// Reads all of it. The error is `InvalidData` or `UnexpectedEof` for a file that is not laid out
     /// as a backup is. The offsets are those of QEMU's docs/interop/qcow2.txt.
     pub async fn read(file: &File, base_sum: &str) -> io::Result<Self> {
+        Self::visit(file, base_sum, |_, _| Ok(())).await
+    }
+
+    /// The same, and shows `each` every cluster's place on the disk, and its data. Zeros have none.
+    pub async fn visit(
+        file: &File,
+        base_sum: &str,
+        mut each: impl FnMut(Range<u64>, &[u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
         const ENTRIES: u64 = CLUSTER_BYTES / 8;
         const ZEROS: u64 = 1;
 
@@ -54,6 +63,7 @@ impl Contents {
                 };
                 let data = &mut buffer[..length as usize];
                 file.read_exact_at(data, at)?;
+                each(start..end, data)?;
                 hasher.update(&start.to_be_bytes()).update(blake3::hash(data).as_bytes());
                 match runs.last_mut() {
                     Some(run) if run.end == start => run.end = end,

@@ -1,4 +1,4 @@
-//! The stock programs that copy and map disks for us: qemu-img, qemu-io and nbdinfo.
+//! The stock programs that copy and unpack disks for us.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -24,7 +24,8 @@ pub struct Tool {
 
 pub const QEMU_IMG: Tool = Tool { name: "qemu-img", package: "qemu-utils" };
 pub const QEMU_IO: Tool = Tool { name: "qemu-io", package: "qemu-utils" };
-pub const NBDINFO: Tool = Tool { name: "nbdinfo", package: "libnbd-bin" };
+pub const GZIP: Tool = Tool { name: "gzip", package: "gzip" };
+pub const XZ: Tool = Tool { name: "xz", package: "xz-utils" };
 
 impl Tool {
     /// Runs it to its end, and returns what it printed.

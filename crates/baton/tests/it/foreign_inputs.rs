@@ -49,7 +49,7 @@ fn no_command_takes_a_url_for_a_local_path() {
 
 /// W83
 #[test]
-fn an_archive_is_refused_by_name_whatever_its_file_is_called() {
+fn an_archive_that_is_not_unpacked_is_refused_whatever_its_file_is_called() {
     let (cluster, folder) = (TestCluster::start(), temporary_folder());
     let dir = folder.path().display();
     fs::write(format!("{dir}/disk"), noise(1, MIB as usize)).unwrap();
@@ -58,7 +58,8 @@ fn an_archive_is_refused_by_name_whatever_its_file_is_called() {
         let script = format!("{how} >{file}");
         Ran::from(Command::new("sh").args(["-c", &script]).current_dir(folder.path())).ok();
     };
-    for (how, cure, extension) in [("gzip -nc disk", "gunzip", "gz"), ("xz -c disk", "unxz", "xz")]
+    for (how, cure, extension) in
+        [("gzip -nc disk", "gunzip", "tgz"), ("xz -c disk", "unxz", "txz")]
     {
         for file in ["download", "d.img", "d.raw", "d.qcow2", &format!("d.raw.{extension}")] {
             pack(how, file);
