@@ -6,7 +6,8 @@
 //! - A new root takes objects over only from another root, and counts only if that other is still
 //!   there after the new one is stored.
 //! - New objects are named by a run, which a hold keeps from before the first is stored. A run is
-//!   taken over in the same way, so one that has lost its last hold is never used again.
+//!   taken over in the same way, and only from the hold that began it, since any other may have come too
+//!   late. So one that has lost its last hold is never used again.
 //!
 //! Clocks decide only when a hold is given up. A backup that has lost its hold fails.
 
@@ -24,6 +25,9 @@ pub(crate) struct Kept {
     pub backup: Option<Manifest>,
     /// All that is named by this.
     pub run: Option<RunId>,
+    /// Another hold began that run.
+    #[serde(default)]
+    pub is_resumed: bool,
 }
 
 /// Until it is released or given up, what it keeps is not swept.
@@ -80,7 +84,7 @@ impl Vm {
     /// hold, and a read of a backup that is pruned meanwhile fails.
     pub async fn hold(&self, id: BackupId, holder: &str) -> Result<(Manifest, Hold)> {
         let manifest = self.manifest(id).await?;
-        let kept = Kept { backup: Some(manifest.clone()), run: None };
+        let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };
         match Hold::take_over(self, holder, &kept, &[id.to_string()]).await {
             Ok(Some(hold)) => Ok((manifest, hold)),
             Ok(None) => Err(Error::NotFound(format!("backup {id} has just been deleted"))),

@@ -92,7 +92,7 @@ impl Vm {
         }
         reached.objects.extend(&listed);
         for name in roots.holds.keys() {
-            let Kept { backup, run } = match damage_apart(self.get_root(name).await)? {
+            let Kept { backup, run, .. } = match damage_apart(self.get_root(name).await)? {
                 Ok(Some(kept)) => kept,
                 Ok(None) => return Ok(Err(format!("{name} is listed but missing"))),
                 Err(damage) => return Ok(Err(damage)),

@@ -165,6 +165,14 @@ impl Link {
         Ok(&self.store)
     }
 
+    /// Runs `work` until it is paused, unless it ends first.
+    async fn pauses(&self, work: impl Future) -> bool {
+        tokio::select! {
+            _ = work => false,
+            () = self.paused.notified() => true,
+        }
+    }
+
     /// Runs `other` while `work` is paused. Returns `None` for it if `work` ends before that call.
     async fn around<A, B>(
         &self,
@@ -407,6 +415,36 @@ async fn a_sweep_that_is_paused_at_any_call_harms_no_later_backup() {
         };
         assert!(swept.unwrap().freed_bytes > 0);
         assert!(restore(&vm, made.unwrap()).await.unwrap() == disk.data());
+    }
+}
+
+/// L69.
+#[tokio::test]
+async fn a_hold_that_came_too_late_does_not_bring_back_a_run_that_is_being_swept() {
+    for (sweep_calls, before, after) in
+        (0..12).flat_map(|a| (0..6).flat_map(move |b| (0..6).map(move |c| (a, b, c))))
+    {
+        let (store, mut disk) = (Arc::new(InMemory::new()), Model::default());
+        let vm = open(store.clone(), None).await.unwrap();
+        disk.write(0..10);
+        disk.back_up(&Link::new(&store, true).open(4).await, None).await.unwrap_err();
+        assert_eq!(vm.objects().await.unwrap().len(), 1);
+
+        let [late, slow] = [(); 2].map(|()| Link::new(&store, false));
+        let (late_vm, slow_vm) = (late.open(before).await, slow.open(sweep_calls).await);
+        let mut killed = Box::pin(late_vm.back_up(disk.snapshot(None), Arc::new(())));
+        let mut sweep = Box::pin(slow_vm.sweep(Duration::ZERO));
+        if !(late.pauses(&mut killed).await && slow.pauses(&mut sweep).await) {
+            continue;
+        }
+        late.calls_left.store(after, Relaxed);
+        late.woken.notify_one();
+        late.pauses(killed).await;
+        let made = disk.back_up(&vm, None).await.unwrap();
+        slow.woken.notify_one();
+        sweep.await.unwrap();
+        let restored = restore(&vm, made.id).await;
+        assert!(restored.is_ok_and(|it| it == disk.data()), "{sweep_calls} {before} {after}");
     }
 }
 

@@ -50,16 +50,17 @@ impl Vm {
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
         let NewBackup { origin, mut parent, disks } = new;
         let id = BackupId::new(&origin.created)?;
-        let (hold, run, unfinished) = loop {
+        let (hold, run, is_resumed, unfinished) = loop {
             let holds = self.kept_by(HOLDER).await?.into_iter();
-            let unfinished = Vec::from_iter(holds.filter_map(|(name, it)| Some((name, it.run?))));
-            let (resumed, run) = unfinished.first().cloned().unzip();
-            let run = run.unwrap_or_else(random);
+            let unfinished = Vec::from_iter(holds.filter(|(_, it)| it.run.is_some()));
+            let first = unfinished.iter().find(|(_, it)| !it.is_resumed);
+            let (resumed, run) = first.and_then(|(name, it)| Some((name.clone(), it.run?))).unzip();
+            let (run, is_resumed) = (run.unwrap_or_else(random), resumed.is_some());
             let parent_id = parent.as_ref().map(|it| it.id.to_string());
             let from = Vec::from_iter(resumed.into_iter().chain(parent_id.clone()));
-            let kept = Kept { backup: parent.clone(), run: Some(run) };
+            let kept = Kept { backup: parent.clone(), run: Some(run), is_resumed };
             if let Some(hold) = Hold::take_over(self, HOLDER, &kept, &from).await? {
-                break (hold, run, unfinished);
+                break (hold, run, is_resumed, unfinished);
             }
             if let Some(id) = parent_id
                 && !self.has_root(&id).await?
@@ -76,7 +77,7 @@ impl Vm {
             let before = parent.as_ref().and_then(|it| it.disk(&disk.volume));
             match writer.disk(disk, before).await {
                 Ok(disk) => manifest.disks.push(disk),
-                Err(error) if unfinished.is_empty() => return Err(error),
+                Err(error) if !is_resumed => return Err(error),
                 // One hold is enough to keep the run, however often it fails.
                 Err(error) => {
                     hold.release().await;
@@ -88,7 +89,7 @@ impl Vm {
         manifest.sent_bytes = writer.sent_bytes.load(Relaxed);
 
         // Another backup may end a hold that has a run at any moment, but not this one.
-        let kept = Kept { backup: Some(manifest.clone()), run: None };
+        let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };
         let last = Hold::take_over(self, HOLDER, &kept, &[hold.name()]).await?.ok_or(OVERTAKEN)?;
         self.publish(&manifest).await?;
         if !self.has_root(&last.name()).await? {
