@@ -29,7 +29,8 @@ It skips each with a frame that has no records, whose payload is neither written
 ## Review
 
 A reader found that a shared slab could be used again before the records that had emptied its latest segment were settled. A torn commit might then have damaged flushed blocks.
-Its reuse now waits for those, as a free slab's does. 900 power cuts had not shown that, and no test does.
+Its reuse now waits for those, as a free slab's does. 900 random power cuts had not shown that.
+`a_shared_slab_is_not_overwritten_before_the_trim_that_emptied_it_is_durable` stages it, and loses a flushed block without the wait.
 That fix was model-reviewed by reading, with restarts and leaps in mind. Nothing was found.
 
 ## Cost
