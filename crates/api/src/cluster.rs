@@ -176,6 +176,9 @@ pub struct ExpelLost {
 pub struct ExpulsionPlan {
     /// How many volumes wait for the node's vote.
     pub waiting: u64,
+    /// Its process runs, though some shards may wait for a drive. Such a node is not to be revoked.
+    #[serde(default)]
+    pub is_running: bool,
     /// The volumes of which it may have the last good copy.
     pub at_risk: Sample,
 }

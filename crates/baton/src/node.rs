@@ -76,8 +76,8 @@ enum ClusterVerb {
     /// Give up a node that is down for good, or a disk that it has lost, so that no volume waits for its vote
     ///
     /// A replica that has been away for 30 s loses its vote, and its volume then needs both of the other
-    /// two. This passes the node's votes to such replicas. A node that is down is revoked,
-    /// and its name can't be used again. One that is up stays, and is given new replicas.
+    /// two. This passes the node's votes to such replicas. A node that has stopped is revoked,
+    /// and its name can't be used again. One that runs stays, and is given new replicas.
     Expel {
         name: String,
         /// Go ahead though it may have the last good copy of something
@@ -168,10 +168,15 @@ async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) ->
             plan.at_risk.first.join(", ")
         )));
     }
-    if !is_up && plan.waiting > 0 {
+    if !is_up && !plan.is_running && plan.waiting > 0 {
         return out.one(api.revoke(Role::Node.into(), name).await?);
     }
     match api.expel_lost(name, accept_data_loss).await? {
+        Expelled { replicas: 0 } if plan.waiting > 0 => Err(Error::Conflict(format!(
+            "node {name} is running, so it was not revoked, and it has given up no replica yet. If a \
+             drive has failed, run `baton node drive write-off {name}`, and repeat this once the node \
+             is up. To give up the whole node, stop it first"
+        ))),
         Expelled { replicas: 0 } => Err(Error::Conflict(format!(
             "node {name} is {}, and no volume waits for a replica that it has lost. \
              `baton node remove {name}` moves its replicas away",

@@ -319,7 +319,7 @@ impl Controller {
             &unheld,
             &reconciler,
             &doubts,
-            &Holdups::new(&catalog, &fleet, &write_offs, &approvals),
+            &Holdups::new(&catalog, &links, &fleet, &write_offs, &approvals),
             &node_problems,
             &schedules,
         );

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use baton_api::Status;
 use baton_local::Shape;
 
-use crate::drives::configure;
+use crate::drives::{cluster_with, configure};
 use crate::harness::{TestCluster, fetch, wait_until};
 use crate::old_disks::{IN_TIME, attach, begin_read, kill, write};
 
@@ -83,6 +83,24 @@ fn a_survivor_that_returns_empty_is_named_and_keeps_its_place_once_its_old_disk_
     cluster.baton("node expel n2").ok();
     assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(4)));
     cluster.api.wait_healthy("disk");
+}
+
+#[test]
+fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
+    let cluster = cluster_with(2, 1);
+    let uri = attach(&cluster);
+    demote_n3(&cluster, &uri);
+    kill(&cluster, &["n2"]);
+    std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d0")).unwrap();
+    // So no other copy is known to be whole, and the write-off waits.
+    reboot(&cluster, &["n1"]);
+    ["c1", "n3"].into_iter().for_each(|it| cluster.revive(it));
+    cluster.process("n2").start().unwrap();
+    wait_until("the status said what to do", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.advice.contains("is running, and stays"))
+    });
+    cluster.baton("node expel n2 --accept-data-loss").failed(4, "it was not revoked");
 }
 
 #[test]

@@ -171,7 +171,7 @@ pub fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&
 }
 
 /// Each node has this many folders for drives, of 512 MiB each.
-fn cluster_with(drives: usize, cores_per_node: usize) -> TestCluster {
+pub fn cluster_with(drives: usize, cores_per_node: usize) -> TestCluster {
     cluster_of(&Shape { cores_per_node, ..Shape::default() }, drives)
 }
 

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use baton_api::{self as api, Problem};
 use baton_plan::release::Wait;
+use baton_proto::NodeId;
 use futures_util::future::join_all;
 
 use crate::catalog::Catalog;
-use crate::members::{Fleet, Tally, Wanted, WriteOffs};
+use crate::members::{Fleet, Links, Tally, Wanted, WriteOffs};
 use crate::part::part;
 use crate::problems::{critical, list, named, or_else, warning};
 use crate::upkeep::write_offs::Approvals;
@@ -16,6 +17,7 @@ use crate::upkeep::write_offs::Approvals;
 part! {
     pub struct Holdups {
         catalog: Catalog,
+        links: Arc<Links>,
         fleet: Arc<Fleet>,
         write_offs: Arc<WriteOffs>,
         approvals: Arc<Approvals>,
@@ -55,6 +57,13 @@ impl Holdups {
             false => "and loses nothing that is known of, since the other copy is whole",
         };
         let what = if is_lost { "the replicas that were on node" } else { "node" };
+        let effect = match (self.links.nodes().contains_key(&NodeId::named(&name)), is_lost) {
+            (false, _) => "That revokes the whole node, with all its drives",
+            (true, true) => "The node stays, and keeps its other replicas",
+            (true, false) => {
+                "The node is running, and stays. First write off the drive that it waits for"
+            }
+        };
         critical(
             format!(
                 "{count} volumes wait for {what} {name}, with their I/O held, since their third replica \
@@ -63,7 +72,7 @@ impl Holdups {
             ),
             format!(
                 "Bring back {what} {name}, and they go on by themselves. If that can't be done, \
-                 `baton node expel {name}` gives that vote back, {cost}."
+                 `baton node expel {name}` gives that vote back, {cost}. {effect}."
             ),
         )
     }

@@ -60,7 +60,8 @@ impl Votes {
             at_risk.extend(reports.by_targets(|it| &it.unreadable).listed());
         }
         let at_risk = named(&self.catalog, &at_risk.into()).await;
-        Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, at_risk })
+        let is_running = self.links.nodes().contains_key(&node.id());
+        Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, is_running, at_risk })
     }
 
     /// Gives up the voters that a running node has lost, and that volumes now wait for.
