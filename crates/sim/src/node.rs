@@ -613,6 +613,10 @@ impl Node {
         })
     }
 
+    pub fn trim(&mut self, index: u16, volume: VolumeId, blocks: Blocks, version: u64) {
+        self.store_mut(index).into_iter().for_each(|store| store.trim(volume, blocks, version));
+    }
+
     /// Reads as the scrub would: the shard hears only of damage.
     pub fn scrub(&mut self, index: u16, volume: VolumeId, blocks: Blocks) {
         if let Some(store) = self.store_mut(index).filter(|store| store.state(volume).is_some()) {

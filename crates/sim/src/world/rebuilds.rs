@@ -54,6 +54,7 @@ impl World {
             self.trace.note(self.now, format_args!("FAULT the catalog is lost, and rebuilt"));
             self.inflict(Fault::Kill(self.controller_pid()), span);
             self.controller.adopt(&contents);
+            self.losses.note_catalog_lost();
         }
         Ok(())
     }

@@ -469,3 +469,41 @@ fn a_renewed_replica_that_refuses_writes_for_want_of_room_can_still_inherit_a_vo
         });
     }
 }
+
+/// H28. Each trim takes room in the map of a replica that has yet to copy that block.
+#[test]
+fn a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_again() {
+    const EXTENTS: u64 = 6000;
+    let newest = |world: &World| world.state(LEAD).map(|it| it.last_member);
+    let flush = |world: &World| world.shard(2).expect("it runs").report().health.flush_us;
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        rest(world)?;
+        let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+        world.inflict(Fault::Disk(2, full), FOREVER);
+        world.run_for(ms(3000))?;
+        for first in (0..EXTENTS).map(|it| it * EXTENT_SECTORS) {
+            world.request(Verb::Write, LEAD, first..first + 8);
+            drain(world, STALL_MAX)?;
+        }
+        world.inflict(Fault::PowerOff(2), ms(100));
+        world.run_for(ms(5000))?;
+        let before = newest(world);
+        // Neighbours have different versions, so no two make a run.
+        for first in [3, 4] {
+            world.request(Verb::Write, LEAD, 16..24);
+            world.run_for(ms(10))?;
+            for block in (first..256).step_by(2) {
+                for extent in 0..EXTENTS as u32 {
+                    world.tell_of_trim(2, LEAD, Blocks { first: 256 * extent + block, count: 1 });
+                }
+            }
+        }
+        world.run_for(ms(2100))?;
+        assert!(flush(world) > 1_000_000, "it has not choked");
+        wait(world, ms(10_000), "it is renewed", |world| newest(world) > before)?;
+        wait(world, ms(10_000), "it commits", |world| flush(world) < 100_000)?;
+        world.inflict(Fault::Pause(1), FOREVER);
+        world.request(Verb::Trim, world.volumes()[1], 0..8);
+        drain(world, STALL_MAX)
+    });
+}
