@@ -304,6 +304,10 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn prune_peers(&mut self, since: Time) {
         self.outputs.extend(self.peers.prune(since).into_iter().map(Output::Forget));
     }
+
+    pub fn redial_the_mute(&mut self) {
+        self.outputs.extend(std::iter::from_fn(|| self.peers.poll_redial()).map(Output::Redial));
+    }
 }
 
 impl Context {

@@ -29,5 +29,6 @@ mod outlook;
 mod peers;
 mod replication;
 pub mod shard;
+mod silence;
 pub mod store;
 mod tuning;

@@ -6,7 +6,7 @@
 //! | It is lost after | If |
 //! | --- | --- |
 //! | No time at all | Its port refuses connections |
-//! | [`HICCUP`] without a word | Another peer is still heard, and no heartbeat has been late for some time |
+//! | 115 ms or more without a word | Another peer is still heard, and heartbeats have been [punctual](crate::silence) |
 //! | [`SILENCE`] without a round trip | Nothing else applies |
 //! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, or this shard is itself erratic |
 
@@ -14,13 +14,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_proto::health::{Diagnosis, Segments, Symptom, TcpSample, Verdict};
-use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
+use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, REDIAL_TIME, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use crate::health::{CpuMonitor, FAR_SLOWER, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
+use crate::health::{CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
+use crate::silence::{Bystander, Punctuality};
 use crate::store::DriveSample;
-use crate::tuning::{ANSWER_TIME, LASTING, RECENT, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, JITTER, LASTING, STUCK_AFTER};
 
 /// One run of a shard on one disk. A target that has a new life no longer leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +81,10 @@ pub struct Peer {
     /// When any of its replicas last spoke. While they do, its heartbeat may be queued among their
     /// messages.
     spoke_at: Time,
+    /// When TCP was last seen to resend something, either way.
+    resent_at: Option<Time>,
+    /// When it was dialled anew for being mute.
+    redialled_at: Option<Time>,
 }
 
 impl Peer {
@@ -148,6 +153,12 @@ impl Peer {
         (flush >= STUCK_AFTER).then_some(flush.as_secs())
     }
 
+    fn note_resends(&mut self, now: Time, segments: Segments) {
+        if segments.retransmitted > 0 {
+            self.resent_at = Some(now);
+        }
+    }
+
     fn last_word_at(&self) -> Time {
         self.to_echo.map_or(self.spoke_at, |heard| heard.arrived.max(self.spoke_at))
     }
@@ -177,8 +188,8 @@ pub struct Peers {
     steadied: bool,
     has_any_share: bool,
     monitor: Monitor,
-    /// The longest wait lately for any peer's next heartbeat, and when that ended.
-    longest_gap: (Duration, Time),
+    punctuality: Punctuality,
+    to_redial: Vec<ShardId>,
     /// When a peer will have been mute for too long, if that is before the next heartbeat.
     mute_at: Option<Time>,
 }
@@ -284,12 +295,11 @@ impl Peers {
         let was_stuck_for = peer.stuck_seconds();
         peer.is_gone = false;
         peer.link.count(heartbeat.segments);
+        peer.note_resends(now, heartbeat.segments);
         let heard = Heard { life, sent: heartbeat.sent, arrived: now };
         let previous = peer.to_echo.replace(heard).filter(|old| old.life == life);
-        if let Some(gap) = previous.map(|old| now - old.arrived)
-            && (gap >= self.longest_gap.0 || now - self.longest_gap.1 > RECENT)
-        {
-            self.longest_gap = (gap, now);
+        if let Some(old) = previous {
+            self.punctuality.note(now, (now - old.arrived).saturating_sub(HEARTBEAT_INTERVAL));
         }
         if heartbeat.needed {
             peer.asked_at = Some(now);
@@ -340,8 +350,11 @@ impl Peers {
         Some(peer)
     }
 
-    pub fn handle_tcp_sample(&mut self, shard: ShardId, sample: TcpSample) {
-        self.peers.entry(shard).and_modify(|peer| peer.link.handle_tcp_sample(sample));
+    pub fn handle_tcp_sample(&mut self, now: Time, shard: ShardId, sample: TcpSample) {
+        if let Some(peer) = self.peers.get_mut(&shard) {
+            peer.note_resends(now, sample.segments);
+            peer.link.handle_tcp_sample(sample);
+        }
     }
 
     /// What we have sent to it since this was last asked.
@@ -387,7 +400,12 @@ impl Peers {
                 _ => {}
             }
         }
+        self.punctuality.note(now, lateness);
         self.lose_the_mute(now);
+    }
+
+    pub fn poll_redial(&mut self) -> Option<ShardId> {
+        self.to_redial.pop()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -401,18 +419,24 @@ impl Peers {
     }
 
     /// Loses the peers that have been mute for far longer than any has been lately. In a glitch of
-    /// everything there is no witness at first, and then a long gap.
+    /// everything nobody is heard at first, and then a heartbeat is late.
     fn lose_the_mute(&mut self, now: Time) {
         self.mute_at = None;
-        let is_witness = |peer: &Peer| now - peer.last_word_at() < ANSWER_TIME;
-        let patience = HICCUP.max(FAR_SLOWER * self.longest_gap.0) + self.monitor.slack();
-        if patience >= SILENCE || !self.peers.values().any(is_witness) {
-            return;
-        }
+        let bystander = |peer: &Peer| Bystander::new(now, peer.last_word_at(), peer.resent_at);
+        let best = self.peers.values().map(bystander).max().unwrap_or(Bystander::Unheard);
+        let Some(patience) = self.punctuality.patience(best, self.monitor.slack()) else { return };
         let is_prompt = |peer: &Peer| peer.touch > Touch::Lost && !peer.verdict.is_sick();
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| is_prompt(peer)) {
-            let due = peer.last_word_at() + patience;
+            let mut due = peer.last_word_at() + patience;
             if due <= now {
+                // One that was made longer ago may have met a glitch that has ended since.
+                let wait = REDIAL_TIME + 3 * peer.round_trip().min(JITTER);
+                peer.redialled_at.take_if(|at| now - *at > wait + 2 * JITTER);
+                self.to_redial.extend(peer.redialled_at.is_none().then_some(*shard));
+                due = *peer.redialled_at.get_or_insert(now) + wait;
+            }
+            if due <= now {
+                tracing::info!(peer = %shard, ?patience, "a peer has fallen silent");
                 peer.touch = Touch::Lost;
                 self.changed.push(*shard);
             } else if due < now + HEARTBEAT_INTERVAL {

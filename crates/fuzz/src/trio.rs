@@ -160,7 +160,7 @@ impl Trio {
                 }
             }
             Output::Send(_, message) => self.overhear(Party::Shard(shard_id(from)), 0, &message),
-            Output::Forget(_) => {}
+            Output::Redial(_) | Output::Forget(_) => {}
         }
     }
 

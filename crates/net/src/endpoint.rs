@@ -331,6 +331,7 @@ impl Endpoint {
         match output {
             Output::Send(party, message) => self.send(party, message),
             Output::Connect(shard) => self.connect(shard),
+            Output::Redial(shard) => self.redial(shard),
             Output::Forget(shard) => self.forget(shard),
         }
     }

@@ -38,6 +38,8 @@ pub const PINS_MAX: usize = 4096;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// Without a round trip for this long, the other end counts as lost.
 pub const SILENCE: Duration = Duration::from_millis(400);
+/// A running shard on a local network answers a new connection within this.
+pub const REDIAL_TIME: Duration = Duration::from_millis(15);
 /// A break between round trips, or a stall of our own, that makes a link count as new. It is well
 /// below [`SILENCE`], so that any glitch long enough to lose a target also resets every link.
 pub const HICCUP: Duration = Duration::from_millis(250);

@@ -135,6 +135,9 @@ pub enum Output {
     Send(Party, Message),
     /// Keep a connection to this shard from now on, redialling as needed.
     Connect(ShardId),
+    /// This shard has fallen silent. A new connection takes the place of the present one if the shard
+    /// answers it within [`REDIAL_TIME`](crate::limits::REDIAL_TIME).
+    Redial(ShardId),
     /// Stop redialling this shard.
     Forget(ShardId),
 }

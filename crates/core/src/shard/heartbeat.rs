@@ -49,6 +49,7 @@ impl<S: Store + 'static> Shard<S> {
             }
         }
         self.cx.peers.handle_timeout(now);
+        self.cx().redial_the_mute();
         if self.cx.peers.take_steadied() {
             for volume in self.cx.agenda.take_awaiting_steady_peers() {
                 self.with(volume, Replica::reconsider);

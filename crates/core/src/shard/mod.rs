@@ -160,7 +160,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     pub fn handle_tcp_sample(&mut self, peer: ShardId, sample: TcpSample) {
-        self.cx.peers.handle_tcp_sample(peer, sample);
+        self.cx.peers.handle_tcp_sample(self.cx.now, peer, sample);
     }
 
     /// Takes in what the store has finished, sends what that and the messages have led to, and starts

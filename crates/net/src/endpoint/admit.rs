@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
 
-use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
+use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX, REDIAL_TIME};
 use baton_proto::{Identity, Link, NodeId, Party, Role, ShardId, Time, Version};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
@@ -78,6 +78,19 @@ impl Endpoint {
                 warn!(from = %self.place.address, to = %address, %error, "can't dial");
                 self.dials.failed(self.now, goal, &error);
             }
+        }
+    }
+
+    /// Opens a second line beside one that is up. `dials` learns of it only if it comes up too.
+    #[cold]
+    pub(super) fn redial(&mut self, shard: ShardId) {
+        let goal = Goal::Shard(shard);
+        if self.dials.connection(goal).is_some_and(|token| self.lines[&token].party().is_some())
+            && let Some(address) = self.directory.as_ref().and_then(|known| known.address(shard))
+            && let Ok((token, stream)) =
+                socket::connect(self.place.address, address).and_then(|new| self.register(new))
+        {
+            self.open(token, stream, address, Some(goal));
         }
     }
 
@@ -167,6 +180,13 @@ impl Endpoint {
             }
             if let Some(goal) = goal {
                 check_answerer(goal, &identity)?;
+                // A late answer to a redial shows that the peer was slow, and not the old line.
+                if matches!(goal, Goal::Shard(_))
+                    && self.dials.connection(goal) != Some(token)
+                    && self.now - self.lines[&token].since > REDIAL_TIME
+                {
+                    return Err(Fault::Replaced);
+                }
                 self.say_hello(token)?;
             }
         }

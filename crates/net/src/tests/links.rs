@@ -240,6 +240,26 @@ fn a_link_is_back_soon_after_a_glitch_and_never_waits_for_tcps_backoff() {
 }
 
 #[test]
+fn a_redial_replaces_a_link_only_if_it_is_answered_promptly() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    host.endpoint.handle_output(Output::Redial(node.shard()));
+    run_for([&mut host], Duration::from_millis(100));
+    run_for([&mut host, &mut node], Duration::from_millis(100));
+    assert_eq!((&host.links[..], &node.links[..]), (&[Link::Up][..], &[Link::Up][..]));
+
+    // On a busy machine it may take several tries to be prompt.
+    let is_replaced = (0..100).any(|_| {
+        host.endpoint.handle_output(Output::Redial(node.shard()));
+        run_for([&mut host, &mut node], Duration::from_millis(100));
+        host.links.len() > 1
+    });
+    assert!(is_replaced);
+    run_until([&mut host, &mut node], |[host, node]| host.is_up() && node.is_up());
+    assert_eq!(host.links[..3], [Link::Up, Link::Down, Link::Up]);
+}
+
+#[test]
 fn a_member_remembers_addresses_for_when_no_controller_runs() {
     let cluster = Cluster::new();
     let mut control = cluster.start(Role::Control, "c1");

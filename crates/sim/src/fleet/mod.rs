@@ -215,7 +215,7 @@ impl Fleet {
     fn emit(&mut self, from: Pid, output: Output) -> Verdict {
         match output {
             Output::Connect(shard) => self.fabric.connect(from, shard.node.0 as Pid),
-            Output::Forget(_) => {}
+            Output::Redial(_) | Output::Forget(_) => {}
             Output::Send(to, message) => {
                 self.sent[from] += 1;
                 self.wiretap.observe(self.party(from), to, &message)?;

@@ -55,6 +55,33 @@ fn a_calm_cluster_keeps_its_targets_through_a_short_glitch_of_everything() {
 }
 
 #[test]
+fn after_a_long_calm_a_silent_target_is_replaced_within_150_ms() {
+    for fault in [Fault::Pause(TARGET), Fault::PowerOff(TARGET)] {
+        tell(|world| {
+            world.run_for(ms(5000))?;
+            world.inflict(fault, ms(1000));
+            world.run_for(ms(500))?;
+            assert_eq!(changes(world), [1, 1, 0]);
+            assert_stall(world, ms(150));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_long_calm_does_not_let_a_short_glitch_of_everything_change_a_target() {
+    for span in [20, 60, 100, 140, 200] {
+        tell(|world| {
+            world.run_for(ms(5000))?;
+            world.cut(&world.everyone(), &world.everyone(), ms(span));
+            world.run_for(ms(1500))?;
+            assert_eq!(changes(world), [0, 0, 0], "after {span} ms");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_target_that_restarts_at_once_is_replaced_once() {
     lose_target(STALL_MAX, |world| world.inflict(Fault::Kill(TARGET), ms(0)));
 }
