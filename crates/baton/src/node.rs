@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use baton_api::{CatchUp, Client, Code, Doubts, Expelled, Node, NodeMode};
+use baton_api::{CatchUp, Client, Code, Doubts, Expelled, Meant, Node, NodeMode};
 use baton_proto::Role;
 
 use crate::error::Error;
@@ -12,6 +12,8 @@ use crate::remote::{Remote, if_found};
 use crate::{drive, role, size};
 
 const POLL: Duration = Duration::from_millis(200);
+/// How long an expulsion waits for a node to start, once its drive is written off.
+const START_TIME: Duration = Duration::from_secs(120);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -77,7 +79,8 @@ enum ClusterVerb {
     ///
     /// A replica that has been away for 30 s loses its vote, and its volume then needs both of the other
     /// two. This passes the node's votes to such replicas. A node that has stopped is revoked,
-    /// and its name can't be used again. One that runs stays, and is given new replicas.
+    /// and its name can't be used again. One that runs stays: any failed drive is written off, and it is
+    /// given new replicas.
     Expel {
         name: String,
         /// Go ahead though it may have the last good copy of something
@@ -159,7 +162,7 @@ async fn check_again(api: &Client, name: &str) -> Result<Node, Error> {
 }
 
 async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) -> Result<(), Error> {
-    let (is_up, plan) = (api.node(name).await?.up, api.plan_expulsion(name).await?);
+    let (node, plan) = (api.node(name).await?, api.plan_expulsion(name).await?);
     if plan.at_risk.count > 0 && !accept_data_loss {
         return Err(Error::Conflict(format!(
             "node {name} may have the last good copy of data in {} volumes: {}. Bring it back if you \
@@ -168,22 +171,44 @@ async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) ->
             plan.at_risk.first.join(", ")
         )));
     }
-    if !is_up && !plan.is_running && plan.waiting > 0 {
+    if !node.up && !plan.is_running && plan.waiting > 0 {
         return out.one(api.revoke(Role::Node.into(), name).await?);
+    }
+    if let Some(wanted) = node.write_off.filter(|_| plan.waiting > 0) {
+        api.meaning(Meant::id(wanted.id)).write_off(name).await?;
+        return out.one(expel_as_they_are_lost(api, name, accept_data_loss).await?);
     }
     match api.expel_lost(name, accept_data_loss).await? {
         Expelled { replicas: 0 } if plan.waiting > 0 => Err(Error::Conflict(format!(
-            "node {name} is running, so it was not revoked, and it has given up no replica yet. If a \
-             drive has failed, run `baton node drive write-off {name}`, and repeat this once the node \
-             is up. To give up the whole node, stop it first"
+            "node {name} is running, and has lost no replica yet. Repeat this once it has started, or \
+             has found a drive to have failed. To give up the whole node, stop it first"
         ))),
         Expelled { replicas: 0 } => Err(Error::Conflict(format!(
             "node {name} is {}, and no volume waits for a replica that it has lost. \
              `baton node remove {name}` moves its replicas away",
-            if is_up { "up" } else { "down" }
+            if node.up { "up" } else { "down" }
         ))),
         expelled => out.one(expelled),
     }
+}
+
+/// Only once each shard runs again do its peers know which replicas went with the drive.
+async fn expel_as_they_are_lost(
+    api: &Client,
+    name: &str,
+    accept_data_loss: bool,
+) -> Result<Expelled, Error> {
+    let (began, mut replicas) = (Instant::now(), 0);
+    while api.plan_expulsion(name).await?.waiting > 0 {
+        if began.elapsed() > START_TIME {
+            return Err(Error::Unfinished(format!(
+                "node {name}'s drive is written off, but volumes still wait. Repeat this once it is up"
+            )));
+        }
+        replicas = replicas.max(api.expel_lost(name, accept_data_loss).await?.replicas);
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(Expelled { replicas })
 }
 
 async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Result<(), Error> {

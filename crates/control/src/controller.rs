@@ -264,7 +264,7 @@ impl Controller {
             &stakes,
             &leftovers,
         );
-        let votes = Votes::new(&catalog, &links, &fleet);
+        let votes = Votes::new(&catalog, &links, &fleet, &write_offs, &approvals);
         let leadership = Leadership::new(
             &name,
             &catalog,

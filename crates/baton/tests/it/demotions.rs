@@ -20,12 +20,19 @@ fn reboot(cluster: &TestCluster, nodes: &[&str]) {
 /// With no controller. The disk then holds fours.
 fn demote_n3(cluster: &TestCluster, uri: &str) {
     kill(cluster, &["n3", "c1"]);
+    wait_for_demotions(cluster, 1);
+    (2..5).for_each(|byte| write(uri, byte));
+}
+
+fn wait_for_demotions(cluster: &TestCluster, count: u32) {
     wait_until("n3 was demoted", || {
         let metrics = ["n1", "n2"].map(|it| fetch(&cluster.process(it).url("/metrics")));
-        let mut lines = metrics.iter().flatten().flat_map(|it| it.lines());
-        lines.any(|it| it.contains("demotions") && it.ends_with(" 1"))
+        let lines = metrics.iter().flatten().flat_map(|it| it.lines());
+        let values = lines
+            .filter(|it| it.contains("demotions"))
+            .filter_map(|it| it.rsplit(' ').next()?.parse::<u32>().ok());
+        values.sum::<u32>() == count
     });
-    (2..5).for_each(|byte| write(uri, byte));
 }
 
 fn wait_until_status_names(cluster: &TestCluster, what: &str) {
@@ -90,17 +97,29 @@ fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
     let cluster = cluster_with(2, 1);
     let uri = attach(&cluster);
     demote_n3(&cluster, &uri);
+    // No write-off is approved unasked for a volume that n3 has never had.
+    cluster.revive("c1");
+    wait_until("it was created", || {
+        cluster
+            .api
+            .post("volumes", serde_json::json!({ "name": "late", "size_bytes": 1 << 20 }))
+            .body["name"]
+            == "late"
+    });
+    wait_for_demotions(&cluster, 2);
+    (0..3).for_each(|_| write(&uri, 4));
     kill(&cluster, &["n2"]);
     std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d0")).unwrap();
-    // So no other copy is known to be whole, and the write-off waits.
-    reboot(&cluster, &["n1"]);
-    ["c1", "n3"].into_iter().for_each(|it| cluster.revive(it));
+    cluster.revive("n3");
     cluster.process("n2").start().unwrap();
     wait_until("the status said what to do", || {
         let problems = cluster.api.get("status").ok::<Status>().problems;
         problems.iter().any(|it| it.advice.contains("is running, and stays"))
     });
-    cluster.baton("node expel n2 --accept-data-loss").failed(4, "it was not revoked");
+    cluster.baton("node expel n2").ok();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
+    cluster.api.wait_healthy("late");
+    cluster.api.wait_healthy("disk");
 }
 
 #[test]

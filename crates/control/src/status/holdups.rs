@@ -60,9 +60,7 @@ impl Holdups {
         let effect = match (self.links.nodes().contains_key(&NodeId::named(&name)), is_lost) {
             (false, _) => "That revokes the whole node, with all its drives",
             (true, true) => "The node stays, and keeps its other replicas",
-            (true, false) => {
-                "The node is running, and stays. First write off the drive that it waits for"
-            }
+            (true, false) => "The node is running, and stays. Only its failed drive is written off",
         };
         critical(
             format!(

@@ -8,22 +8,25 @@ use std::sync::Arc;
 
 use baton_api as api;
 use baton_proto::admin::{AwaitedVoter, Command};
-use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::limits::{REPORT_INTERVAL, SILENCE};
 use baton_proto::{NodeId, Party};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
 use crate::failure::{Failure, Result, known};
-use crate::members::{Fleet, Links};
+use crate::members::{Fleet, Links, WriteOffs};
 use crate::part::part;
 use crate::problems::named;
+use crate::upkeep::write_offs::Approvals;
 
 part! {
     pub struct Votes {
         catalog: Catalog,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
+        write_offs: Arc<WriteOffs>,
+        approvals: Arc<Approvals>,
     }
 }
 
@@ -59,7 +62,15 @@ impl Votes {
             at_risk.extend(reports.service(BTreeSet::new()).unavailable.listed() - &waiting);
             at_risk.extend(reports.by_targets(|it| &it.unreadable).listed());
         }
-        let at_risk = named(&self.catalog, &at_risk.into()).await;
+        let mut at_risk = named(&self.catalog, &at_risk.into()).await;
+        if let Some(wanted) = self.write_offs.of(node.id()).filter(|_| at_risk.count == 0) {
+            let obstacles = self.approvals.obstacles_beside(&wanted, &waiting, SILENCE).await?;
+            at_risk.first.extend(obstacles.into_iter().map(|(_, name)| name));
+            at_risk
+                .first
+                .extend(self.approvals.may_hold_remnant(node).await?.then(|| "a remnant".into()));
+            at_risk.count = at_risk.first.len() as u64;
+        }
         let is_running = self.links.nodes().contains_key(&node.id());
         Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, is_running, at_risk })
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_plan::release::{AtStake, Others, Wait, may_release};
-use baton_proto::NodeId;
 use baton_proto::admin::Held;
+use baton_proto::{NodeId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -66,7 +66,7 @@ impl Approvals {
 
     /// No other copy stands in for a remnant, so only an operator may give that up. The
     /// reports tell of those that a restored catalog has forgotten.
-    async fn may_hold_remnant(&self, node: &Node) -> Result<bool> {
+    pub async fn may_hold_remnant(&self, node: &Node) -> Result<bool> {
         let mut sightings = node.running_shards().filter_map(|shard| self.fleet.sighting(shard));
         if sightings.any(|it| it.report.remnants.count > 0) {
             return Ok(true);
@@ -81,6 +81,16 @@ impl Approvals {
         wanted: &Wanted,
         patience: Duration,
     ) -> Result<Vec<(Wait, String)>> {
+        self.obstacles_beside(wanted, &BTreeSet::new(), patience).await
+    }
+
+    /// The same, given volumes whose only other voter is known to have all that was committed.
+    pub async fn obstacles_beside(
+        &self,
+        wanted: &Wanted,
+        vouched_for: &BTreeSet<VolumeId>,
+        patience: Duration,
+    ) -> Result<Vec<(Wait, String)>> {
         let roster = self.fleet.roster();
         let node =
             known(roster.nodes.get(&wanted.from.node), "node", &roster.node_name(wanted.from))?;
@@ -91,9 +101,16 @@ impl Approvals {
             async |other: &Node| self.drives.do_all_work(other).await.then(|| other.id());
         let sound = join_all(others.map(if_sound).collect::<Vec<_>>()).await;
         let sound: BTreeSet<_> = sound.into_iter().flatten().collect();
+        // A survivor counts itself whole until a read has met its failing drive.
+        let is_vouched_for = |stake: &Stake| {
+            vouched_for.contains(&stake.id)
+                && stake.shards.iter().all(|it| it.node == node.id() || sound.contains(&it.node))
+        };
         for some in stakes.chunks(VOLUMES_AT_ONCE) {
             let verdicts = some.iter().map(|it| self.judge(it, node.id(), held, &sound, patience));
             let verdicts = join_all(verdicts.collect::<Vec<_>>()).await.into_iter().zip(some);
+            let verdicts =
+                verdicts.filter(|(it, of)| *it != Err(Wait::Unknown) || !is_vouched_for(of));
             let waits =
                 Vec::from_iter(verdicts.filter_map(|(it, of)| Some((it.err()?, of.name.clone()))));
             if !waits.is_empty() {
