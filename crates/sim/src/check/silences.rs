@@ -18,6 +18,8 @@ pub struct Silences {
     demote_after: Duration,
     /// The last answer, by who got it and who gave it.
     answers: FxHashMap<(Pid, Pid), Answer>,
+    /// When each first had to do with another, by the true time and by its own clock.
+    met: FxHashMap<(Pid, Pid), (Time, Time)>,
     /// When the last silence ended that would justify a demotion.
     ended: FxHashMap<(Pid, Pid), Time>,
     /// When each last agreed to be built anew, which begins with a demotion too.
@@ -29,12 +31,14 @@ struct Answer {
     boots: [BootId; 2],
     asked: Time,
     arrived: Time,
+    /// The same by the true time, since that clock begins anew with its machine.
+    truly_arrived: Time,
 }
 
 impl Default for Silences {
     fn default() -> Self {
-        let (answers, ended, renewed) = Default::default();
-        Self { demote_after: DEMOTE_AFTER, answers, ended, renewed }
+        let (answers, met, ended, renewed) = Default::default();
+        Self { demote_after: DEMOTE_AFTER, answers, met, ended, renewed }
     }
 }
 
@@ -43,8 +47,13 @@ impl Silences {
         self.demote_after = self.demote_after.min(span.unwrap_or(DEMOTE_AFTER));
     }
 
+    pub fn note_contact(&mut self, times: (Time, Time), shard: Pid, peer: Pid) {
+        self.met.entry((shard, peer)).or_insert(times);
+    }
+
     /// `local` is what the clock of `to` shows.
     pub fn observe(&mut self, (now, local): (Time, Time), from: Pid, to: Pid, input: &Input) {
+        self.note_contact((now, local), to, from);
         // With no time to wait, a refused connection or a restart is absence enough.
         let is_hasty = self.demote_after.is_zero();
         let was_silent = match input {
@@ -55,13 +64,18 @@ impl Silences {
                 echo: Some(echo),
                 ..
             }))) => {
-                let answer = Answer { boots: [echo.boot, *boot], asked: echo.sent, arrived: local };
+                let answer = Answer {
+                    boots: [echo.boot, *boot],
+                    asked: echo.sent,
+                    arrived: local,
+                    truly_arrived: now,
+                };
                 let was_silent = match self.answers.get(&(to, from)) {
                     Some(last) if last.boots == answer.boots && last.asked >= answer.asked => {
                         return;
                     }
                     Some(last) if last.boots != answer.boots && is_hasty => true,
-                    _ => self.is_silent(local, from, to),
+                    _ => self.is_silent((now, local), from, to),
                 };
                 self.answers.insert((to, from), answer);
                 was_silent
@@ -77,17 +91,23 @@ impl Silences {
         }
     }
 
-    /// Whether `survivor`, whose clock shows `local`, has had cause to agree to a demotion since then.
-    pub fn has_missed(&self, (survivor, local): (Pid, Time), absent: Pid, since: Time) -> bool {
-        self.is_silent(local, absent, survivor)
+    /// Whether `survivor` has had cause to agree to a demotion since then.
+    pub fn has_missed(&self, times: (Time, Time), survivor: Pid, absent: Pid, since: Time) -> bool {
+        self.is_silent(times, absent, survivor)
             || self.renewed.get(&absent).is_some_and(|at| *at >= since)
             || self.ended.get(&(survivor, absent)).is_some_and(|at| *at >= since)
     }
 
-    /// A clock that has gone back has begun anew with its machine, and tells nothing.
-    fn is_silent(&self, local: Time, from: Pid, to: Pid) -> bool {
+    fn is_silent(&self, (now, local): (Time, Time), from: Pid, to: Pid) -> bool {
         let enough = self.demote_after.max(SILENCE) / 2;
-        let last = self.answers.get(&(to, from));
-        last.is_none_or(|last| local < last.arrived || local - last.arrived >= enough)
+        let is_long =
+            |(truly, by_its_clock): (Time, Time)| (now - truly).max(local - by_its_clock) >= enough;
+        match self.answers.get(&(to, from)) {
+            Some(last) => is_long((last.truly_arrived, last.arrived)),
+            None => {
+                self.demote_after.is_zero()
+                    || self.met.get(&(to, from)).copied().is_some_and(is_long)
+            }
+        }
     }
 }
