@@ -130,8 +130,10 @@ pub fn is_page_overwritten(volume: &Volume, row: RowId) -> bool {
     (0..=u8::MAX).take(blocks as usize).all(is_later)
 }
 
+/// A damaged block may yet read right, so it is worse to lose the page that has its sum.
 fn has_no_worse_block(volume: &Volume, row: RowId, patch: &Patch) -> bool {
-    let damaged = volume.replica().flaws.damaged(row) & !hidden(volume, row);
+    let with_slots = volume.map().extent(row).deltas().map(|(block, _)| block).collect();
+    let damaged = volume.replica().flaws.damaged(row) & with_slots & !hidden(volume, row);
     let is_no_worse =
         |(block, slot, _): (u8, Slot, _)| slot.place != Place::Damaged || damaged.contains(block);
     blocks_for(volume, row, patch).all(is_no_worse)

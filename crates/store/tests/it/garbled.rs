@@ -243,6 +243,33 @@ fn a_page_outlasts_a_repair_from_a_replica_whose_page_seems_rotten_too_and_a_res
     assert_eq!(peer.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }
 
+/// The blocks are marked as damaged, and then folded into the page, which alone has their sums.
+#[test]
+fn a_page_outlasts_a_repair_that_has_only_damage_where_its_own_blocks_have_read_wrong() {
+    let mut rig = with_two_writes();
+    pass_a_checkpoint(&mut rig);
+    let mut rig = rig.lose_power();
+    assert!(rig.read(VOLUME, FIRST).is_ok());
+    stick_a_bit(&mut rig.drive());
+    let all = Vec::from_iter(Some(1..rig.next_index(VOLUME)));
+    let mut patch = rig.gather(VOLUME, Want { extent: 0, gaps: all, ..Want::default() });
+    assert!(patch.blocks.iter().all(|it| it.content == Content::Damaged));
+    rig.rest(8);
+    rig.flush();
+
+    let mut rig = rig.restart(|drive| drive.garbles = None).unwrap();
+    let one = Want { extent: 0, damaged: vec![1], ..Want::default() };
+    stick_a_bit(&mut rig.drive());
+    rig.gather(VOLUME, one.clone());
+    patch.want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    assert!(!patch.want.gaps.is_empty(), "the page does not seem rotten");
+    rig.merge(VOLUME, patch);
+
+    rig.drive().garbles = None;
+    let content = &rig.gather(VOLUME, one).blocks[0].content;
+    assert!(*content == Content::Data(payload(11, 1)), "the block is lost");
+}
+
 #[test]
 fn a_page_that_seems_rotten_is_a_gap_to_repair_which_still_gets_the_later_writes() {
     let mut rig = with_a_page_that_seems_rotten();
