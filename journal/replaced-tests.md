@@ -1090,3 +1090,10 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | The simulator's judge of failure domains | It excused any demotion, and so missed H87. | Both survivors must have missed the member, by their own clocks or the true one (seed 3011380), or it must have agreed to be built anew. | Not yet reviewed |
 | Its wait for repair (seed 3003526) | It waited for an old disk to be found out, though the catalog that was its only witness had been lost. | If no peer knows of a later mark, that disk is then judged like any that nobody can tell. No loss is excused. | Not yet reviewed |
+
+## Clones that share a base
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `clones_that_race_through_three_controllers…`, `a_node_that_is_paused_while_sparse_clones…` | Each clone of one snapshot was to need its own room. | Each is a clone of a snapshot of its own. No assertion has changed, and the first also sees that a sibling needs no room. | Awaited |
+| `a_remnant_of_a_clone_keeps_the_snapshot…` | The replica that is built beside the remnant now fills that too, so the pin rightly ends. | Its clone takes a full copy, as version 18's do. No assertion has changed. | Awaited |

@@ -143,8 +143,9 @@ impl Controller {
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
         let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);
         let holds = Holds::new(&catalog, &deletions);
-        let clones =
-            Clones::new(&catalog, &targets, &fleet, &numbers, &room, &remnants, &keepers, &holds);
+        let clones = Clones::new(
+            &catalog, &targets, &fleet, &versions, &numbers, &room, &remnants, &keepers, &holds,
+        );
         let snapshot_exports = SnapshotExports::new(
             &catalog, &links, &targets, &fleet, &registrar, &numbers, &hosts, &deletions,
             &remnants, &keepers, &holds,

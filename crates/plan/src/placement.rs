@@ -15,7 +15,7 @@ use baton_proto::admin::Report;
 use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
-use baton_proto::{NodeId, ShardId};
+use baton_proto::{BaseId, NodeId, ShardId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -32,6 +32,11 @@ const ANCHOR_DRAWS: usize = 64;
 pub(crate) const FULL: f64 = 0.9;
 /// Requests a second that make a shard count double.
 const BUSY_REQUESTS: u64 = 20_000;
+/// Each shard keeps its own copy of a base. So its clones go to one shard of each node until those have
+/// this many each, and only then to the next.
+const CLONES_PER_SHARD: usize = 64;
+/// How many bases' clones are counted.
+const BASES_MAX: usize = 4096;
 
 /// A node that replicas can be placed on.
 #[derive(Clone, Debug)]
@@ -118,6 +123,8 @@ pub struct Placer {
     racks: Vec<Vec<std::ops::Range<usize>>>,
     /// How many shards in each rack are up and have room.
     open: Vec<usize>,
+    /// How many clones of each base it has placed. To forget that costs only some balance.
+    clones: BTreeMap<BaseId, usize>,
     random: Pcg64Mcg,
 }
 
@@ -143,6 +150,7 @@ impl Placer {
             slot_of,
             open: vec![0; racks.len()],
             racks,
+            clones: BTreeMap::new(),
             random: Pcg64Mcg::seed_from_u64(seed),
         }
     }
@@ -172,8 +180,37 @@ impl Placer {
 
     /// The same, as if these nodes were full.
     pub fn place_avoiding(&mut self, full: &[NodeId]) -> Result<[ShardId; REPLICAS], NoPlace> {
+        self.place_among(full, None)
+    }
+
+    /// The same for a clone that shares this base.
+    pub fn place_clone(
+        &mut self,
+        base: BaseId,
+        full: &[NodeId],
+    ) -> Result<[ShardId; REPLICAS], NoPlace> {
+        if self.clones.len() > BASES_MAX {
+            self.clones.clear();
+        }
+        let nodes = self.racks.iter().map(Vec::len).sum::<usize>().max(1);
+        let placed = self.clones.entry(base).or_default();
+        // Every controller begins a base on the same shards, and different bases on different ones.
+        let first = usize::from(Pcg64Mcg::seed_from_u64(base.snapshot.0).random::<u16>());
+        let nth = first + *placed * REPLICAS / (nodes * CLONES_PER_SHARD);
+        *placed += 1;
+        self.place_among(full, Some(nth)).or_else(|_| self.place_among(full, None))
+    }
+
+    /// With `nth`, each node has only that shard, counted round and round.
+    fn place_among(
+        &mut self,
+        full: &[NodeId],
+        nth: Option<usize>,
+    ) -> Result<[ShardId; REPLICAS], NoPlace> {
         let is_avoided = |at: &usize| {
-            full.contains(&self.slots[*at].shard.node) && !self.slots[*at].load.cramped
+            let Slot { shard, rack, rank, load } = &self.slots[*at];
+            let is_other = |nth| nth % self.racks[*rack][*rank].len() != usize::from(shard.index);
+            (full.contains(&shard.node) || nth.is_some_and(is_other)) && !load.cramped
         };
         let avoided: Vec<_> = (0..self.slots.len()).filter(is_avoided).collect();
         avoided.iter().for_each(|&at| self.slots[at].load.cramped = true);

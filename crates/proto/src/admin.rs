@@ -565,7 +565,8 @@ pub enum Command {
     Roster(RosterCommand),
     /// To a shard: keep room for its replica of the volume to grow to this size, by a fill that is
     /// about to begin. It is answered with [`Done::Lacks`]. A size of 0 gives the room back.
-    Reserve { volume: VolumeId, bytes: u64 },
+    /// The clones of one base need that room only once.
+    Reserve { volume: VolumeId, bytes: u64, base: Option<crate::BaseId> },
     /// To a shard: like `HeldCopies`, with all of each log.
     Inventory { after: VolumeId },
     /// To a shard: the highest member of the volume that it has erased.

@@ -2,6 +2,7 @@
 //! log, the state that they build, and the messages that carry them.
 
 pub mod admin;
+mod base;
 mod blocks;
 mod buffer;
 mod copy;
@@ -30,6 +31,7 @@ mod trims;
 pub mod v18;
 mod version;
 
+pub use base::*;
 pub use blocks::*;
 pub use buffer::*;
 pub use copy::*;

@@ -10,6 +10,8 @@ use crate::{ReplicaId, VolumeId};
 pub enum Bug {
     /// Lowers a limit that would take a simulation minutes to reach. It must break no promise.
     FewEpochsRemembered,
+    /// Makes the clones that version 18 did. It must break no promise either.
+    ClonesShareNothing,
     NoFence,
     AckBeforeMajority,
     DeposedRead,
@@ -38,6 +40,8 @@ pub enum Bug {
     PinKeepsNothing,
     PatchReachesFrozenLayer,
     TrimExposesOrigin,
+    BaseGoesWithAnyHeir,
+    BasesAreConfused,
     RebootIsTrusted,
     BookmarkIsIgnored,
     DemotionNotJoint,

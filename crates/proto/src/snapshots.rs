@@ -17,13 +17,11 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{PINS_MAX, SNAPSHOTS_MAX};
 use crate::planted::Bug;
 use crate::trims::Trims;
-use crate::{Blocks, Record, Stamp, VolumeId};
+use crate::{Blocks, INHERITED, Record, Stamp, VolumeId};
 use crate::{Epoch, Generation, Grant, HostId, Index, Outcome, Placement, SnapshotId};
 
 /// How many of the latest snapshots and pins to end are remembered one by one.
 const ENDED_MAX: usize = 64;
-/// The version of the blocks that a clone inherits. A log's first entry is never a write.
-const INHERITED: Index = 1;
 
 /// An order to take a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

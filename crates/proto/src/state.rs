@@ -6,9 +6,9 @@ use crate::limits::REPLICAS;
 use crate::planted::Bug;
 use crate::v18::Ancestor;
 use crate::{
-    Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member, MemberRole,
-    Outcome, Ownership, Placement, RackId, Record, ReplicaId, ShardId, Snapshot, SnapshotId,
-    Snapshots, Stamp, VolumeId, Writer,
+    Base, Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member,
+    MemberRole, Outcome, Ownership, Placement, RackId, Record, ReplicaId, ShardId, Since, Snapshot,
+    SnapshotId, Snapshots, Stamp, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered even if no member needs them.
@@ -40,6 +40,9 @@ pub struct State {
     /// The first entry of each recent epoch, oldest first. A member that returns needs all those
     /// since it left, to tell which of its entries were committed.
     epochs: Vec<Stamp>,
+    /// What it shares with the other clones of its snapshot. That never changes.
+    #[serde(default)]
+    base: Since<19, Option<Box<Base>>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +78,7 @@ impl State {
             salvaged_at: 0,
             salvaged_from: None,
             epochs: Vec::new(),
+            base: Since(None),
         }
     }
 
@@ -87,6 +91,15 @@ impl State {
         at: Placement,
     ) -> Self {
         Self { snapshots: Snapshots::of_clone((source, at), snapshot, index), ..self }
+    }
+
+    /// Makes a new clone share its snapshot's blocks. With no base, it takes a full copy.
+    pub fn sharing(self, base: Option<Base>) -> Self {
+        Self { base: Since(base.map(Box::new)), ..self }
+    }
+
+    pub fn base(&self) -> Option<Base> {
+        self.base.0.as_deref().copied()
     }
 
     /// Applies the next committed entry. The blocks of a write change only if it is `Applied`.
@@ -260,6 +273,7 @@ impl State {
         self.epoch_at(index).zip(other.epoch_at(index)).is_some_and(|(ours, its)| ours != its)
             || self.has_outrun(index)
             || other.has_outrun(index)
+            || self.base != other.base
     }
 
     /// Whether it has had to forget the epochs that a member needs which has applied up to `index`.

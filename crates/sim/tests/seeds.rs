@@ -189,6 +189,16 @@ fn a_trim_that_exposes_a_clones_origin_is_caught() {
 }
 
 #[test]
+fn a_base_that_goes_before_its_last_clone_is_caught() {
+    assert_caught(Bug::BaseGoesWithAnyHeir, Promise::FreshReads);
+}
+
+#[test]
+fn a_clone_that_reads_another_snapshots_base_is_caught() {
+    assert_caught(Bug::BasesAreConfused, Promise::FreshReads);
+}
+
+#[test]
 fn a_disk_that_is_trusted_after_a_reboot_is_caught() {
     assert_caught(Bug::RebootIsTrusted, Promise::FreshReads);
 }

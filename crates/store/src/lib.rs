@@ -28,6 +28,7 @@
 //! | `index` | Volumes, their maps and the layers of those, as a function of the changes. |
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
+//! | `heir` | What a clone lacks because the base that it shares does. |
 //! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `sink`, `prezero`, `probe` | The background tasks. |
 //! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
 
@@ -37,6 +38,7 @@ mod config;
 pub mod drive;
 mod engine;
 mod fold;
+mod heir;
 mod index;
 mod io;
 mod jobs;

@@ -182,7 +182,7 @@ impl<D: Device> Replayed<D> {
     }
 
     pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {
-        self.index.volumes().map(|(id, volume)| (id, &volume.replica().state))
+        self.index.copies().map(|(id, volume)| (id, &volume.replica().state))
     }
 
     /// As in [`baton_proto::admin::WriteOff`]. If `has_all_drives`, no drive is away: each is in its
@@ -194,7 +194,7 @@ impl<D: Device> Replayed<D> {
             if !is_final && !shard.has_whole_log() {
                 return None;
             }
-            for (volume, copy) in shard.index.volumes() {
+            for (volume, copy) in shard.index.copies() {
                 if volume.is_remnant() {
                     return None;
                 }

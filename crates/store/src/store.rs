@@ -9,16 +9,18 @@ use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Blocks, Entry, Extent, Index, Outcome, Payload, Position, ReplicaId, Snapshot, SnapshotId,
-    State, Time, Version, VolumeId,
+    BaseId, Blocks, Entry, Extent, INHERITED, Index, Outcome, Payload, Position, ReplicaId,
+    Snapshot, SnapshotId, State, Time, Version, VolumeId, union,
 };
 use roaring::RoaringBitmap;
 
+use crate::bits::Bits;
 use crate::checkpoint::Checkpointer;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
-use crate::index::{Change, Loss, Volume, within};
+use crate::heir::Heir;
+use crate::index::{Change, FOOTPRINT_BYTES_MAX, Loss, Volume, is_base, within};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
@@ -41,8 +43,6 @@ const UPKEEP_PATIENCE: Duration = Duration::from_millis(50);
 const COMMIT_PATIENCE: Duration = Duration::from_millis(1);
 /// How soon to look again while the log has no room, since another shard may make some.
 const ROOM_POLL: Duration = Duration::from_millis(5);
-/// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
-const FOOTPRINT_BYTES_MAX: u64 = 1 << 50;
 
 pub struct ShardStore<Q: Queue> {
     engine: Engine<Q>,
@@ -113,6 +113,40 @@ impl<Q: Queue> ShardStore<Q> {
 
     pub fn queue(&self) -> &Q {
         self.engine.io().queue()
+    }
+
+    /// The bases that its clones share, each with the room that it takes.
+    pub fn bases(&self) -> impl Iterator<Item = (BaseId, u64)> {
+        self.engine.index().bases().all().map(|(base, id)| (base, self.volume(id).held_bytes()))
+    }
+
+    fn base_of(&self, volume: VolumeId) -> Option<&Volume> {
+        Some(self.volume(self.volume(volume).base()?))
+    }
+
+    fn heir<'a>(&'a self, volume: &'a Volume) -> Option<Heir<'a, Q>> {
+        Heir::new(&self.engine, &self.jobs, volume)
+    }
+
+    /// What the copy lacks of the extent, in its own layers or in its base.
+    fn want(&self, volume: VolumeId, extent: Extent) -> Want {
+        let mut want = self.jobs.want(&self.engine, volume, extent);
+        if let Some(more) = self.heir(self.volume(volume)).map(|it| it.want(extent)) {
+            want.gaps = union([more.gaps, want.gaps].concat());
+            want.damaged = Bits::from_iter([more.damaged, want.damaged].concat()).iter().collect();
+        }
+        want
+    }
+
+    /// The copy itself, and its base if it lacks something of the extent there.
+    fn keepers(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = VolumeId> {
+        let base = self.heir(self.volume(volume)).and_then(|it| it.base_if_lacking(extent));
+        [volume].into_iter().chain(base)
+    }
+
+    fn forget(&mut self, volume: VolumeId) {
+        self.jobs.forget(volume);
+        self.fold.abandon_volume(volume);
     }
 
     fn volume(&self, volume: VolumeId) -> &Volume {
@@ -195,11 +229,10 @@ impl<Q: Queue> ShardStore<Q> {
                 now.get(&{ page.unit.drive }).map(|it| it.id)
                     != before.get(&{ page.unit.drive }).map(|it| it.id)
             });
-            let flawed = self
-                .engine
-                .index()
-                .volumes()
-                .filter(|(_, it)| !it.replica().flaws.extents().is_empty());
+            let flawed = self.engine.index().volumes().filter(|(id, it)| {
+                let flaws = &it.replica().flaws;
+                !flaws.extents().is_empty() || (is_base(*id) && flaws.has_any_gap())
+            });
             flawed.for_each(|(volume, _)| self.jobs.report_damage(volume));
         }
     }
@@ -211,12 +244,14 @@ impl<Q: Queue> ShardStore<Q> {
         let merging = self.jobs.merges() * outlook.shards * EXTENT_UNITS as u64;
         let taken = outlook.charged_units + merging + units;
         let may_copy = taken + outlook.headroom_units < outlook.capacity_units;
-        outlook.space == Space::Ample && (may_copy || !self.volume(volume).lacks_a_copy_of(extent))
+        let lacks_a_copy = |it| self.volume(it).lacks_a_copy_of(extent);
+        outlook.space == Space::Ample
+            && (may_copy || !self.keepers(volume, extent).any(lacks_a_copy))
     }
 
     fn patch_of_origin(&self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) -> Patch {
         let (version, needed) = self.volume(volume).needed_of_origin(extent);
-        let flaw = self.jobs.want(&self.engine, volume, extent);
+        let flaw = self.want(volume, extent);
         let mut blocks: Vec<_> = (0..=u8::MAX)
             .zip(blocks)
             .filter(|(block, _)| needed.contains(*block))
@@ -272,11 +307,11 @@ impl<Q: Queue> ShardRecord for ShardStore<Q> {
 
 impl<Q: Queue> Volumes for ShardStore<Q> {
     fn volumes(&self) -> Vec<VolumeId> {
-        self.engine.index().volumes().map(|(id, _)| id).collect()
+        self.engine.index().copies().map(|(id, _)| id).collect()
     }
 
     fn state(&self, volume: VolumeId) -> Option<&State> {
-        self.engine.index().get(volume).map(|volume| &volume.replica().state)
+        self.engine.index().get(volume).filter(|_| !is_base(volume)).map(|it| &it.replica().state)
     }
 
     fn install(
@@ -297,9 +332,11 @@ impl<Q: Queue> Volumes for ShardStore<Q> {
     }
 
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
-        self.jobs.forget(volume);
-        self.fold.abandon_volume(volume);
-        self.engine.reserve(volume, 0, Time(0));
+        let index = self.engine.index();
+        let base = index.get(volume).and_then(Volume::base);
+        let needless = base.filter(|base| index.bases().heirs(*base).eq([volume]));
+        needless.into_iter().chain([volume]).for_each(|it| self.forget(it));
+        self.engine.reserve(volume, 0, None, Time(0));
         self.record_and_sync(Change::Remove { volume, up_to })
     }
 
@@ -312,8 +349,7 @@ impl<Q: Queue> Volumes for ShardStore<Q> {
             self.state(from).is_some() && self.state(to).is_none(),
             "{from} cannot become {to}"
         );
-        self.jobs.forget(from);
-        self.fold.abandon_volume(from);
+        self.forget(from);
         self.engine.rename(from, to);
         self.scrub.look_for_unverified();
         self.sync()
@@ -373,11 +409,12 @@ impl<Q: Queue> Reads for ShardStore<Q> {
     }
 
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks> {
-        self.volume(volume).allocated(blocks, Index::MAX)
+        self.volume(volume).allocated(blocks, Index::MAX, self.base_of(volume))
     }
 
     fn used_bytes(&self, volume: VolumeId) -> u64 {
-        bytes(self.volume(volume).tally().data_blocks)
+        let inherited = self.base_of(volume).map_or(0, |it| self.volume(volume).blocks_of_base(it));
+        bytes(self.volume(volume).tally().data_blocks + inherited)
     }
 
     fn read_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, blocks: Blocks) {
@@ -387,11 +424,11 @@ impl<Q: Queue> Reads for ShardStore<Q> {
     }
 
     fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks> {
-        self.volume(volume).allocated(blocks, snapshot.index + 1)
+        self.volume(volume).allocated(blocks, snapshot.index + 1, self.base_of(volume))
     }
 
     fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap {
-        self.volume(volume).extents_with_data(snapshot.index + 1)
+        self.volume(volume).extents_with_data(snapshot.index + 1, self.base_of(volume))
     }
 
     fn written_between(
@@ -453,11 +490,15 @@ impl<Q: Queue> Fills for ShardStore<Q> {
     }
 
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
-        self.volume(volume).replica().flaws.unfilled().range(from..).next()
+        let volume = self.volume(volume);
+        let own = volume.replica().flaws.unfilled().range(from..).next();
+        own.or_else(|| self.heir(volume)?.next_unfilled(from))
     }
 
     fn unfilled_extents(&self, volume: VolumeId) -> u64 {
-        self.volume(volume).replica().flaws.unfilled().len()
+        let volume = self.volume(volume);
+        let inherited = self.heir(volume).map_or(0, |it| it.unfilled_extents());
+        volume.replica().flaws.unfilled().len() + inherited
     }
 
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
@@ -465,17 +506,21 @@ impl<Q: Queue> Fills for ShardStore<Q> {
     }
 
     fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
-        self.jobs.keep(volume, self.patch_of_origin(volume, extent, blocks));
+        let patch = self.patch_of_origin(volume, extent, blocks);
+        let base = self.volume(volume).base().filter(|_| patch.applied == INHERITED);
+        self.jobs.keep(base.unwrap_or(volume), patch);
     }
 }
 
 impl<Q: Queue> Flaws for ShardStore<Q> {
     fn has_gaps(&self, volume: VolumeId) -> bool {
-        self.volume(volume).replica().flaws.has_any_gap()
+        let has_gaps = |it: &Volume| it.replica().flaws.has_any_gap();
+        has_gaps(self.volume(volume)) || self.base_of(volume).is_some_and(has_gaps)
     }
 
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {
-        self.volume(volume).changed_since(index)
+        let base = self.base_of(volume).filter(|_| index < INHERITED);
+        self.volume(volume).changed_since(index) | self.volume(volume).extents_of_base(base)
     }
 
     fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64 {
@@ -483,32 +528,38 @@ impl<Q: Queue> Flaws for ShardStore<Q> {
     }
 
     fn flawed_extents(&self, volume: VolumeId) -> u64 {
-        let flawed = self.volume(volume).replica().flaws.extents();
-        let unreadable = self.jobs.unreadable_extents(volume, 0).filter(|it| !flawed.contains(*it));
-        flawed.len() + unreadable.count() as u64
+        let unreadable = RoaringBitmap::from_iter(self.jobs.unreadable_extents(volume, 0));
+        let volume = self.volume(volume);
+        let flawed = volume.replica().flaws.extents();
+        flawed.union_len(&unreadable)
+            + self.heir(volume).map_or(0, |it| it.flawed_beside(&(unreadable | flawed)))
     }
 
     fn gaps_end(&self, volume: VolumeId) -> Option<Index> {
         let is_read = self.jobs.unreadable_extents(volume, 0).next().is_none();
-        self.volume(volume).replica().flaws.gaps_end().filter(|_| is_read)
+        let volume = self.volume(volume);
+        let inherited = self.heir(volume).map_or(Some(0), |it| it.gaps_end())?;
+        Some(volume.replica().flaws.gaps_end().filter(|_| is_read)?.max(inherited))
     }
 
     fn is_verifying(&self, volume: VolumeId) -> bool {
-        !self.volume(volume).replica().unverified.is_empty()
+        let is_verifying = |it: &Volume| !it.replica().unverified.is_empty();
+        is_verifying(self.volume(volume)) || self.base_of(volume).is_some_and(is_verifying)
     }
 
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want> {
         let flawed = self.volume(volume).replica().flaws.extents().range(from..).take(1);
-        let extent = flawed.chain(self.jobs.unreadable_extents(volume, from).take(1)).min()?;
-        Some(self.jobs.want(&self.engine, volume, extent))
+        let own = flawed.chain(self.jobs.unreadable_extents(volume, from).take(1)).min();
+        let inherited = self.heir(self.volume(volume)).and_then(|it| it.next_flawed(from, own));
+        Some(self.want(volume, inherited.or(own)?))
     }
 
     fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.jobs.has_unread(volume, extent)
+        self.keepers(volume, extent).any(|it| self.jobs.has_unread(it, extent))
     }
 
     fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.jobs.may_yet_read(volume, extent)
+        self.keepers(volume, extent).any(|it| self.jobs.may_yet_read(it, extent))
     }
 
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want) {
@@ -539,11 +590,13 @@ impl<Q: Queue> Flaws for ShardStore<Q> {
 impl<Q: Queue> Turns for ShardStore<Q> {
     fn poll_event(&mut self, now: Time) -> Option<StoreEvent> {
         self.engine.io_mut().set_time(now);
-        while !self.jobs.has_events() {
+        loop {
+            if let Some(event) = self.jobs.poll_event(&mut self.engine) {
+                return Some(event);
+            }
             let done = self.engine.io_mut().poll()?;
             self.finish(done, now);
         }
-        self.jobs.poll_event()
     }
 
     fn submit(&mut self, now: Time) {
@@ -615,20 +668,25 @@ impl<Q: Queue> Capacity for ShardStore<Q> {
 
 impl<Q: Queue> Room for ShardStore<Q> {
     fn footprint_bytes(&self, volume: VolumeId) -> u64 {
-        self.volume(volume).held_bytes() + self.volume(volume).reserved_bytes()
+        let (base, volume) = (self.base_of(volume), self.volume(volume));
+        let stated = volume.replica().state.base().map_or(0, |it| it.bytes);
+        let beyond = base.map_or(0, Volume::held_bytes).saturating_sub(stated);
+        volume.held_bytes() + volume.reserved_bytes() + beyond
     }
 
     fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64 {
         let end = of.map_or(Index::MAX, |snapshot| snapshot.index + 1);
-        self.volume(volume).growth_by_clone(end).min(self.footprint_bytes(volume))
+        self.volume(volume)
+            .growth_by_clone(end, self.base_of(volume))
+            .min(self.footprint_bytes(volume))
     }
 
     fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
         self.engine.expect_size(volume, bytes.min(FOOTPRINT_BYTES_MAX));
     }
 
-    fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64 {
-        self.engine.reserve(volume, bytes.min(FOOTPRINT_BYTES_MAX), until)
+    fn reserve(&mut self, volume: VolumeId, bytes: u64, base: Option<BaseId>, until: Time) -> u64 {
+        self.engine.reserve(volume, bytes.min(FOOTPRINT_BYTES_MAX), base, until)
     }
 
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -642,7 +700,7 @@ impl<Q: Queue> Room for ShardStore<Q> {
 
     fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool {
         // Sparse blocks from under many snapshots take more than one extent would.
-        let units = self.volume(volume).growth_by_patch(patch);
+        let units = self.volume(volume).growth_by_patch(patch, self.base_of(volume));
         let excess = units.saturating_sub(EXTENT_UNITS as u64);
         units == 0 || self.has_room_beyond(volume, patch.want.extent, excess)
     }

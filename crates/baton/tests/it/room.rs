@@ -33,7 +33,15 @@ pub fn fill(disk: &mut Client, from: u64, bytes: u64) {
 }
 
 pub fn try_to_clone(api: &Api, name: &str) -> Answer {
-    api.post("volumes", json!({ "name": name, "from": { "snapshot": "base", "volume": "image" } }))
+    try_to_clone_from(api, "base", name)
+}
+
+/// Clones of different snapshots share nothing.
+fn try_to_clone_from(api: &Api, snapshot: &str, name: &str) -> Answer {
+    api.post(
+        "volumes",
+        json!({ "name": name, "from": { "snapshot": snapshot, "volume": "image" } }),
+    )
 }
 
 /// Four nodes that are 72% full, with sixteen volumes that each take 24 MiB.
@@ -234,11 +242,14 @@ fn clones_that_race_through_three_controllers_and_their_restarts_get_only_the_ro
     // Its data is a sixteenth of the 80 MiB that it takes.
     (0..80 * MIB).step_by(UNIT as usize).for_each(|at| image.write(at, &[1; BLOCK]).unwrap());
     cluster.api.snapshot("base", &["image"]);
+    (0..18).for_each(|it| drop(cluster.api.snapshot(&format!("c{it}"), &["image"])));
     let nodes = ["n1", "n2", "n3"];
     nodes.iter().for_each(|node| delay_disk(&cluster, node, 100));
 
     let answers: Vec<_> = thread::scope(|scope| {
-        let call = |(it, api)| scope.spawn(move || try_to_clone(api, &format!("c{it}")));
+        let call = |(it, api)| {
+            scope.spawn(move || try_to_clone_from(api, &format!("c{it}"), &format!("c{it}")))
+        };
         let calls: Vec<_> = (0..18).zip(apis.iter().cycle()).map(call).collect();
         calls.into_iter().map(|call| call.join().unwrap()).collect()
     });
@@ -256,6 +267,8 @@ fn clones_that_race_through_three_controllers_and_their_restarts_get_only_the_ro
         volumes().iter().all(|it| !it.filling && it.health == VolumeHealth::Healthy)
     });
     fill(&mut vm, 0, GROWTH);
+    // One more of a snapshot that has a clone needs no room.
+    try_to_clone_from(&cluster.api, &volumes()[1].name, "sibling").ok::<Volume>();
     assert_eq!(cluster.api.delete(&format!("volumes/{}", volumes()[0].name)).status, 204);
     wait_until("another had its room", || try_to_clone(&cluster.api, "late").status < 300);
 }
@@ -284,7 +297,8 @@ fn a_node_that_is_paused_while_sparse_clones_are_made_reserves_only_what_they_ne
     let cluster = TestCluster::with(shape(3));
     let mut image = disk(&cluster, "image", GIB);
     (0..GIB / 2).step_by(MIB as usize).for_each(|at| image.write(at, &[1; BLOCK]).unwrap());
-    cluster.api.snapshot("base", &["image"]);
+    let names = ["a", "b", "c", "d", "e"];
+    names.iter().for_each(|name| drop(cluster.api.snapshot(name, &["image"])));
     // Each takes 34 MiB, so this node will refuse most of the reservations, too late to be heard.
     cluster.process("n1").kill().unwrap();
     configure(cluster.process("n1"), |config| config.capacity = Some(150 * MIB));
@@ -294,8 +308,8 @@ fn a_node_that_is_paused_while_sparse_clones_are_made_reserves_only_what_they_ne
     delay_disk(&cluster, "n1", 100);
     cluster.process("n1").pause().unwrap();
     thread::scope(|scope| {
-        for name in ["a", "b", "c", "d", "e"] {
-            scope.spawn(|| try_to_clone(&cluster.api, name).ok::<Volume>());
+        for name in names {
+            scope.spawn(|| try_to_clone_from(&cluster.api, name, name).ok::<Volume>());
         }
     });
     cluster.process("n1").resume().unwrap();

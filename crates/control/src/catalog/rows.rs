@@ -175,6 +175,9 @@ pub struct Source {
     /// That entry's, unless a rebuild could not find it.
     pub epoch: Option<baton_proto::Epoch>,
     pub pin: Generation,
+    /// For `Create` alone. A clone without one takes a full copy.
+    #[serde(default)]
+    pub base: baton_proto::Since<19, Option<baton_proto::Base>>,
 }
 
 impl Source {
@@ -185,7 +188,8 @@ impl Source {
         pin: Generation,
     ) -> Self {
         let (placement, snapshot) = (Placement::of_remnant(shard), SnapshotId::head_of(copy));
-        Self { volume, placement, snapshot, index: last.index, epoch: Some(last.epoch), pin }
+        let (index, epoch) = (last.index, Some(last.epoch));
+        Self { volume, placement, snapshot, index, epoch, pin, base: Default::default() }
     }
 
     /// Whether this is the entry that took its snapshot.

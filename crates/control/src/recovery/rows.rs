@@ -299,7 +299,8 @@ fn source(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Option<Sou
     let (snapshot, index) = (origin.snapshot, origin.index);
     let taken = contents.volumes.get(&volume).and_then(|it| it.state.snapshots.get_kept(snapshot));
     let epoch = taken.filter(|it| it.index == index).map(|it| it.epoch);
-    Some(Source { volume, placement, snapshot, index, epoch, pin })
+    let base = baton_proto::Since(found.state.base());
+    Some(Source { volume, placement, snapshot, index, epoch, pin, base })
 }
 
 fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {

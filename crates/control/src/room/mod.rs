@@ -14,7 +14,7 @@ use baton_plan::placement::NoPlace;
 use baton_plan::room::{Account, footprint_bytes};
 use baton_proto::admin::{Command, Done};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{NodeId, Party, ShardId, SnapshotId, Version, VolumeId};
+use baton_proto::{BaseId, NodeId, Party, ShardId, SnapshotId, Version, VolumeId};
 use futures_util::future::join_all;
 
 use self::v18::Promises;
@@ -47,6 +47,7 @@ pub struct Reservation<'a> {
     /// What each replica holds, and what the fill will add.
     held_bytes: u64,
     more_bytes: u64,
+    base: Option<BaseId>,
     shards: BTreeSet<ShardId>,
 }
 
@@ -64,11 +65,15 @@ impl Room {
         &self,
         volume: VolumeId,
         bytes: u64,
+        base: Option<BaseId>,
     ) -> Result<([ShardId; REPLICAS], Reservation<'_>)> {
-        let (mut reservation, mut full) = (self.reservation(volume, 0, bytes), Vec::new());
-        let mut least_lacked = u64::MAX;
+        let mut reservation = Reservation { base, ..self.reservation(volume, 0, bytes) };
+        let (mut full, mut least_lacked) = (Vec::new(), u64::MAX);
         'placing: loop {
-            let placed = self.fleet.placer().place_avoiding(&full);
+            let placed = match base {
+                Some(base) => self.fleet.placer().place_clone(base, &full),
+                None => self.fleet.placer().place_avoiding(&full),
+            };
             let shards = match placed {
                 Ok(shards) => shards,
                 Err(why) => {
@@ -116,7 +121,14 @@ impl Room {
     }
 
     fn reservation(&self, volume: VolumeId, held_bytes: u64, more_bytes: u64) -> Reservation<'_> {
-        Reservation { room: self, volume, held_bytes, more_bytes, shards: BTreeSet::new() }
+        Reservation {
+            room: self,
+            volume,
+            held_bytes,
+            more_bytes,
+            base: None,
+            shards: BTreeSet::new(),
+        }
     }
 }
 
@@ -165,7 +177,7 @@ impl Reservation<'_> {
     }
 
     async fn tell(&self, shard: ShardId, bytes: u64) -> Option<u64> {
-        let command = Command::Reserve { volume: self.volume, bytes };
+        let command = Command::Reserve { volume: self.volume, bytes, base: self.base };
         match self.room.links.command_if_alive(Party::Shard(shard), command).await? {
             Ok(Done::Lacks(bytes)) => Some(bytes),
             _ => None,

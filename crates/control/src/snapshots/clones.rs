@@ -9,8 +9,10 @@ use std::time::Duration;
 use baton_api as api;
 use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::planted::Bug;
 use baton_proto::{
-    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, VolumeId,
+    Base, BaseId, Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since,
+    SnapshotId, Version, VolumeId,
 };
 use futures_util::future::join_all;
 
@@ -18,7 +20,7 @@ use crate::catalog::rows::{Deed, Source, Volume, Work};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
-use crate::members::{Fleet, Targets};
+use crate::members::{Fleet, Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::remnants::Remnants;
@@ -35,6 +37,7 @@ part! {
         catalog: Catalog,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
+        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         room: Arc<Room>,
         remnants: Arc<Remnants>,
@@ -44,13 +47,13 @@ part! {
 }
 
 impl Clones {
-    /// The source of a new clone, and its size, which is at least the snapshot's.
+    /// The source of a new clone; its size, which is at least the snapshot's; and what a replica takes.
     pub async fn plan(
         &self,
         transaction: &mut Transaction,
         from: &api::Origin,
         size_blocks: Option<u64>,
-    ) -> Result<(Source, u64)> {
+    ) -> Result<(Source, u64, u64)> {
         [&from.snapshot, &from.volume].into_iter().try_for_each(|name| check_name(name))?;
         let snapshot = taken(transaction, &from.snapshot).await?;
         let disk = snapshot.disks.iter().find(|disk| disk.volume == from.volume);
@@ -66,17 +69,25 @@ impl Clones {
             transaction.commit().await?;
         }
         let (state, remnant) = keeper?;
-        let entry = state.snapshots.get_kept(snapshot.id).expect("its keeper has it").entry();
+        let taken = state.snapshots.get_kept(snapshot.id).expect("its keeper has it");
+        let id @ BaseId { entry, .. } = BaseId::of(source.id, taken);
         let pin = self.numbers.pin(&[state]).await?;
-        let source = Source {
+        let mut source = Source {
             volume: source.id,
             placement: remnant.map_or(source.placement, |it| Placement::of_remnant(it.shard)),
             snapshot: snapshot.id,
             index: entry.index,
             epoch: Some(entry.epoch),
             pin,
+            base: Since(None),
         };
-        Ok((source, size_blocks.unwrap_or(disk.size_blocks)))
+        let bytes = self.size(&source).await?;
+        // A remnant may lack blocks for good, which must not pass to the snapshot's other clones.
+        let shares = self.versions.in_force() >= Version::SHARED_BASES
+            && source.placement.remnant().is_none()
+            && !Bug::ClonesShareNothing.is_planted();
+        source.base.0 = shares.then_some(Base { id, bytes });
+        Ok((source, size_blocks.unwrap_or(disk.size_blocks), bytes))
     }
 
     /// For the transaction that made the plan, and that records the clone.
@@ -209,6 +220,9 @@ impl Clones {
 
     /// What each replica of a new clone will take.
     pub async fn size(&self, source: &Source) -> Result<u64> {
+        if let Some(base) = source.base.0 {
+            return Ok(base.bytes);
+        }
         let volume = self.catalog.volume(source.volume).await?.ok_or(CONTENDED)?;
         let (remnants, snapshot) = (&self.remnants, source.snapshot);
         let remnant = if let Some(shard) = source.placement.remnant() {

@@ -89,21 +89,18 @@ impl Creations {
         api::NewVolume { name, from, creator, .. }: &api::NewVolume,
         size_blocks: Option<u64>,
     ) -> Result<Volume> {
-        let (source, size_blocks) = match from {
+        let (source, size_blocks, bytes) = match from {
             Some(from) => {
                 let plan = self.clones.plan(transaction, from, size_blocks).await?;
-                (Some(plan.0), plan.1)
+                (Some(plan.0), plan.1, plan.2)
             }
-            None => (None, size_blocks.expect("only a clone may have no size")),
+            None => (None, size_blocks.expect("only a clone may have no size"), 0),
         };
-        let bytes = match &source {
-            Some(source) => self.clones.size(source).await?,
-            None => 0,
-        };
+        let base = source.as_ref().and_then(|it| it.base.0).map(|it| it.id);
         let id = self.numbers.volume_id().await?;
         // Guards against a copy of this commit that arrives after the volume's deletion.
         transaction.get::<VolumeName>(&id.to_string()).await?;
-        let (shards, reservation) = self.room.place(id, bytes).await?;
+        let (shards, reservation) = self.room.place(id, bytes, base).await?;
         let roster = self.fleet.roster();
         let founders = shards.map(|shard| {
             (shard, roster.rack(shard), roster.shard(shard).expect("it has joined").disk)
@@ -231,6 +228,7 @@ impl Creations {
                 source.index,
                 source.placement.clone(),
             );
+            state = state.sharing(source.base.0);
         }
         let create = async |shard| {
             let (state, unfilled) = (Box::new(state.clone()), unfilled.clone());

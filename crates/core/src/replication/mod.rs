@@ -323,6 +323,14 @@ impl Replica {
         self.group.note_fill_in_vain(cx);
     }
 
+    /// A copy can become whole by no fetch of its own, once other clones have filled its base.
+    pub fn review_copy(&mut self, cx: &mut Context) {
+        if self.is_active() {
+            self.repairing(cx, |_, _, _| {});
+            self.settle(cx);
+        }
+    }
+
     /// Tells the target that the origin has nothing more that this copy could use.
     pub fn report_filled(&mut self, cx: &mut Context, version: Index) {
         let is_active = self.is_active();

@@ -99,10 +99,10 @@ impl<S: Store + 'static> Shard<S> {
             Command::ForgetDeletion { deletion, up_to } => {
                 self.cx.store.undelete(deletion.tombstone(), up_to);
             }
-            Command::Reserve { volume, bytes } => {
+            Command::Reserve { volume, bytes, base } => {
                 // Long enough for another controller to finish the call, should this one die.
                 let until = self.cx.now + AWAY_FOR_GOOD;
-                return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, until)));
+                return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, base, until)));
             }
             Command::Expelled(members) => self.cx.absences.note_expelled(members),
             question => return self.inventory(&question).ok_or(CommandError::Unsupported),

@@ -1,7 +1,8 @@
 //! Which unfilled extent of a clone, or of a reverted volume, is fetched next.
 //!
 //! Such a volume begins with a gap of one version in each extent that its origin has data for. Each
-//! of its replicas fetches those extents for itself.
+//! of its replicas fetches those extents for itself. What one clone fetches of a base that it shares,
+//! the shard's other clones of that base have too.
 //!
 //! ```text
 //!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
@@ -15,6 +16,7 @@ use baton_proto::{Extent, Position, Time, VolumeId};
 use super::Shard;
 use crate::blocks::Fetched;
 use crate::need::{Cause, Need};
+use crate::replication::Replica;
 use crate::store::Store;
 use crate::store::prelude::*;
 use crate::tuning::{REPLICAS_PER_TURN, STUCK_AFTER};
@@ -139,17 +141,28 @@ impl<S: Store + 'static> Shard<S> {
         let origin = store.state(volume).and_then(|state| state.snapshots.origin());
         let Some(version) = origin.map(|it| it.version) else {
             self.fills.next.remove(&volume);
+            self.with(volume, Replica::review_copy);
             return self.fills.unschedule(volume);
         };
         self.fills.schedule(volume, self.cx.now + HICCUP);
         let from = self.fills.next.get(&volume).copied().unwrap_or(0);
-        match store.next_unfilled(volume, from).or_else(|| store.next_unfilled(volume, 0)) {
+        let base_of = |volume| Some(store.state(volume)?.base()?.id);
+        let siblings = self.fills.background.iter().chain(&self.fills.awaited).filter(|it| {
+            it.0 != volume && base_of(volume).is_some_and(|base| base_of(it.0) == Some(base))
+        });
+        let taken = Vec::from_iter(siblings.map(|(_, extent)| *extent));
+        let next = |from| store.next_unfilled(volume, from);
+        let free =
+            std::iter::successors(next(from), |it| next(it + 1)).find(|it| !taken.contains(it));
+        // A sibling may be cut off from its origin, so no clone leaves its last extents to one.
+        match free.or_else(|| next(0)) {
             Some(extent) if self.fills.has_begun((volume, extent)) => {}
             Some(extent) if store.has_room_to_fetch(volume, extent) => {
                 self.start_fetch(volume, Need::Extent(extent, Cause::Fill))
             }
             Some(_) => self.with(volume, |replica, cx| replica.lack_room_to_fill(cx)),
             None if self.fetcher.is_done_with_origin(store, volume) => {
+                self.with(volume, Replica::review_copy);
                 self.with(volume, |replica, cx| replica.report_filled(cx, version))
             }
             None => {}

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use baton_proto::peer::{Content, Health, Patch, Want};
-use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Payload, Position, ReplicaId};
+use baton_proto::{BaseId, Blocks, Entry, Extent, Index, Outcome, Payload, Position, ReplicaId};
 use baton_proto::{Snapshot, SnapshotId, State, Time, Version, VolumeId};
 use roaring::RoaringBitmap;
 
@@ -163,7 +163,7 @@ impl<S: Store> Room for Poisonable<S> {
         fn footprint_bytes(&self, volume: VolumeId) -> u64;
         fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
         fn expect_size(&mut self, volume: VolumeId, bytes: u64);
-        fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64;
+        fn reserve(&mut self, volume: VolumeId, bytes: u64, base: Option<BaseId>, until: Time) -> u64;
         fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
         fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
         fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;

@@ -1,14 +1,14 @@
 //! The room that a volume takes, and whether a change needs more. See [`baton_proto::room`].
 
 use baton_proto::peer::Patch;
-use baton_proto::{Blocks, Extent, Snapshot, Time, VolumeId};
+use baton_proto::{BaseId, Blocks, Extent, Snapshot, Time, VolumeId};
 
 /// The store's side of the account of room. Admission, repair and fills ask.
 ///
 /// Room is reserved for every replica that has gaps: its expected size less what it holds, or a whole
 /// extent for each gap if the store has been told no size.
 pub trait Room {
-    /// The room that the replica takes, with what is reserved for it.
+    /// The room that the replica takes, with what is reserved for it. A clone counts all of its base.
     fn footprint_bytes(&self, volume: VolumeId) -> u64;
     /// About how much a clone of the snapshot would take, or with `None` one of the volume itself.
     fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
@@ -16,7 +16,8 @@ pub trait Room {
     fn expect_size(&mut self, volume: VolumeId, bytes: u64);
     /// The same for a fill that will begin before `until`, but only if it fits. The store may lack
     /// the volume. Returns how many bytes the node lacks, and reserves nothing unless that is 0.
-    fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64;
+    /// The clones of one base need the room only once.
+    fn reserve(&mut self, volume: VolumeId, bytes: u64, base: Option<BaseId>, until: Time) -> u64;
     /// Whether what the extent lacks may be stored. Writes that the
     /// replica has missed are the guests' own, and may take their room. A copy may not.
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;

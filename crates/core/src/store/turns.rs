@@ -40,3 +40,13 @@ pub enum StoreEvent {
         volume: VolumeId,
     },
 }
+
+impl StoreEvent {
+    pub fn volume(&self) -> VolumeId {
+        let (Self::Read { volume, .. }
+        | Self::Gathered { volume, .. }
+        | Self::Merged { volume, .. }
+        | Self::Damaged { volume }) = self;
+        *volume
+    }
+}

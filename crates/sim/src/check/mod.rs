@@ -59,6 +59,8 @@ pub enum Promise {
     GuestsRoom,
     /// A rebuilt catalog has all that was confirmed, and nothing that was deleted.
     WholeRebuilds,
+    /// A store keeps a base for just as long as one of its copies is a clone of that.
+    SharedBases,
     BoundedMemory,
     NoPanic,
 }

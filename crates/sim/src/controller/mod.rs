@@ -236,6 +236,10 @@ impl Controller {
         self.run(|script| script.read_snapshot(volume, snapshot, pin));
     }
 
+    pub fn copy_clones_in_full(&mut self, in_full: bool) {
+        self.desk.borrow_mut().catalog.snapshots.copies_in_full = in_full;
+    }
+
     pub fn pin_for_clone(&mut self, volume: VolumeId, snapshot: Snapshot) {
         let pin = self.new_pin(volume, snapshot.id, None);
         self.run(|script| script.pin_for_clone(volume, snapshot, pin));

@@ -62,6 +62,7 @@ impl Script {
                 size_blocks,
                 pin: pin.generation,
                 unfilled,
+                base: None,
             });
         }
         Ok(())

@@ -217,7 +217,13 @@ impl Script {
         if !Bug::DeletionNotLogged.is_planted() {
             self.commit(&volumes, Record::Label(baton_proto::Label::Deleted.into())).await;
         }
-        self.erase(vm).await
+        let pin_of = |id| Some(self.catalog().volumes.get(id)?.source.as_ref()?.pin);
+        let pins = Vec::from_iter(volumes.iter().filter_map(pin_of));
+        self.clone().erase(vm).await?;
+        for pin in pins {
+            self.clone().unpin(pin).await?;
+        }
+        Ok(())
     }
 
     pub async fn erase(self, vm: usize) -> Verdict {
@@ -254,8 +260,9 @@ impl Script {
         let mut state = State::new(volume.size_blocks, [a?, b?, c?]);
         let latest = volume.placement.shards.map(|shard| boots[&shard]);
         state.founded_in = *founded_in.entry(id).or_insert(latest);
-        if let Some(Source { volume, snapshot, index, placement, .. }) = volume.source.clone() {
-            state = state.cloned_from(volume, snapshot, index, placement);
+        if let Some(Source { volume, snapshot, index, placement, base, .. }) = volume.source.clone()
+        {
+            state = state.cloned_from(volume, snapshot, index, placement).sharing(base);
         }
         Some(volume.founding.get_or_insert(state).clone())
     }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use baton_proto::admin::Command;
-use baton_proto::limits::IO_BLOCKS_MAX;
+use baton_proto::limits::{EXTENT_BYTES, IO_BLOCKS_MAX};
 use baton_proto::{
     Answer, Blocks, Extents, Generation, Grant, HostId, Op, Outcome, Party, Pin, Placement,
 };
-use baton_proto::{Reader, Record, Refusal, Snapshot, SnapshotId, State, Take, VolumeId};
+use baton_proto::{
+    Base, BaseId, Reader, Record, Refusal, Snapshot, SnapshotId, State, Take, VolumeId,
+};
 use bytes::Bytes;
 
 use super::calls::{Call, Response};
@@ -28,6 +30,8 @@ pub struct Snapshots {
     pub unfounded: Vec<Source>,
     /// No clone is founded with a pin up to this one.
     pub abandoned: Generation,
+    /// New clones share nothing, as in version 18.
+    pub copies_in_full: bool,
 }
 
 pub struct Row {
@@ -46,6 +50,7 @@ pub struct Source {
     pub size_blocks: u64,
     pub pin: Generation,
     pub unfilled: Extents,
+    pub base: Option<Base>,
 }
 
 #[derive(Debug)]
@@ -140,6 +145,9 @@ impl Script {
         if let (Answer::Extents(unfilled), Reader::Clone(clone)) = (answer, pin.reader) {
             let (catalog, pin) = (&mut *self.catalog(), pin.generation);
             let placement = catalog.volumes[&volume].placement.clone();
+            let (id, bytes) =
+                (BaseId::of(volume, &snapshot), unfilled.0.len() * EXTENT_BYTES as u64);
+            let base = (!catalog.snapshots.copies_in_full).then_some(Base { id, bytes });
             catalog.snapshots.unfounded.push(Source {
                 clone,
                 volume,
@@ -149,6 +157,7 @@ impl Script {
                 size_blocks: snapshot.size_blocks,
                 pin,
                 unfilled,
+                base,
             });
         }
         Ok(())

@@ -138,7 +138,7 @@ impl LastCopyActs {
 }
 
 /// A new snapshot that has been read, unless other faults are in the way.
-fn take(world: &mut World, volume: VolumeId) -> Verdict<Option<Snapshot>> {
+pub fn take(world: &mut World, volume: VolumeId) -> Verdict<Option<Snapshot>> {
     let latest =
         |world: &World| world.snapshots().into_iter().rfind(|it| it.0 == volume).map(|it| it.1);
     let before = latest(world);

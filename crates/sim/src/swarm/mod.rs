@@ -11,6 +11,7 @@ mod last_copies;
 mod lasting;
 mod old_disks;
 mod room;
+mod siblings;
 mod snapshots;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -32,6 +33,7 @@ use self::last_copies::LastCopyActs;
 use self::lasting::LastingFaults;
 use self::old_disks::OldDiskActs;
 use self::room::TightRoom;
+use self::siblings::SiblingActs;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
@@ -127,6 +129,7 @@ struct Swarm {
     demotion_acts: Option<DemotionActs>,
     drive_acts: DriveActs,
     snapshot_acts: SnapshotActs,
+    sibling_acts: Option<SiblingActs>,
     last_copy_acts: LastCopyActs,
     old_disk_acts: OldDiskActs,
     lasting_faults: Option<LastingFaults>,
@@ -178,6 +181,7 @@ impl Swarm {
         let demotion_acts = DemotionActs::new(seed, if clusters == Clusters::Any { 30 } else { 0 });
         world.expel_lost_voters();
         world.demote_after(demotion_acts.as_ref().map(|it| it.after));
+        let sibling_acts = SiblingActs::new(seed, clusters == Clusters::Any, &mut world);
         Ok(Self {
             is_flat,
             is_calm: clusters == Clusters::Calm,
@@ -189,6 +193,7 @@ impl Swarm {
             catalog_acts: CatalogActs::new(seed, clusters == Clusters::Any),
             demotion_acts,
             drive_acts,
+            sibling_acts,
             snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
             last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
             old_disk_acts: OldDiskActs::new(seed, clusters == Clusters::Any),
@@ -229,6 +234,10 @@ impl Swarm {
             let (victim, other) = self.dice.pick(&[(a, b), (b, a)]);
             let act = self.dice.pick(&self.acts);
             self.act(act, victim, other)?;
+            if let Some(acts) = &mut self.sibling_acts {
+                acts.maybe_act(&mut self.world)?;
+            }
+            self.world.judge_bases()?;
             self.catalog_acts.maybe_act(&mut self.world, self.longest)?;
             self.drive_acts.maybe_act(&mut self.world, self.longest)?;
             self.old_disk_acts.maybe_act(&mut self.world, self.longest)?;

@@ -70,6 +70,7 @@ impl World {
         self.check_nothing_reserved()?;
         self.sweep_deleted()?;
         self.sweep()?;
+        self.judge_bases()?;
         self.wiretap.conclude()?;
         self.breach.clone()?;
         self.copies.conclude(&self.volumes(), |shard| self.node(shard).has_forgotten)?;

@@ -81,7 +81,8 @@ impl World {
         may_found.then(|| self.found_on(shards, host))?
     }
 
-    pub(super) fn found_on(&mut self, shards: [Pid; REPLICAS], host: Pid) -> Option<VolumeId> {
+    /// The same, whatever state the cluster is in.
+    pub fn found_on(&mut self, shards: [Pid; REPLICAS], host: Pid) -> Option<VolumeId> {
         let shards = shards.map(|pid| self.layout.shard_of(pid));
         let source = self.controller.found_clone(shards)?;
         let (clone, id) = (source.clone, source.snapshot);

@@ -14,7 +14,9 @@ use std::time::Duration;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::Space;
 use baton_proto::planted::Bug;
-use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, Version, VolumeId};
+use baton_proto::{
+    BaseId, Entry, Index as EntryIndex, Outcome, Position, Record, Time, Version, VolumeId,
+};
 use bytes::Bytes;
 
 use self::budget::Budget;
@@ -435,13 +437,23 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// Returns the bytes that the node lacks for it. See [`Room`](baton_core::store::Room).
-    pub fn reserve(&mut self, volume: VolumeId, bytes: u64, until: Time) -> u64 {
+    pub fn reserve(
+        &mut self,
+        volume: VolumeId,
+        bytes: u64,
+        base: Option<BaseId>,
+        until: Time,
+    ) -> u64 {
         self.reservations.remove(volume);
         self.tell();
         if bytes <= self.index.get(volume).map_or(0, |it| it.held_bytes()) {
             return 0;
         }
-        self.reservations.insert(volume, bytes, until);
+        let is_shared = base.is_some_and(|it| self.reservations.has_room_for(it, &self.index));
+        self.reservations.insert(volume, bytes, base, until);
+        if is_shared {
+            return 0;
+        }
         let lacked = self.lease.try_to_tell(self.demand());
         if lacked > 0 {
             self.reservations.remove(volume);

@@ -2,17 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use baton_proto::{Time, VolumeId};
+use baton_proto::{BaseId, Time, VolumeId};
 
 use crate::index::{Index, Volume};
 
-/// The size that each volume is to have, and when its fill is no longer awaited.
 #[derive(Default)]
-pub struct Reservations(BTreeMap<VolumeId, (u64, Time)>);
+pub struct Reservations(BTreeMap<VolumeId, Reservation>);
+
+struct Reservation {
+    /// The size that the volume is to have.
+    bytes: u64,
+    base: Option<BaseId>,
+    /// When its fill is no longer awaited.
+    until: Time,
+}
 
 impl Reservations {
-    pub fn insert(&mut self, volume: VolumeId, bytes: u64, until: Time) {
-        self.0.insert(volume, (bytes, until));
+    pub fn insert(&mut self, volume: VolumeId, bytes: u64, base: Option<BaseId>, until: Time) {
+        self.0.insert(volume, Reservation { bytes, base, until });
     }
 
     pub fn remove(&mut self, volume: VolumeId) {
@@ -21,14 +28,27 @@ impl Reservations {
 
     pub fn bytes(&self, index: &Index) -> u64 {
         let held = |volume| index.get(volume).map_or(0, Volume::held_bytes);
-        self.0.iter().map(|(&volume, (bytes, _))| bytes.saturating_sub(held(volume))).sum()
+        let (mut own, mut bases) = (0, BTreeMap::new());
+        for (&volume, it) in &self.0 {
+            match it.base {
+                None => own += it.bytes.saturating_sub(held(volume)),
+                Some(base) if index.bases().find(base).is_some() => {}
+                Some(base) => _ = bases.insert(base, it.bytes),
+            }
+        }
+        own + bases.values().sum::<u64>()
+    }
+
+    /// Whether the store has the base, or has reserved room for it.
+    pub fn has_room_for(&self, base: BaseId, index: &Index) -> bool {
+        index.bases().find(base).is_some() || self.0.values().any(|it| it.base == Some(base))
     }
 
     /// Those whose fills have begun, with their sizes. Those that are overdue are dropped.
     pub fn take_begun(&mut self, now: Time, index: &Index) -> Vec<(VolumeId, u64)> {
-        self.0.retain(|_, (_, until)| now < *until);
+        self.0.retain(|_, it| now < it.until);
         let is_filling = |it: &Volume| it.replica().state.snapshots.origin().is_some();
         let begun = self.0.extract_if(.., |&volume, _| index.get(volume).is_some_and(is_filling));
-        begun.map(|(volume, (bytes, _))| (volume, bytes)).collect()
+        begun.map(|(volume, it)| (volume, it.bytes)).collect()
     }
 }

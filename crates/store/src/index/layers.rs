@@ -17,7 +17,7 @@
 
 use std::ops::Range;
 
-use baton_proto::{Index, Snapshot};
+use baton_proto::{INHERITED, Index, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{BOTTOM, Layer};
@@ -39,15 +39,19 @@ struct Upper {
 }
 
 impl Layers {
-    /// Begins a layer for each new snapshot, and lets those sink whose snapshots are gone.
-    pub fn follow(&mut self, snapshots: &[Snapshot]) {
+    /// Begins a layer for each new snapshot, and lets those sink whose snapshots are gone. A base that
+    /// the volume shares counts as its first snapshot.
+    pub fn follow(&mut self, snapshots: &[Snapshot], shares_base: bool) {
+        let shared = shares_base.then_some(INHERITED);
         for upper in &mut self.uppers {
-            upper.is_sinking = snapshots.binary_search_by_key(&upper.base, |it| it.index).is_err();
+            upper.is_sinking = shared != Some(upper.base)
+                && snapshots.binary_search_by_key(&upper.base, |it| it.index).is_err();
         }
         let top = self.uppers.last().map_or(0, |upper| upper.base);
-        for snapshot in snapshots.iter().filter(|snapshot| snapshot.index > top) {
+        let all = shared.into_iter().chain(snapshots.iter().map(|it| it.index));
+        for base in all.filter(|index| *index > top) {
             self.last += 1;
-            self.uppers.push(Upper { layer: self.last, base: snapshot.index, is_sinking: false });
+            self.uppers.push(Upper { layer: self.last, base, is_sinking: false });
         }
     }
 

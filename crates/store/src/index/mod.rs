@@ -1,6 +1,7 @@
 //! All that a shard knows of its volumes. It is a function of the changes alone, and does no I/O,
 //! so a live call and a replay go the same way: through [`Index::make`].
 
+mod bases;
 mod change;
 mod flaws;
 mod layers;
@@ -15,17 +16,26 @@ mod volume;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use bases::is_base;
 use baton_core::store::DELETED_TOMBSTONE;
-use baton_proto::{Outcome, ReplicaId, VolumeId};
+use baton_proto::planted::Bug;
+use baton_proto::{Base, Outcome, ReplicaId, VolumeId};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, Sinking};
 pub use flaws::difference;
 pub use map::{ExtentRef, Place, Slot, Tally};
 pub use page::{Page, PagePointer};
+use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
-pub use volume::{ALL_VERSIONS, Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
+pub use volume::{
+    ALL_VERSIONS, BASE_GAP, FOOTPRINT_BYTES_MAX, Garbage, Logged, Loss, View, Volume, unit_of,
+    whole_units, within,
+};
 
+use self::bases::Bases;
 use self::map::Map;
+use self::volume::Inheritance;
+use crate::bits::Bits;
 use crate::layout::{Address, COLD_START, DriveNumber, ExtentKey, RowId, blocks};
 
 /// A clone shares its volumes until they change, so it costs little.
@@ -38,6 +48,7 @@ pub struct Index {
     volumes: FxHashMap<VolumeId, Arc<Volume>>,
     /// Their ids, for the passes that go in order.
     ids: BTreeSet<VolumeId>,
+    bases: Bases,
     /// Of all the maps. Its `owed_units` include those of unapplied entries.
     tally: Tally,
 }
@@ -82,6 +93,21 @@ impl Index {
         self.ids.iter().map(|&id| (id, self.volume(id)))
     }
 
+    /// The replicas and remnants, which are all the volumes but the bases.
+    pub fn copies(&self) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        self.volumes().filter(|(id, _)| !is_base(*id))
+    }
+
+    pub fn bases(&self) -> &Bases {
+        &self.bases
+    }
+
+    /// For a base: the blocks of the extent that all of its heirs have replaced. No repair comes to those.
+    pub fn needless(&self, (id, row): ExtentKey) -> Bits {
+        let needs = self.bases.heirs(id).map(|heir| self.volume(heir).needed_of_base(row.extent()));
+        !needs.reduce(|all, more| all | more).unwrap_or(Bits::ALL)
+    }
+
     pub fn volumes_from(&self, first: VolumeId) -> impl Iterator<Item = (VolumeId, &Volume)> {
         self.ids.range(first..).map(|&id| (id, self.volume(id)))
     }
@@ -111,13 +137,19 @@ impl Index {
             Change::Notes(notes) => self.notes = notes,
             Change::Vote { volume, vote } => self.edit(volume, |it| it.set_vote(vote))?,
             Change::Install { volume, vote, state, changed } if self.get(volume).is_none() => {
-                self.insert(volume, Volume::new(vote, *state, changed));
+                let inheritance = state.base().map(|base| self.inherit(base, &changed));
+                self.insert(volume, Volume::new(vote, *state, changed, inheritance));
             }
             Change::Install { volume, vote, state, changed } => self.edit(volume, |it| {
                 it.set_vote(vote);
                 it.install(*state, changed, garbage);
             })?,
-            Change::Remove { volume, up_to } => self.remove(volume, up_to)?.into_garbage(garbage),
+            Change::Remove { volume, .. } if is_base(volume) => {}
+            Change::Remove { volume, up_to } => {
+                let volume = self.remove(volume, up_to)?;
+                volume.base().into_iter().for_each(|base| self.release(base, garbage));
+                volume.into_garbage(garbage);
+            }
             Change::Undelete { volume, up_to } => {
                 *self.tombstones.get_mut(&volume).filter(|it| **it >= DELETED_TOMBSTONE)? = up_to;
             }
@@ -217,7 +249,31 @@ impl Index {
         })
     }
 
+    /// For a new copy of a clone that has data in these extents. It adds the base if the store lacks that.
+    fn inherit(&mut self, base: Base, extents: &RoaringBitmap) -> Inheritance {
+        let mut found = self.bases.find(base.id);
+        if Bug::BasesAreConfused.is_planted() {
+            found = self.bases.all().find(|it| it.0.volume == base.id.volume).map(|it| it.1);
+        }
+        let id = found.unwrap_or_else(|| self.bases.unused_id());
+        if found.is_none() {
+            self.insert(id, Volume::new_base(extents.clone(), base.bytes));
+        }
+        self.volume(id).bequeath(id, extents)
+    }
+
+    /// One of the base's heirs has been removed. The base goes with the last.
+    fn release(&mut self, base: VolumeId, garbage: &mut Vec<Garbage>) {
+        if self.bases.heirs(base).next().is_none() {
+            self.take(base).expect("it had an heir").into_garbage(garbage);
+        } else if Bug::BaseGoesWithAnyHeir.is_planted() {
+            self.take(base).expect("it has an heir").into_garbage(garbage);
+            self.insert(base, Volume::new_base(RoaringBitmap::new(), 0));
+        }
+    }
+
     fn insert(&mut self, id: VolumeId, volume: Volume) {
+        self.bases.add(id, &volume);
         self.tally += volume.tally();
         self.ids.insert(id);
         self.volumes.insert(id, Arc::new(volume));
@@ -226,7 +282,12 @@ impl Index {
     fn remove(&mut self, id: VolumeId, up_to: ReplicaId) -> Option<Volume> {
         let tombstone = self.tombstones.entry(id).or_default();
         *tombstone = up_to.max(*tombstone);
+        self.take(id)
+    }
+
+    fn take(&mut self, id: VolumeId) -> Option<Volume> {
         let volume = self.volumes.remove(&id)?;
+        self.bases.remove(id, &volume);
         self.ids.remove(&id);
         self.tally -= volume.tally();
         Some(Arc::unwrap_or_clone(volume))

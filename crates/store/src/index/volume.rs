@@ -5,6 +5,7 @@
 //! than every home and page, and may replace a unit without looking at them. No snapshot is
 //! taken or dropped between the applied entry and such a block, so its layer is known.
 
+mod inheritance;
 mod room;
 
 use std::collections::VecDeque;
@@ -21,6 +22,8 @@ use bytes::Bytes;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 
+pub use self::inheritance::{BASE_GAP, Inheritance};
+pub use self::room::FOOTPRINT_BYTES_MAX;
 use super::change::Sinking;
 use super::flaws::Flaws;
 use super::layers::Layers;
@@ -56,6 +59,7 @@ pub struct Replica {
     pub layers: Layers,
     /// The room that it will take once its present gaps are closed.
     expected_bytes: Since<19, Option<u64>>,
+    inheritance: Since<19, Option<Box<Inheritance>>>,
 }
 
 /// An entry that has yet to be applied. A write's data is held apart from it.
@@ -98,14 +102,29 @@ pub struct View<'a> {
 }
 
 impl Volume {
-    pub fn new(vote: Vote, state: State, changed: RoaringBitmap) -> Self {
+    pub fn new(
+        vote: Vote,
+        state: State,
+        changed: RoaringBitmap,
+        inheritance: Option<Inheritance>,
+    ) -> Self {
         // A clone lacks its origin's version from the start.
         let last = state.snapshots.origin().map_or(0, |it| it.version).max(state.applied.index);
         let (unapplied, flaws, unverified, layers, expected_bytes) = Default::default();
-        let replica = Replica { vote, state, unapplied, flaws, unverified, layers, expected_bytes };
+        let inheritance = Since(inheritance.map(Box::new));
+        let replica = Replica {
+            vote,
+            state,
+            unapplied,
+            flaws,
+            unverified,
+            layers,
+            expected_bytes,
+            inheritance,
+        };
         let mut volume = Self::from_parts(replica, Map::default());
         volume.follow_snapshots();
-        volume.replica.flaws.add_gap(1..last + 1, changed);
+        volume.replica.flaws.add_gap(volume.first_own_version()..last + 1, changed);
         volume
     }
 
@@ -228,9 +247,8 @@ impl Volume {
     }
 
     /// Runs that cover all of `blocks` that may be other than zeros, in the versions before `end`.
-    pub fn allocated(&self, blocks: Blocks, end: Index) -> Vec<Blocks> {
-        let choose =
-            |it| if self.may_lack(it, &(0..end)) { Bits::ALL } else { self.data(it, 0..end) };
+    pub fn allocated(&self, blocks: Blocks, end: Index, base: Option<&Self>) -> Vec<Blocks> {
+        let choose = |it| self.data_over(base, it, end).unwrap_or(Bits::ALL);
         runs(blocks, self.known_extents(extents_of(blocks), 0..end), choose)
     }
 
@@ -264,12 +282,13 @@ impl Volume {
     }
 
     /// At least those with data in the versions before `end`. It takes one pass over their rows.
-    pub fn extents_with_data(&self, end: Index) -> RoaringBitmap {
+    pub fn extents_with_data(&self, end: Index, base: Option<&Self>) -> RoaringBitmap {
         let top = self.replica.layers.within(0..end).next().unwrap_or(BOTTOM);
         let rows = self.map.extents(RowId::default()).take_while(|(row, _)| row.layer() <= top);
         let with_data = rows.filter(|(_, it)| !it.row.data.is_empty()).map(|(row, _)| row.extent());
         let flaws = &self.replica.flaws;
-        with_data.collect::<RoaringBitmap>() | flaws.extents() | flaws.unfilled()
+        let own = with_data.collect::<RoaringBitmap>() | flaws.extents() | flaws.unfilled();
+        own | self.extents_of_base(base)
     }
 
     pub fn changed_since(&self, index: Index) -> RoaringBitmap {
@@ -315,7 +334,8 @@ impl Volume {
 
     pub fn install(&mut self, state: State, changed: RoaringBitmap, garbage: &mut Vec<Garbage>) {
         self.truncate(0, garbage);
-        let gap = self.applied() + 1..state.applied.index + 1;
+        assert_eq!(state.base(), self.replica.state.base(), "a volume keeps its base");
+        let gap = self.first_own_version().max(self.applied() + 1)..state.applied.index + 1;
         self.replica.state = state;
         self.follow_snapshots();
         self.replica.flaws.add_gap(gap, changed);
@@ -432,6 +452,7 @@ impl Volume {
         let mut known = self.known_extents(extents_of(blocks), ALL_VERSIONS);
         if Bug::TrimExposesOrigin.is_planted() {
             known -= self.replica.flaws.unfilled();
+            self.inherited_extents().into_iter().for_each(|it| known -= it);
         }
         for extent in known {
             let row = self.row_for(extent, version);
@@ -606,7 +627,7 @@ impl Volume {
     /// Brings the layers and the origin in line with the state.
     fn follow_snapshots(&mut self) {
         let Replica { state, flaws, layers, .. } = &mut self.replica;
-        layers.follow(state.snapshots.kept());
+        layers.follow(state.snapshots.kept(), state.base().is_some());
         flaws.set_origin(state.snapshots.origin().map(|origin| origin.version));
         self.drop_sunk_layers();
     }
@@ -621,7 +642,9 @@ impl Volume {
     /// so zeroing them needs no record.
     fn known_extents(&self, range: Range<Extent>, versions: Range<Index>) -> RoaringBitmap {
         let Replica { layers, flaws, .. } = &self.replica;
+        let inherited = self.inherited_extents().filter(|_| versions.start == 0);
         let mut known = self.map.extents_among(layers.range(versions), range.clone());
+        known.extend(inherited.into_iter().flat_map(|it| it.range(range.clone())));
         known.extend(flaws.extents().range(range.clone()).chain(flaws.unfilled().range(range)));
         known
     }
@@ -644,9 +667,11 @@ impl Volume {
         gaps.iter().any(|gap| gap.start < versions.end && versions.start < gap.end)
     }
 
-    /// The blocks whose highest version in these spans is not zeros.
+    /// The blocks whose highest version in these spans is not zeros. All that it inherits count.
     fn data(&self, extent: Extent, versions: Range<Index>) -> Bits {
-        self.map.data(extent, self.replica.layers.range(versions))
+        let inherited =
+            if versions.start == 0 { self.inherited(extent, versions.end) } else { Bits::NONE };
+        inherited | self.map.data(extent, self.replica.layers.range(versions))
     }
 
     fn held(&self, extent: Extent, versions: Range<Index>) -> Bits {

@@ -12,6 +12,7 @@
 //! Write-back may still overwrite a home meanwhile, once its block has a newer version. So a block
 //! that fails its checksum is damaged only if the index still points to what was read.
 
+mod heirs;
 mod kept;
 mod pages;
 mod patch;
@@ -33,6 +34,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use self::heirs::Heirs;
 use self::kept::{Kept, Overlay};
 use self::pages::Pages;
 use self::prefetch::Prefetch;
@@ -40,9 +42,11 @@ use self::unreadable::Unreadable;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::{Engine, Source};
-use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, unit_of, within};
+use crate::index::{
+    ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, is_base, unit_of, within,
+};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{EXTENT_UNITS, ExtentKey, Location, RowId, Unit, header};
+use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, Location, RowId, Unit, header};
 use crate::space::Label;
 use crate::sums::SumKey;
 
@@ -95,6 +99,8 @@ struct Job {
     outline: Option<Patch>,
     /// The patches that were kept for its extent when it began.
     overlay: Overlay,
+    /// What its volume's base has given for it.
+    of_base: Option<Box<Patch>>,
     /// `None` until it has had to wait for a page.
     prefetch: Option<Prefetch>,
     /// Those that it waits for, of pages and of blocks.
@@ -171,6 +177,7 @@ pub struct Jobs {
     /// Merges that wait for room in the log.
     held: VecDeque<Job>,
     kept: Kept,
+    heirs: Heirs,
     unreadable: Unreadable,
     uptime: Duration,
     events: VecDeque<StoreEvent>,
@@ -190,6 +197,7 @@ impl Default for Jobs {
             fetches,
             held,
             kept: Kept::default(),
+            heirs: Heirs::default(),
             unreadable,
             uptime,
             events,
@@ -204,7 +212,7 @@ impl Jobs {
             Task::Read(..) | Task::GatherSnapshot(..) => self.kept.overlay(key.0, key.1.extent()),
             _ => Overlay::default(),
         };
-        self.resume(engine, Job::new(key, task, overlay));
+        self.begin(engine, Job::new(key, task, overlay));
     }
 
     /// Starts a read that alone sees the patch, as if that had been kept.
@@ -216,7 +224,7 @@ impl Jobs {
         patch: Patch,
     ) {
         let overlay = self.kept.overlay(key.0, key.1.extent()).and(patch);
-        self.resume(engine, Job::new(key, task, overlay));
+        self.begin(engine, Job::new(key, task, overlay));
     }
 
     /// How many merges wait for a page, or for room in the log.
@@ -257,8 +265,16 @@ impl Jobs {
         }
     }
 
-    pub fn poll_event(&mut self) -> Option<StoreEvent> {
-        self.events.pop_front()
+    pub fn poll_event<Q: Queue>(&mut self, engine: &mut Engine<Q>) -> Option<StoreEvent> {
+        loop {
+            let event = self.events.pop_front()?;
+            if !is_base(event.volume()) {
+                return Some(event);
+            }
+            if let Some(event) = self.pass_on(engine, event) {
+                return Some(event);
+            }
+        }
     }
 
     pub fn has_events(&self) -> bool {
@@ -290,6 +306,7 @@ impl Jobs {
         self.reading.retain(|_, job| job.key.0 != volume);
         self.held.retain(|job| job.key.0 != volume);
         self.kept.forget(volume);
+        self.heirs.forget(volume);
         self.unreadable.forget(volume);
     }
 
@@ -465,7 +482,8 @@ impl Jobs {
                     Task::Gather(..) => seems_rotten,
                     _ => false,
                 };
-                if seems_rotten && self.may_drop_page(engine, key, &job.task) {
+                let is_useless = seems_rotten || engine.index().needless(key) == Bits::ALL;
+                if is_useless && self.may_drop_page(engine, key, &job.task) {
                     engine.record(Change::DropPage { key, is_replaced: false });
                     self.unreadable.review(key, &engine.index().volume(key.0).view(row, None));
                     self.resume(engine, job);
@@ -550,6 +568,7 @@ impl Jobs {
         job.blocks.retain(is_unchanged);
         let page = job.pages.of(volume, row).cloned();
         self.mark_damage(engine, id, &job.blocks);
+        heirs::give_up_needless(engine, &job);
         match job.task {
             Task::Merge(..) => self.merge(engine, job),
             Task::Load(_) => {
@@ -692,8 +711,11 @@ impl Jobs {
         let kept = job.overlay.latest(versions.end);
         for (row, numbers) in chosen {
             let view = job.pages.view(volume, row);
+            // An inherited block is lacking, unless the base has given it.
+            let is_inherited = row.layer() == BOTTOM && !is_for_repair && volume.inherits(extent);
             job.blocks.extend(numbers.iter().map(|number| {
                 let slot = view.slot(number);
+                let slot = if is_inherited { slot.at(Place::Damaged) } else { slot };
                 if let Some(&Some(other)) = kept.get(usize::from(number)) {
                     let is_readable = !self.unreadable.blocks((id, row)).contains(number);
                     let is_lacking = slot.version < past_own_gaps
@@ -829,7 +851,7 @@ impl Jobs {
                 self.report_unreadable(engine, volume);
             }
         }
-        if job.blocks.iter().any(Block::is_damaged)
+        if job.blocks.iter().any(|it| it.is_damaged() || heirs::is_in_the_way(engine, key, it))
             && !matches!(job.task, Task::Vacate(..) | Task::Sink(_))
         {
             return self.resume(engine, job);
@@ -853,6 +875,9 @@ impl Jobs {
                     .into_iter()
                     .map(|it| patch::to_patch(it.number, it.slot, it.data, it.crc))
                     .collect();
+                if let Some(of_base) = job.of_base {
+                    heirs::join(&mut patch, *of_base, matches!(job.task, Task::Gather(..)));
+                }
                 self.events.push_back(StoreEvent::Gathered { ticket, volume, patch });
             }
             Task::Check(_, blocks) => {
@@ -892,8 +917,8 @@ impl Jobs {
 
 impl Job {
     fn new(key: ExtentKey, task: Task, overlay: Overlay) -> Self {
-        let (pages, blocks, outline, prefetch, reads) = Default::default();
-        Self { key, task, pages, blocks, outline, overlay, prefetch, reads }
+        let (pages, blocks, outline, of_base, prefetch, reads) = Default::default();
+        Self { key, task, pages, blocks, outline, overlay, of_base, prefetch, reads }
     }
 
     /// For a task that reads through the layers: its blocks, by the rows that hold them.

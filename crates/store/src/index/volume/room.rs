@@ -4,15 +4,20 @@ use std::collections::BTreeSet;
 
 use baton_proto::limits::EXTENT_BYTES;
 use baton_proto::peer::{Content, Patch};
-use baton_proto::{Extent, Index};
+use baton_proto::{Extent, INHERITED, Index};
 
 use super::{COUNTED_EXTENTS, Volume, unit_of};
 use crate::layout::{EXTENT_UNITS, UNIT_BLOCKS, bytes};
 
+/// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
+pub const FOOTPRINT_BYTES_MAX: u64 = 1 << 50;
+
 impl Volume {
+    /// With what its state says that its base takes, which is the same on all of its replicas.
     pub fn held_bytes(&self) -> u64 {
-        let tally = self.map.tally();
+        let (tally, base) = (self.map.tally(), self.replica.state.base());
         room_for(tally.data_units, tally.rows)
+            + base.map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX))
     }
 
     /// What its gaps will add to that.
@@ -39,11 +44,12 @@ impl Volume {
         self.map.extent(self.row_for(extent, version)).row.data.has_any_of_group(unit_of(block))
     }
 
-    /// In units.
-    pub fn growth_by_patch(&self, patch: &Patch) -> u64 {
+    /// In units, with those of its base.
+    pub fn growth_by_patch(&self, patch: &Patch, base: Option<&Self>) -> u64 {
         let extent = patch.want.extent;
         let data = patch.blocks.iter().filter(|it| it.content != Content::Zeros);
-        let new = data.filter(|it| !self.has_unit_for(extent, it.block, it.version));
+        let keeper = |version| base.filter(|_| version <= INHERITED).unwrap_or(self);
+        let new = data.filter(|it| !keeper(it.version).has_unit_for(extent, it.block, it.version));
         let units = new.map(|it| (self.row_for(extent, it.version), unit_of(it.block)));
         BTreeSet::from_iter(units).len() as u64
     }
@@ -73,11 +79,11 @@ impl Volume {
     }
 
     /// The bytes that a clone of the versions before `end` would take. A large one's are scaled up from a sample.
-    pub fn growth_by_clone(&self, end: Index) -> u64 {
-        let (extents, versions) = (self.extents_with_data(end), 0..end);
-        let room = |extent| match self.may_lack(extent, &versions) {
-            true => EXTENT_BYTES as u64,
-            false => room_for(self.data(extent, versions.clone()).groups(), 1),
+    pub fn growth_by_clone(&self, end: Index, base: Option<&Self>) -> u64 {
+        let extents = self.extents_with_data(end, base);
+        let room = |extent| match self.data_over(base, extent, end) {
+            None => EXTENT_BYTES as u64,
+            Some(data) => room_for(data.groups(), 1),
         };
         // File systems repeat their layouts at powers of two.
         let step = (extents.len() / COUNTED_EXTENTS as u64) | 1;

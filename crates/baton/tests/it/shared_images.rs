@@ -1,0 +1,79 @@
+//! Clones that share their image.
+
+use baton_api::{Attachment, Status};
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, GIB, MIB, TestCluster, noise, wait_until};
+
+const IMAGE_BYTES: u64 = 16 * MIB;
+
+fn used_bytes(api: &Api) -> u64 {
+    api.get("status").ok::<Status>().nodes.iter().map(|it| it.used_bytes).sum()
+}
+
+fn open(api: &Api, volume: &str) -> Client {
+    let vm = json!({ "name": volume, "host": "h1", "volumes": [volume] });
+    Client::connect(&api.post("attachments", vm).ok::<Attachment>().exports[volume]).unwrap()
+}
+
+/// Returns the data of an image, of which only these clones are left.
+fn orphans(api: &Api, names: &[String]) -> Vec<u8> {
+    let data = noise(1, IMAGE_BYTES as usize);
+    let uri = &api.vm("image", "h1", &["image"], GIB).exports["image"];
+    Client::connect(uri).unwrap().write(0, &data).unwrap();
+    api.snapshot("base", &["image"]);
+    names.iter().for_each(|name| drop(api.clone_of("base", "image", name)));
+    wait_until("they were full", || names.iter().all(|name| !api.volume(name).filling));
+    for path in ["attachments/image", "snapshots/base", "volumes/image"] {
+        api.delete(path).ok::<Value>();
+    }
+    data
+}
+
+#[test]
+fn a_hundred_clones_take_the_room_of_one_image_on_each_node_until_the_last_is_deleted() {
+    let cluster = TestCluster::with(Shape { nodes: 6, cores_per_node: 4, ..Shape::default() });
+    let (api, names) = (&cluster.api, Vec::from_iter((0..100).map(|it| format!("c{it}"))));
+    let data = orphans(api, &names);
+    wait_until("each node held one image", || used_bytes(api) / IMAGE_BYTES == 6);
+
+    names[1..].iter().for_each(|it| drop(api.delete(&format!("volumes/{it}")).ok::<Value>()));
+    wait_until("three nodes held it", || used_bytes(api) / IMAGE_BYTES == 3);
+    assert!(open(api, "c0").read(0, IMAGE_BYTES as u32).unwrap() == data);
+    ["attachments/c0", "volumes/c0"].iter().for_each(|it| drop(api.delete(it).ok::<Value>()));
+    wait_until("none held it", || used_bytes(api) < IMAGE_BYTES / 2);
+}
+
+#[test]
+fn clones_keep_their_image_and_their_own_writes_through_lost_disks_a_rebuild_and_a_salvage() {
+    let cluster = TestCluster::start();
+    let (api, names) = (&cluster.api, ["a", "b", "c"].map(String::from));
+    let mut expected = vec![orphans(api, &names); names.len()];
+    for ((name, data), nth) in names.iter().zip(&mut expected).zip(1..) {
+        let (mut disk, at) = (open(api, name), nth << 13);
+        disk.write(at as u64, &[nth as u8; 512]).unwrap();
+        disk.trim(16 * at as u64, MIB as u32).unwrap();
+        data[at..at + 512].fill(nth as u8);
+        data[16 * at..][..MIB as usize].fill(0);
+        api.delete(&format!("attachments/{name}")).ok::<Value>();
+    }
+    cluster.process("n1").kill().unwrap();
+    cluster.process("n1").empty_data().unwrap();
+    cluster.revive("n1");
+    let n1 = || api.get("nodes/n1").ok::<baton_api::Node>();
+    wait_until("it had the image again", || n1().used_bytes / IMAGE_BYTES == 1);
+    names.iter().for_each(|name| api.wait_healthy(name));
+    crate::half_done::lose_catalog(&cluster);
+    crate::half_done::rebuild(&cluster);
+
+    crate::salvaged_snapshots::wait_until_level(api, "a");
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).kill().unwrap());
+    cluster.baton("volume salvage a --accept-data-loss").ok();
+    ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
+    for (name, data) in names.iter().zip(expected) {
+        api.wait_healthy(name);
+        assert!(open(api, name).read(0, IMAGE_BYTES as u32).unwrap() == data, "{name} differs");
+    }
+}

@@ -1,0 +1,148 @@
+//! Clones that share their snapshot's blocks.
+
+use baton_core::store::prelude::*;
+use baton_proto::Snapshot;
+use baton_sim::{Fault, Kind, Verb};
+
+use super::origins::{BLOCK, SOURCES, clone, is_filled, take_and_read, tell_on};
+use super::*;
+
+const HOLDERS: [Pid; 3] = [3, 4, 5];
+const SPOILED: Blocks = Blocks { first: BLOCK.start as u32 / 8, count: 1 };
+
+fn siblings<const N: usize>(world: &mut World) -> Verdict<(Snapshot, [VolumeId; N])> {
+    let (snapshot, mut clones) = (take_and_read(world, LEAD)?, [LEAD; N]);
+    for it in &mut clones {
+        *it = clone(world, LEAD, snapshot, HOLDERS)?;
+    }
+    wait(world, ms(5000), "they are filled", World::are_snapshots_settled)?;
+    // By then the blocks have gone home, and are in no cache.
+    world.run_for(ms(7000))?;
+    Ok((snapshot, clones))
+}
+
+fn read(world: &mut World, volumes: &[VolumeId]) -> Verdict {
+    volumes.iter().for_each(|&it| world.request(Verb::Read, it, BLOCK.start - 16..BLOCK.end + 16));
+    drain(world, ms(10_000))
+}
+
+fn bases(world: &World, shard: Pid) -> usize {
+    world.store(shard).map_or(0, |it| it.inner.bases().count())
+}
+
+fn stored_blocks(world: &World, shard: Pid) -> u64 {
+    world.store(shard).unwrap().inner.stats().repaired_blocks
+}
+
+fn delete(world: &mut World, volume: VolumeId) -> Verdict {
+    world.delete(world.vm_of(volume));
+    wait(world, ms(5000), "it is erased", |it| it.copies_of(volume).is_empty())
+}
+
+#[test]
+fn a_clone_beside_its_base_copies_nothing_and_needs_no_source() {
+    tell_on(6, |world| {
+        let (snapshot, [_]) = siblings(world)?;
+        world.take_traffic();
+        world.partition(&HOLDERS, &SOURCES, FOREVER);
+        let second = clone(world, LEAD, snapshot, HOLDERS)?;
+        wait(world, ms(1000), "it is filled", |world| is_filled(world, second))?;
+        assert_eq!(world.take_traffic().messages(Kind::Patch), 0);
+        assert_eq!(HOLDERS.map(|it| bases(world, it)), [1; 3]);
+        assert!(world.copies_of(second).iter().all(|(_, copy)| copy.is_whole()));
+        read(world, &[second])
+    });
+}
+
+#[test]
+fn what_one_clone_writes_or_trims_no_sibling_sees() {
+    tell_on(6, |world| {
+        let (_, clones @ [writer, trimmer, _]) = siblings(world)?;
+        world.request(Verb::Write, writer, BLOCK);
+        world.request(Verb::Trim, trimmer, BLOCK);
+        drain(world, ms(1000))?;
+        read(world, &clones)
+    });
+}
+
+#[test]
+fn rot_in_a_shared_block_is_a_flaw_of_every_clone_and_is_repaired_once() {
+    tell_on(6, |world| {
+        let (snapshot, clones) = siblings::<3>(world)?;
+        world.delete_snapshot(snapshot.id);
+        world.partition(&[4], &[3, 5], ms(1000));
+        let before = stored_blocks(world, 4);
+        world.spoil(&[4], LEAD, BLOCK.start);
+        world.scrub(4, clones[0], SPOILED);
+        let flaws = |world: &World| clones.map(|it| world.store(4).unwrap().flawed_extents(it));
+        wait(world, ms(500), "all are flawed", |world| flaws(world) == [1; 3])?;
+        wait(world, ms(5000), "all are mended", |it| flaws(it) == [0; 3] && is_current(it))?;
+        assert_eq!(stored_blocks(world, 4) - before, 1);
+        read(world, &clones)
+    });
+}
+
+#[test]
+fn a_block_that_every_copy_of_a_base_has_lost_is_mended_by_a_write_or_by_a_new_clone() {
+    tell_on(6, |world| {
+        let (snapshot, [writer, idle]) = siblings(world)?;
+        world.spoil(&HOLDERS, LEAD, BLOCK.start);
+        // The block bears the source's name, so this only tells the judges that the clone has lost it.
+        world.spoil(&HOLDERS, idle, BLOCK.start);
+        read(world, &[idle])?;
+        assert_eq!(world.refused_for_damage(), 1);
+        world.request(Verb::Write, writer, BLOCK);
+        wait(world, ms(3000), "the write has mended it", |world| world.is_whole(writer))?;
+        assert!(!world.is_whole(idle));
+
+        world.pin_for_clone(LEAD, snapshot);
+        world.run_for(ms(100))?;
+        let third = world.found_on(HOLDERS, world.host_pids().start).expect("it has its pin");
+        world.wait_until_attached()?;
+        wait(world, ms(5000), "it is filled", |world| is_filled(world, third))?;
+        wait(world, ms(3000), "no clone is degraded", is_current)?;
+        read(world, &[writer, idle, third])?;
+        assert_eq!(world.refused_for_damage(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn clones_that_move_take_their_base_along_once_and_the_last_to_leave_frees_it() {
+    tell_on(7, |world| {
+        let (snapshot, clones) = siblings::<2>(world)?;
+        world.delete_snapshot(snapshot.id);
+        let mut seen = Vec::new();
+        for clone in clones {
+            world.place(clone, [3, 4, 6]);
+            let has_left = |it: &World| it.store(5).is_some_and(|it| it.state(clone).is_none());
+            wait(world, ms(10_000), "it has moved", has_left)?;
+            seen.push((bases(world, 5), stored_blocks(world, 6)));
+        }
+        assert!(seen[0].1 > 0);
+        assert_eq!(seen, [(1, seen[0].1), (0, seen[0].1)]);
+        read(world, &clones)
+    });
+}
+
+#[test]
+fn a_base_outlives_its_snapshot_and_its_first_clone_on_disks_that_are_all_replaced_in_turn() {
+    tell_on(6, |world| {
+        let (snapshot, [first, second, third]) = siblings(world)?;
+        world.delete_snapshot(snapshot.id);
+        delete(world, first)?;
+        for node in HOLDERS {
+            world.wipe(node, ms(100));
+            world.run_for(ms(2000))?;
+            wait(world, ms(20_000), "it is rebuilt", |it| is_current(it) && bases(it, node) == 1)?;
+        }
+        read(world, &[second, third])?;
+        delete(world, second)?;
+        world.inflict(Fault::PowerOff(3), ms(100));
+        read(world, &[third])?;
+        world.run_for(ms(2000))?;
+        delete(world, third)?;
+        assert_eq!(HOLDERS.map(|it| bases(world, it)), [0; 3]);
+        Ok(())
+    });
+}

@@ -1,0 +1,118 @@
+//! What a clone lacks because its base does.
+//!
+//! A gap of the base's is an unfilled extent to a clone that still has its origin, and a flaw to any
+//! other. A flaw counts only in blocks that the clone or one of its snapshots still inherits, so a
+//! guest can mend a lost block by writing it, as on any volume.
+
+use baton_proto::peer::Want;
+use baton_proto::{Extent, INHERITED, Index, VolumeId};
+use roaring::RoaringBitmap;
+
+use crate::drive::Queue;
+use crate::engine::Engine;
+use crate::index::{BASE_GAP, Volume};
+use crate::jobs::Jobs;
+
+pub struct Heir<'a, Q: Queue> {
+    engine: &'a Engine<Q>,
+    jobs: &'a Jobs,
+    clone: &'a Volume,
+    extents: &'a RoaringBitmap,
+    base_id: VolumeId,
+}
+
+impl<'a, Q: Queue> Heir<'a, Q> {
+    /// `None` if the volume has no base.
+    pub fn new(engine: &'a Engine<Q>, jobs: &'a Jobs, clone: &'a Volume) -> Option<Self> {
+        Some(Self {
+            engine,
+            jobs,
+            clone,
+            extents: clone.inherited_extents()?,
+            base_id: clone.base()?,
+        })
+    }
+
+    pub fn next_unfilled(&self, from: Extent) -> Option<Extent> {
+        self.is_filling().then(|| first_in_both(self.gaps(), self.extents, from))?
+    }
+
+    pub fn unfilled_extents(&self) -> u64 {
+        if self.is_filling() { self.gaps().intersection_len(self.extents) } else { 0 }
+    }
+
+    /// What it lacks of the extent, flawed or unfilled.
+    pub fn want(&self, extent: Extent) -> Want {
+        let needed = self.clone.needed_of_base(extent);
+        let fills = self.is_filling() && self.extents.contains(extent);
+        let mut want = self.jobs.want(self.engine, self.base_id, extent);
+        want.damaged.retain(|block| needed.contains(*block));
+        want.gaps.retain(|_| fills || !needed.is_empty());
+        want
+    }
+
+    /// The first flawed extent from this one on, if that comes before `end`.
+    pub fn next_flawed(&self, mut from: Extent, end: Option<Extent>) -> Option<Extent> {
+        loop {
+            let damaged = self.base().replica().flaws.extents().range(from..).next();
+            let unread = self.jobs.unreadable_extents(self.base_id, from).next();
+            let gap = (!self.is_filling()).then(|| first_in_both(self.gaps(), self.extents, from));
+            let next = [damaged, unread, gap.flatten()].into_iter().flatten().min();
+            let next = next.filter(|next| end.is_none_or(|end| *next < end))?;
+            if self.is_lacking(next) {
+                return Some(next);
+            }
+            from = next + 1;
+        }
+    }
+
+    /// How many extents are flawed, apart from these.
+    pub fn flawed_beside(&self, counted: &RoaringBitmap) -> u64 {
+        let mut flawed = self.base().replica().flaws.extents().clone();
+        flawed.extend(self.jobs.unreadable_extents(self.base_id, 0));
+        if !self.is_filling() {
+            flawed |= self.gaps();
+        }
+        ((flawed & self.extents) - counted).iter().filter(|it| self.is_lacking(*it)).count() as u64
+    }
+
+    /// As [`Flaws::gaps_end`](baton_core::store::Flaws::gaps_end).
+    pub fn gaps_end(&self) -> Option<Index> {
+        let unread = self.jobs.unreadable_extents(self.base_id, 0);
+        let mut damaged = self.base().replica().flaws.extents().iter().chain(unread);
+        let end = self.next_flawed(0, None).map_or(0, |_| BASE_GAP.end);
+        (!damaged.any(|it| self.is_lacking(it))).then_some(end)
+    }
+
+    /// The base's id, if the clone lacks something of this extent there.
+    pub fn base_if_lacking(&self, extent: Extent) -> Option<VolumeId> {
+        self.is_lacking(extent).then_some(self.base_id)
+    }
+
+    fn is_lacking(&self, extent: Extent) -> bool {
+        let want = self.want(extent);
+        !(want.gaps.is_empty() && want.damaged.is_empty())
+    }
+
+    fn is_filling(&self) -> bool {
+        self.clone.replica().state.snapshots.origin().is_some_and(|it| it.version == INHERITED)
+    }
+
+    fn base(&self) -> &'a Volume {
+        self.engine.index().volume(self.base_id)
+    }
+
+    fn gaps(&self) -> &'a RoaringBitmap {
+        self.base().replica().flaws.unfilled()
+    }
+}
+
+fn first_in_both(a: &RoaringBitmap, b: &RoaringBitmap, mut from: Extent) -> Option<Extent> {
+    loop {
+        let in_a = a.range(from..).next()?;
+        from = b.range(in_a..).next()?;
+        if from == in_a {
+            return Some(from);
+        }
+    }
+}

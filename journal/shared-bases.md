@@ -1,0 +1,51 @@
+# Clones share a base
+
+**Status:** current, from version 19. It builds on [clones](clones.md) and [layers](layers.md).
+
+## Problem
+
+Each clone took a full copy of its snapshot. 15,000 VMs of a 3 GB image cost 135 TB, and every one of those bytes came from the image's three shards.
+
+## Options, weighed on paper
+
+The room is for 100 clones on six nodes of 16 shards, as a share of full copies'.
+
+| Where an image is kept | Room | Why not |
+| --- | --- | --- |
+| At its source alone, with caches | 0 | A thousand VMs depend on three nodes for good. |
+| Once on each node | 2% | Stores share nothing. A read would cross to another shard's thread and back, and a count of users across several logs can't be changed atomically. One shard's write-off would cost the others their clones. |
+| Once on each shard, as a volume that the protocol knows | 32%, or 2% if placed together | `may_release`, repair, salvage and the catalog's rebuild would each need a second kind of copy. |
+| **Once on each shard, hidden in the store** | **32%, or 2% if placed together** | Chosen. |
+
+For the target fleet, one image on all 1,600 shards is 4.8 TB, or 3.6%. By node it would be 0.2%.
+
+## Decision
+
+**Only the store knows that blocks are shared.** A clone is layered as if it had a snapshot at entry 1 that can't be deleted, and that bottom layer is
+another volume of the same store: its *base*. To everything above the store the clone still has those blocks as its own, with version 1. So fills, repair,
+moves, write-offs, remnants and the catalog's rebuild have no new rule, and "whole" means what it did.
+
+- **A base's flaws are its heirs' flaws** (`store/heir.rs`). Whichever clone fetches a block first has mended it for all.
+  A flaw counts only where the clone or one of its snapshots still inherits the block. Otherwise no write could ever mend a lost one.
+- **A base takes only what it lacks** (`jobs/heirs.rs`), from the origin or from a member. Guests' writes and trims go to their own layers.
+- **A base goes in the change that removes its last heir,** replica or remnant (`index/bases.rs`). There is no stored count, timer or message.
+  The simulator judges that rule after every act, and catches a base that goes early or is taken for another.
+- **Placement** sends a base's clones to one shard of each node until those have 64 each, and then to the next. That is about a shard's share of the target
+  fleet. A move prefers a shard with the same index, as it always has.
+- **Room** is reserved once for each base on a shard. The planner counts a clone with all of its base, so no move lands where that doesn't fit.
+
+A clone of a remnant, which includes every salvage, takes a full copy: a remnant may lack blocks for good. So does a clone that version 18 made.
+
+## What it costs
+
+- A base stays whole until its last clone on that shard has gone. A lone clone that overwrites everything takes twice the room that it did.
+- A clone of a clone's snapshot has a base of its own, and shares nothing with its parent. A revert copies the blocks that it brings back.
+- A read of both own and inherited blocks waits for the drive twice.
+- The planner overrates what moving a clone frees and needs. On nearly full nodes a move may wait that would have fitted.
+
+## What went wrong
+
+- An unreadable block that every heir had overwritten was nobody's flaw, so nothing repaired it, and a drive's drain never ended.
+  One seed in 700 found that, and so did a review. Such a block or page is now given up once it must leave the log or a drive.
+  The first cure gave it up at any failed read, and the judge of sound disks refused that.
+- The simulator's controller had never deleted a clone that was still filling, and left its pin behind.
