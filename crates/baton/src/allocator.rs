@@ -2,15 +2,16 @@
 //! trades memory for speed.
 //!
 //! So huge pages are off in the other roles. They would grow an idle agent from 11 MiB to 18
-//! (journal/node-memory.md), and gained agents nothing that could be measured (journal/the-tail.md).
-//! No case is known that is worth `MIMALLOC_ALLOW_THP=2` there.
+//! (journal/node-memory.md), and an agent gains as much from [a single one](one_page).
+
+mod one_page;
 
 use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: one_page::Allocator = one_page::Allocator;
 
 const NODE_SETTINGS: [(&str, &str); 2] = [
     // Linux frees a killed process's memory before it closes its sockets, so failover waits for
@@ -19,6 +20,11 @@ const NODE_SETTINGS: [(&str, &str); 2] = [
     // Giving memory back interrupts every shard, and the next burst takes it again.
     ("MIMALLOC_PURGE_DELAY", "-1"),
 ];
+
+/// For the thread that will do an agent's I/O.
+pub fn suit_an_agent() {
+    one_page::take();
+}
 
 /// mimalloc reads its settings before `main`, so the process starts itself again with those that
 /// its environment lacks. If it can't, it goes on as it is.

@@ -59,7 +59,11 @@ impl Verb {
 fn serve(role: Role, config: &Path) -> Outcome<()> {
     match role {
         Role::Node => Ok(baton_node::run(load_config(config)?)?),
-        Role::Host => Ok(baton_host::run(load_config(config)?)?),
+        Role::Host => {
+            let config = load_config(config)?;
+            crate::allocator::suit_an_agent();
+            Ok(baton_host::run(config)?)
+        }
         Role::Control => Ok(baton_control::run(load_config(config)?)?),
     }
 }
