@@ -3,6 +3,8 @@
 //! It is never flushed. Its folder should be one that a reboot empties, but the file names its boot
 //! all the same: a stale bookmark would clear a disk that has gone back.
 
+mod tail;
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,6 +13,7 @@ use std::path::{Path, PathBuf};
 use baton_core::shard::Bookmark;
 use baton_proto::{BootId, DiskId, Mark, Position};
 
+use self::tail::Tail;
 use crate::Error;
 
 /// Linux draws this afresh at each boot.
@@ -20,6 +23,8 @@ const WORDS: usize = 6;
 pub struct BookmarkFile {
     path: PathBuf,
     file: File,
+    /// Once this run has written the whole file, unless that can't be mapped.
+    tail: Option<Tail>,
     machine_boot: u64,
     kept: Option<Bookmark>,
 }
@@ -37,7 +42,7 @@ impl BookmarkFile {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let kept = decode(&fs::read(path)?, machine_boot);
-        Ok(Self { path: path.to_owned(), file, machine_boot, kept })
+        Ok(Self { path: path.to_owned(), file, tail: None, machine_boot, kept })
     }
 
     pub fn kept(&self) -> Option<Bookmark> {
@@ -46,12 +51,23 @@ impl BookmarkFile {
 
     /// If this fails, the shard must say nothing more.
     pub fn keep(&mut self, bookmark: Bookmark) -> Result<(), Error> {
-        if self.kept != Some(bookmark) {
-            // One write within a page, which the death of a process can't tear.
-            (self.file.write_all_at(encode(bookmark, self.machine_boot).as_flattened(), 0))
-                .map_err(|error| Error::File { path: self.path.clone(), error })?;
-            self.kept = Some(bookmark);
+        if self.kept == Some(bookmark) {
+            return Ok(());
         }
+        let words @ [.., position, sum] = encode(bookmark, self.machine_boot);
+        let run_of = |it: Bookmark| (it.disk, it.mark.run, it.mark.boot);
+        match &mut self.tail {
+            Some(tail) if self.kept.map(run_of) == Some(run_of(bookmark)) => {
+                tail.store([position, sum])
+            }
+            _ => {
+                // One write within a page, which the death of a process can't tear.
+                (self.file.write_all_at(words.as_flattened(), 0))
+                    .map_err(|error| Error::File { path: self.path.clone(), error })?;
+                self.tail = Tail::map(&self.file);
+            }
+        }
+        self.kept = Some(bookmark);
         Ok(())
     }
 }
@@ -91,5 +107,18 @@ mod tests {
         bytes[32] ^= 4;
         fs::write(&path, bytes).unwrap();
         assert_eq!(found(1), None);
+    }
+
+    #[test]
+    fn each_later_bookmark_is_in_the_file_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || BookmarkFile::open_in_boot(&folder.path().join("shard-0"), 1).unwrap();
+        let mut file = open();
+        for (disk, run, position) in [(1, 1, 1), (1, 1, 2), (1, 2, 2), (1, 2, 9), (2, 2, 9)] {
+            let mark = Mark { run, boot: BootId(3), position: Position(position) };
+            let bookmark = Bookmark { disk: DiskId(disk), mark };
+            file.keep(bookmark).unwrap();
+            assert_eq!(open().kept(), Some(bookmark));
+        }
     }
 }
