@@ -4,7 +4,9 @@
 //! So huge pages are off in the other roles. They would grow an idle agent from 11 MiB to 18
 //! (journal/node-memory.md), and an agent gains as much from [a single one](one_page).
 
+mod classes;
 mod one_page;
+mod recycler;
 
 use std::env;
 use std::os::unix::process::CommandExt;

@@ -2,7 +2,7 @@
 //!
 //! An agent's thread wakes for one request at a time, and finds its TLB empty. mimalloc has a page
 //! for each size of block, so nearly every block that the request touches costs a walk of the page
-//! tables. Here they share one entry. Whatever doesn't fit comes from mimalloc, as does all that other
+//! tables. Here they share one entry. Whatever doesn't fit comes from the [`Recycler`], as does all that other
 //! threads ask for. See journal/one-huge-page.md.
 
 #![allow(unsafe_code)]
@@ -13,11 +13,12 @@ use std::ptr::{self, NonNull, null_mut};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
-use mimalloc::MiMalloc;
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 
+use super::classes::{ALIGN, class_of, size_of_class};
+use super::recycler::Recycler;
+
 const PAGE_BYTES: usize = 2 << 20;
-const ALIGN: usize = 16;
 const CACHE_LINE_BYTES: usize = 64;
 /// A class gets no new block once it has this much, so that no burst of one size takes the whole page.
 const CLASS_BYTES_MAX: usize = PAGE_BYTES / 16;
@@ -107,11 +108,13 @@ impl Page {
         let align = if bytes.is_multiple_of(CACHE_LINE_BYTES) { CACHE_LINE_BYTES } else { ALIGN };
         let start = end.load(Relaxed).max(size_of::<Header>()).next_multiple_of(align);
         let limit = if bytes <= SHORT_BYTES_MAX { PAGE_BYTES } else { BYTES_MAX };
-        (start + bytes <= limit && classes[class].bytes.load(Relaxed) < CLASS_BYTES_MAX).then(|| {
-            classes[class].bytes.fetch_add(bytes, Relaxed);
-            end.store(start + bytes, Relaxed);
-            self.0.as_ptr().cast::<u8>().wrapping_add(start)
-        })
+        (start + bytes <= limit && classes[class].bytes.load(Relaxed) < CLASS_BYTES_MAX).then(
+            || {
+                classes[class].bytes.fetch_add(bytes, Relaxed);
+                end.store(start + bytes, Relaxed);
+                self.0.as_ptr().cast::<u8>().wrapping_add(start)
+            },
+        )
     }
 
     /// # Safety
@@ -126,25 +129,13 @@ impl Page {
     }
 }
 
-/// Classes are 16 bytes apart up to 128, and then four to each doubling.
-const fn class_of(bytes: usize) -> usize {
-    let units = bytes.saturating_sub(1) / ALIGN;
-    let shift = (units | 4).ilog2() as usize - 2;
-    4 * shift + (units >> shift)
-}
-
-const fn size_of_class(class: usize) -> usize {
-    let shift = (class / 4).saturating_sub(1);
-    ((class - 4 * shift + 1) << shift) * ALIGN
-}
-
 // SAFETY: a block of the page's is at least as long and as aligned as its layout, overlaps no other, and
-// is either in use or on the stack of its class. Any other block is mimalloc's from first to last.
+// is either in use or on the stack of its class. Any other block is the recycler's from first to last.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let block = OWN_PAGE.get().and_then(|page| page.allocate(layout));
         // SAFETY: the caller's promise is passed on.
-        block.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        block.unwrap_or_else(|| unsafe { Recycler.alloc(layout) })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -152,7 +143,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the block is that long.
         let block = block.inspect(|block| unsafe { block.write_bytes(0, layout.size()) });
         // SAFETY: the caller's promise is passed on.
-        block.unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) })
+        block.unwrap_or_else(|| unsafe { Recycler.alloc_zeroed(layout) })
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -160,7 +151,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match Page::holding(block) {
                 Some(page) => page.free(block, layout.size()),
-                None => MiMalloc.dealloc(block, layout),
+                None => Recycler.dealloc(block, layout),
             }
         }
     }
@@ -169,7 +160,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller vouches for the block and for both layouts. Two blocks never overlap.
         unsafe {
             if Page::holding(block).is_none() {
-                return MiMalloc.realloc(block, layout, bytes);
+                return Recycler.realloc(block, layout, bytes);
             }
             let new = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
             if !new.is_null() {
@@ -187,15 +178,6 @@ mod tests {
     use std::thread;
 
     use super::*;
-
-    #[test]
-    fn each_size_gets_the_shortest_class_that_holds_it() {
-        for bytes in 1..=BYTES_MAX {
-            let class = class_of(bytes);
-            assert!(size_of_class(class) >= bytes && size_of_class(class).is_multiple_of(ALIGN));
-            assert!(class == 0 || size_of_class(class - 1) < bytes);
-        }
-    }
 
     #[test]
     fn blocks_keep_their_contents_and_come_back_from_other_threads() {
@@ -220,7 +202,7 @@ mod tests {
         kept.into_iter().for_each(|block| sender.send(block).unwrap());
         drop(sender);
         other.join().unwrap();
-        assert!((1..15_000).contains(&spilled), "{spilled} blocks came from mimalloc");
+        assert!((1..15_000).contains(&spilled), "{spilled} blocks lay outside the page");
         assert!(is_in_page(&vec![1; 4096]));
     }
 }
