@@ -212,6 +212,7 @@ impl Server {
         let deadline = deadline.min(self.frontend.poll_timeout()).min(self.libvirt.poll_timeout());
         // After a pause, news of clients that have gone must come before their input is read.
         self.poll.wait(&mut self.events, deadline)?;
+        baton_proto::prefetch(self);
         let mut is_woken = false;
         for event in &self.events {
             if event.token() == WAKER {

@@ -274,6 +274,7 @@ impl Endpoint {
         } else if token == LISTENER {
             self.accept_at = Time(0);
         } else if let Some(line) = self.lines.get_mut(&token) {
+            baton_proto::prefetch(&**line);
             line.connection.handle_ready(event);
             line.schedule(token, &self.hosts, &mut self.readable, &mut self.writable);
         } else {
@@ -437,6 +438,7 @@ impl Endpoint {
     /// Queues a message, and sees to it that the backlog stays within its bound.
     fn enqueue(&mut self, token: Token, message: Message) -> Result<(), Fault> {
         let line = self.lines.get_mut(&token).expect("a party has a line");
+        baton_proto::prefetch(&**line);
         match &message {
             Message::Reply(reply) => self.hosts.note_answered(token, reply.tag),
             // A peer's socket is always read, so only this pushes back. The host asks again.

@@ -396,6 +396,14 @@ impl<Q: Queue> Logs for ShardStore<Q> {
         }
         outcome
     }
+
+    fn prefetch(&self, volume: VolumeId) {
+        self.engine.index().get(volume).into_iter().for_each(baton_proto::prefetch);
+    }
+
+    fn prefetch_map(&self, volume: VolumeId, blocks: Blocks) {
+        self.engine.index().get(volume).inspect(|volume| volume.prefetch_map(blocks));
+    }
 }
 
 impl<Q: Queue> Reads for ShardStore<Q> {

@@ -61,7 +61,8 @@ impl Disks {
     }
 
     fn position(&self, volume: VolumeId) -> Option<usize> {
-        self.index.iter().position(|entry| entry.volume == volume)
+        let position = self.index.iter().position(|entry| entry.volume == volume);
+        position.inspect(|&position| baton_proto::prefetch(&self.disks[position]))
     }
 }
 

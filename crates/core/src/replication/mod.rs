@@ -136,6 +136,13 @@ impl Replica {
         self.group.me
     }
 
+    /// Prefetches what it points to.
+    pub fn prefetch(&self) {
+        self.target.as_deref().into_iter().for_each(baton_proto::prefetch);
+        self.group.prefetch();
+        self.target.as_deref().into_iter().for_each(Target::prefetch);
+    }
+
     pub fn fate(&self) -> Fate {
         self.group.fate
     }

@@ -13,6 +13,7 @@ mod fill;
 mod guard;
 mod heartbeat;
 mod inventory;
+mod prefetch;
 mod remnant_reads;
 mod remnants;
 mod v18;
@@ -65,6 +66,8 @@ pub struct Shard<S> {
     waits_for_witnesses_until: Time,
     cx: Context<Poisonable<S>>,
     trusts_flushes: bool,
+    /// The volume that was prefetched last.
+    prefetched: Option<VolumeId>,
 }
 
 impl<S: Store + 'static> Shard<S> {
@@ -100,6 +103,7 @@ impl<S: Store + 'static> Shard<S> {
             next_report: now,
             waits_for_witnesses_until: now + STUCK_AFTER,
             trusts_flushes: false,
+            prefetched: None,
             cx,
         };
         if shard.cx.store.has_lost_writes() || shard.cx.identity.is_behind_bookmark {
@@ -120,6 +124,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {
+        self.prefetch(&message);
         self.observe(now);
         match (from, message) {
             (Party::Shard(shard), Message::Peer(message)) => self.handle_peer(shard, message),

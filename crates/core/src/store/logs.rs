@@ -1,6 +1,6 @@
 //! Each replica's vote and log, as its Raft group needs them.
 
-use baton_proto::{Entry, Epoch, Outcome, Position, ReplicaId, VolumeId};
+use baton_proto::{Blocks, Entry, Epoch, Outcome, Position, ReplicaId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// Each replica's vote and log, as its Raft group needs them.
@@ -14,6 +14,10 @@ pub trait Logs {
     /// Applies the first unapplied entry by [`State::apply`]. The blocks of a write that is
     /// `Applied` take its index as their version, unless a patch has given them a higher one.
     fn apply(&mut self, volume: VolumeId) -> Outcome;
+    /// [Prefetches](baton_proto::prefetch) the volume's state, if there is such a volume.
+    fn prefetch(&self, _: VolumeId) {}
+    /// The same for its map, at these blocks and at those of the first unapplied entry.
+    fn prefetch_map(&self, _: VolumeId, _: Blocks) {}
 }
 
 /// Which replica this is, and its promise in the latest election.

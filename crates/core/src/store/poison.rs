@@ -49,8 +49,8 @@ fn trapped<R>(is_poisoned: &Cell<bool>, call: impl FnOnce() -> R) -> R {
 /// Passes each of these calls on to the inner store.
 macro_rules! forward {
     () => {};
-    (fn $name:ident(&self $(, $arg:ident: $type:ty)*) -> $result:ty; $($rest:tt)*) => {
-        fn $name(&self $(, $arg: $type)*) -> $result {
+    (fn $name:ident(&self $(, $arg:ident: $type:ty)*) $(-> $result:ty)?; $($rest:tt)*) => {
+        fn $name(&self $(, $arg: $type)*) $(-> $result)? {
             trapped(&self.is_poisoned, || self.inner.$name($($arg),*))
         }
         forward!($($rest)*);
@@ -95,6 +95,8 @@ impl<S: Store> Logs for Poisonable<S> {
         fn unapplied(&self, volume: VolumeId) -> Vec<Entry>;
         fn append(&mut self, volume: VolumeId, entry: Entry) -> Position;
         fn apply(&mut self, volume: VolumeId) -> Outcome;
+        fn prefetch(&self, volume: VolumeId);
+        fn prefetch_map(&self, volume: VolumeId, blocks: Blocks);
     }
 }
 

@@ -162,6 +162,7 @@ impl Frontend {
     pub fn handle_ready(&mut self, event: &mio::event::Event) {
         let token = event.token();
         let Some(client) = self.clients.get_mut(&token) else { return self.accept(token) };
+        baton_proto::prefetch(client);
         if event.is_write_closed() || event.is_error() {
             return self.handle_hang_up(token);
         }

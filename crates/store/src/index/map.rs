@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range, SubAssign};
 use std::sync::Arc;
 
-use baton_proto::{Extent, Index};
+use baton_proto::{Extent, Index, prefetch};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ use super::runs::{self, Run};
 use super::stacks::Stacks;
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, EXTENT_UNITS, Layer, RowId};
+
+/// Among random blocks, a [`guess`] is seldom off by more deltas than this.
+const GUESS_ERROR: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
@@ -145,6 +148,22 @@ impl Map {
     pub fn get(&self, row: RowId) -> Option<ExtentRef<'_>> {
         let (first, within) = split(row);
         self.chunks.get(&first)?.extent(within)
+    }
+
+    /// Prefetches the row and the delta of each of these blocks.
+    pub fn prefetch(&self, blocks: [Option<(RowId, u8)>; 2]) {
+        let chunks = blocks.map(|it| {
+            let ((first, within), block) = it.map(|(row, block)| (split(row), block))?;
+            let chunk = &**self.chunks.get(&first)?;
+            prefetch(chunk);
+            Some((chunk, within, block))
+        });
+        for (chunk, within, block) in chunks.into_iter().flatten() {
+            chunk.rows.prefetch(within);
+            let deltas = chunk.deltas.get(chunk.span(within)).unwrap_or_default();
+            let at = guess(deltas, block);
+            prefetch(&deltas[at.saturating_sub(GUESS_ERROR)..deltas.len().min(at + GUESS_ERROR)]);
+        }
     }
 
     /// The extent's rows in these layers, highest first, each with the blocks that it holds. The
@@ -331,10 +350,15 @@ impl From<StoredChunk> for Chunk {
     }
 }
 
+/// Where a block's delta would be if its extent's were evenly spread.
+fn guess(deltas: &[Delta], block: u8) -> usize {
+    (usize::from(block) * deltas.len()) >> Delta::BLOCK_BITS
+}
+
 /// Where a block's delta is among its extent's, or belongs. Each step of a binary search would miss the
-/// cache, so this begins where the block would be if the deltas were evenly spread, and walks outwards.
+/// cache, so this begins with a guess, and walks outwards.
 fn search(deltas: &[Delta], block: u8) -> Result<usize, usize> {
-    let mut at = (usize::from(block) * deltas.len()) >> Delta::BLOCK_BITS;
+    let mut at = guess(deltas, block);
     while at > 0 && deltas[at - 1].block() >= block {
         at -= 1;
     }

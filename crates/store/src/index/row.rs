@@ -64,6 +64,10 @@ impl Rows {
         Some((row, from.take_blocks()))
     }
 
+    pub fn prefetch(&self, within: Extent) {
+        baton_proto::prefetch(&self.bytes[self.span(within)]);
+    }
+
     /// Its [`Row::version`], without unpacking the rest.
     pub fn version(&self, within: Extent) -> Option<Index> {
         Some(Index::from_ne_bytes(self.unpacker(within)?.take()))

@@ -165,6 +165,12 @@ impl Volume {
         View { extent: self.map.extent(row), page, damaged: self.replica.flaws.damaged(row) }
     }
 
+    pub fn prefetch_map(&self, blocks: Blocks) {
+        let unapplied = self.replica.unapplied.front().inspect(|it| baton_proto::prefetch(*it));
+        let place = |it: Blocks| (self.row_for(it.extent(), Index::MAX), it.first as u8);
+        self.map.prefetch([Some(place(blocks)), unapplied.and_then(Logged::blocks).map(place)]);
+    }
+
     /// How many unapplied entries come before `index`, if an entry may be put there.
     pub fn offset(&self, index: Index) -> Option<usize> {
         let offset = index.checked_sub(self.applied() + 1)? as usize;

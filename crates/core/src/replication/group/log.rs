@@ -28,6 +28,11 @@ impl Log {
         log
     }
 
+    /// The oldest entry is the next to be dropped, and the newest the next to be applied.
+    pub fn prefetch(&self) {
+        self.entries.front().into_iter().chain(self.entries.back()).for_each(baton_proto::prefetch);
+    }
+
     pub fn base(&self) -> Index {
         self.base.index
     }

@@ -103,6 +103,14 @@ impl Group {
         })
     }
 
+    pub fn prefetch(&self) {
+        baton_proto::prefetch(&self.members[..]);
+        self.log().prefetch();
+        if self.leads() {
+            self.raft.prs().iter().for_each(|(_, progress)| baton_proto::prefetch(progress));
+        }
+    }
+
     pub fn epoch(&self) -> Epoch {
         Epoch(self.raft.term)
     }

@@ -98,6 +98,10 @@ impl Target {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.followers.iter().for_each(baton_proto::prefetch);
+    }
+
     pub fn still_leads(&self, group: &Group) -> bool {
         group.leads() && group.epoch() == self.epoch
     }
