@@ -57,6 +57,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
 - [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
 - [The host and the wire](the-wire.md): TLS records in place, and why pools and a faster cipher lost.
+- [One huge page](one-huge-page.md) for an agent, and stacks of freed blocks for every thread.
+- [Prefetching](prefetching.md) what a message needs of its volume.
 - [Few, full threads](few-full-threads.md): shards share a thread while their load is light.
 - [A profile-guided build](guided-build.md): what the package gains.
 - [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.

@@ -23,7 +23,7 @@ All builds were without LTO, and ran in memory on eight cores of a busy virtual 
 | Records are sealed and opened in place; the endpoint's upkeep runs only when due; small lists of checksums are inline (8c4e0464) | −8.5% | −3.3% | Write p50 −9% | Yes |
 | A request touches only its own disk and client; a long read is not joined, and has a wider socket buffer (431b5644) | −5.5% | Lost in the noise | A host's CPU for a 1 MiB read: 701 µs, then 517 and 579 | Yes |
 | Slices of 300 µs for the agent's thread | | +0.4% | With no CPU idle, it waits 0.65 ms for one in place of 1.3. With 100 µs, no less | Yes |
-| A stack of freed blocks for each thread, before mimalloc: one pool for every allocation (2192a281) | −2% | −1% | | No: unsafe code, for a gain within the noise |
+| A stack of freed blocks for each thread, before mimalloc: one pool for every allocation (2192a281) | −2% | −1% | | Not then: unsafe code, for a gain within the noise. [It came back](one-huge-page.md) |
 | AWS-LC's AES-GCM, which also seals from one place into another (d882b67b) | +4% | 0 | 20 GB/s against 9.7. Nodes' CPU for streaming: −4% for writes, −7% for reads | No: a second library, and 85 core-seconds a build |
 | The 1,700 hottest functions linked side by side | −8.5% | −2.8% | Write p50 −5.5% | No: the list would go stale. It is a job for a profile-guided build |
 | The program's code in each process's own huge pages | | +5.6% | | No |
