@@ -16,7 +16,7 @@ pub const fn size_of_class(class: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-use super::*;
+    use super::*;
 
     #[test]
     fn each_size_gets_the_shortest_class_that_holds_it() {
@@ -26,5 +26,4 @@ use super::*;
             assert!(class == 0 || size_of_class(class - 1) < bytes);
         }
     }
-
 }

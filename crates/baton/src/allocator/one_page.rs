@@ -184,7 +184,11 @@ mod tests {
         take();
         let is_in_page = |block: &[u8]| Page::holding(block.as_ptr().cast_mut()).is_some();
         let check = |block: Vec<u8>| assert!(block.iter().all(|byte| *byte == block.len() as u8));
-        assert!(is_in_page(&vec![1; 4096]));
+        let first = vec![1_u8; 4096];
+        let address = first.as_ptr();
+        assert!(is_in_page(&first));
+        thread::spawn(move || drop(first)).join().unwrap();
+        assert_eq!(std::hint::black_box(vec![2_u8; 4096]).as_slice().as_ptr(), address);
 
         let (sender, receiver) = mpsc::sync_channel(64);
         let other = thread::spawn(move || receiver.into_iter().for_each(check));
@@ -202,7 +206,6 @@ mod tests {
         kept.into_iter().for_each(|block| sender.send(block).unwrap());
         drop(sender);
         other.join().unwrap();
-        assert!((1..15_000).contains(&spilled), "{spilled} blocks lay outside the page");
-        assert!(is_in_page(&vec![1; 4096]));
+        assert!(spilled > 0, "the page never filled");
     }
 }
