@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_proto::limits::SILENCE;
+use baton_proto::limits::HEARTBEAT_INTERVAL;
 use baton_proto::peer::{Body, Heartbeat, PeerMessage};
 use baton_proto::{BootId, Message, Time};
 use rustc_hash::FxHashMap;
@@ -99,7 +99,7 @@ impl Silences {
     }
 
     fn is_silent(&self, (now, local): (Time, Time), from: Pid, to: Pid) -> bool {
-        let enough = self.demote_after.max(SILENCE) / 2;
+        let enough = (self.demote_after / 2).max(2 * HEARTBEAT_INTERVAL);
         let is_long =
             |(truly, by_its_clock): (Time, Time)| (now - truly).max(local - by_its_clock) >= enough;
         match self.answers.get(&(to, from)) {
