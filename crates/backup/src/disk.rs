@@ -20,6 +20,7 @@ pub trait Sink: Send + Sync {
 
 /// In bytes. More work is found as maps are read.
 pub trait Progress: Send + Sync {
+    fn waits(&self, _for_what: &str) {}
     fn found(&self, _bytes: u64) {}
     fn done(&self, _bytes: u64) {}
 }

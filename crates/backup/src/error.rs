@@ -11,7 +11,7 @@ pub enum Error {
     #[error("{0}")]
     NotFound(String),
     #[error("the repository's object {object} {sign}")]
-    Damaged { object: String, sign: &'static str },
+    Damaged { object: String, sign: String },
     #[error("the repository refuses access: {0}")]
     Denied(String),
     #[error("{0}")]
@@ -30,8 +30,8 @@ pub(crate) const MISSING: &str = "is missing";
 pub(crate) const CHANGED: &str = "is damaged, or has been changed";
 
 impl Error {
-    pub(crate) fn damaged(object: impl ToString, sign: &'static str) -> Self {
-        Self::Damaged { object: object.to_string(), sign }
+    pub(crate) fn damaged(object: impl ToString, sign: impl ToString) -> Self {
+        Self::Damaged { object: object.to_string(), sign: sign.to_string() }
     }
 }
 

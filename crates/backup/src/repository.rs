@@ -76,24 +76,36 @@ impl Repository {
     ) -> Result<Self> {
         let (sealer, packs) = (Sealer(key), Semaphore::new(PACKS_AT_ONCE));
         let this = Self(Arc::new(Shared { location, store, sealer, packs }));
-        let Shared { location, store, sealer, .. } = &*this.0;
-        let mut label = this.0.get(LABEL).await?;
+        this.check(create).await.map(|()| this)
+    }
+
+    /// Sees that it is there, and has our format and key. A process that runs for long does so again.
+    pub async fn check(&self, create: bool) -> Result<()> {
+        let Shared { location, store, sealer, .. } = &*self.0;
+        let ours = json(&Label { format: FORMAT, key_id: sealer.key_id() });
+        let damaged = |sign| {
+            let text = String::from_utf8_lossy(&ours);
+            Error::damaged(
+                LABEL,
+                format!("{sign}. If the key, or the lack of one, is right, it held {text}"),
+            )
+        };
+        let mut label = self.0.get(LABEL).await?;
         if label.is_none() {
-            if this.vms().await?.is_empty() {
+            if self.vms().await?.is_empty() {
                 if !create {
                     return Err(Error::NotFound(format!("{location} has no backups")));
                 }
-                let label = json(&Label { format: FORMAT, key_id: sealer.key_id() });
-                store.put(&LABEL.into(), label.into()).await?;
+                store.put(&LABEL.into(), ours.clone().into()).await?;
             }
-            label = this.0.get(LABEL).await?;
+            label = self.0.get(LABEL).await?;
         }
-        let label = label.ok_or_else(|| Error::damaged(LABEL, MISSING))?;
+        let label = label.ok_or_else(|| damaged(MISSING))?;
         let Label { format, key_id } =
-            serde_json::from_slice(&label).map_err(|_| Error::damaged(LABEL, CHANGED))?;
+            serde_json::from_slice(&label).map_err(|_| damaged(CHANGED))?;
         let objection = match (key_id, sealer.key_id()) {
             _ if format != FORMAT => "is in the format of a later release of Baton",
-            (its, ours) if its == ours => return Ok(this),
+            (its, ours) if its == ours => return Ok(()),
             (Some(_), None) => "is encrypted: give its key with --key-file",
             (None, _) => "is not encrypted: leave out the key, or begin another repository",
             _ => "is encrypted with another key",

@@ -11,16 +11,12 @@
 //! Two more labels have [its sum](crate::sums), and that of the file that it builds on.
 
 use std::fs::File;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::ErrorKind;
-use std::mem;
 use std::ops::Range;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::net::UnixDatagram;
 use std::path::{self, Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
 use baton_backup::{Bulk, Source};
@@ -38,13 +34,12 @@ use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
 use crate::size;
 use crate::sums::{CLUSTER_BYTES, Contents, NO_BASE};
-use crate::tool::{Interruptions, QEMU_IMG, QEMU_IO, open_export};
+use crate::tool::{Interruptions, QEMU_IMG, QEMU_IO, open_export, take_turn};
 
 const READ_BYTES_MAX: u64 = 1 << 20;
 const STEPS_AT_ONCE: usize = 16;
 const ZERO_BYTES_MAX: u64 = 1 << 30;
 const MAP_BYTES: u64 = 16 << 30;
-const TURN_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -134,22 +129,13 @@ impl Backup {
     }
 
     /// Two backups of one snapshot on one host would share an export, which the first to end closes.
-    /// The lock is an abstract socket's name, which ends with its process and needs no folder.
     async fn take_turn(&self, snapshot: &Snapshot, out: Output) -> Result<UnixDatagram, Error> {
-        let mut hasher = DefaultHasher::new();
-        (&snapshot.name, snapshot.created.to_string(), &self.host).hash(&mut hasher);
-        let name = SocketAddr::from_abstract_name(format!("baton-backup-{:x}", hasher.finish()))?;
-        let mut has_said = out.json;
-        loop {
-            match UnixDatagram::bind_addr(&name) {
-                Err(error) if error.kind() == ErrorKind::AddrInUse => {}
-                turn => return Ok(turn?),
-            }
-            if !mem::replace(&mut has_said, true) {
+        let waiting = || {
+            if !out.json {
                 eprintln!("waiting for another backup of {} on {}", self.name, self.host);
             }
-            tokio::time::sleep(TURN_POLL).await;
-        }
+        };
+        take_turn((&snapshot.name, &snapshot.created, &self.host), waiting).await
     }
 
     async fn copy(

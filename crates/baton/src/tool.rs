@@ -1,8 +1,11 @@
 //! The stock programs that copy and unpack disks for us.
 
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -126,4 +129,23 @@ pub fn check_in_reach(uri: &str, host: &str) -> Result<(), Error> {
 pub fn open_export(uri: &str, host: &str, since: Option<&str>) -> Result<Arc<Bulk>, Error> {
     check_in_reach(uri, host)?;
     Ok(Arc::new(Bulk::new(uri, since).map_err(baton_backup::Error::from)?))
+}
+
+/// A lock among this machine's backups of one subject. It is an abstract socket's name, which ends
+/// with its process and needs no folder. `waiting` is called if another has it.
+pub async fn take_turn(subject: impl Hash, waiting: impl FnOnce()) -> Result<UnixDatagram, Error> {
+    const POLL: Duration = Duration::from_millis(100);
+    let (mut hasher, mut waiting) = (DefaultHasher::new(), Some(waiting));
+    subject.hash(&mut hasher);
+    let name = SocketAddr::from_abstract_name(format!("baton-backup-{:x}", hasher.finish()))?;
+    loop {
+        match UnixDatagram::bind_addr(&name) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            turn => return Ok(turn?),
+        }
+        if let Some(tell) = waiting.take() {
+            tell();
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }

@@ -1,8 +1,5 @@
 //! One backup: the snapshot that it is read from, and the earlier one that tells what has changed.
 
-use std::io::ErrorKind;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 
 use baton_api::{Client, Code, Snapshot, SnapshotExport, backup_snapshots};
@@ -13,7 +10,7 @@ use super::{Bar, Listed};
 use crate::error::Error;
 use crate::output::Output;
 use crate::remote::if_found;
-use crate::tool::{Interruptions, open_export};
+use crate::tool::{Interruptions, open_export, take_turn};
 
 /// How many of the newest backups are tried as the parent.
 const PARENTS_MAX: usize = 16;
@@ -56,7 +53,9 @@ impl Create {
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
         let names = backup_snapshots(vm.name(), &vm.location().to_string());
-        let _alone = self.exclude_others(&names[0])?;
+        // Two at once would take each other's snapshot for a leftover, and so one would fail.
+        let waiting = || progress.waits("for another backup of this VM");
+        let _turn = interruptions.cut_short(take_turn(&names[0], waiting)).await?;
         let base = find_base(api, vm).await?;
         if let Some(name) = &self.snapshot {
             return self
@@ -88,21 +87,6 @@ impl Create {
             }
             attachment => Ok(attachment?.volumes),
         }
-    }
-
-    /// Two backups of one VM would take each other's snapshot for a leftover, and so one would fail.
-    /// The lock is an abstract socket's name, which ends with its process.
-    fn exclude_others(&self, snapshot: &str) -> Result<UnixDatagram, Error> {
-        let name = format!("baton-backup-{}", blake3::hash(snapshot.as_bytes()));
-        UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?).map_err(|error| match error
-            .kind()
-        {
-            ErrorKind::AddrInUse => Error::Unfinished(format!(
-                "another backup of {} is running on this machine",
-                self.vm
-            )),
-            _ => error.into(),
-        })
     }
 
     async fn copy(

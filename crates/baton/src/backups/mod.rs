@@ -408,6 +408,10 @@ impl Bar {
 }
 
 impl Progress for Bar {
+    fn waits(&self, for_what: &str) {
+        self.0.println(format!("waiting {for_what}"));
+    }
+
     fn found(&self, bytes: u64) {
         self.0.inc_length(bytes);
     }

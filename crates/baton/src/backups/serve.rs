@@ -122,6 +122,7 @@ impl Worker<'_> {
         made: &mut bool,
         interruptions: &mut Interruptions,
     ) -> Result<(), Error> {
+        self.repository.check(true).await?;
         // A volume that only has the name of a VM that is gone must not pass for all of it.
         let vm = self.repository.vm(&self.api.attachment(&job.attachment).await?.name)?;
         let create = Create {

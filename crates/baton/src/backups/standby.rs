@@ -102,17 +102,21 @@ impl Standbys {
 impl Follow {
     async fn run(&self, api: &Client, repository: &Repository, out: Output) -> Result<(), Error> {
         api.host(&self.host).await?;
-        if self.once {
-            return self.round(api, repository, out).await.map(drop);
+        // A wrong name or a clash is told at once. Later failures are waited out.
+        match self.round(api, repository, out).await {
+            Err(error) if self.once || !(self.all || error.is_unanswered()) => return Err(error),
+            Err(error) => eprintln!("warning: {error}"),
+            Ok(any_follows) if self.once || !(self.all || any_follows) => return Ok(()),
+            Ok(_) => {}
         }
         let follow = async {
             loop {
+                tokio::time::sleep(self.every).await;
                 match self.round(api, repository, out).await {
                     Ok(false) if !self.all => return Ok(()),
                     Ok(_) => {}
                     Err(error) => eprintln!("warning: {error}"),
                 }
-                tokio::time::sleep(self.every).await;
             }
         };
         match Interruptions::catch()?.cut_short(follow).await {
