@@ -1,6 +1,6 @@
 # Backups as chains of plain qcow2 files
 
-**Status:** current. Files now also have [sums](backup-sums.md).
+**Status:** current. Files now also have [sums](backup-sums.md). The map now comes from our own NBD client, with four requests in flight, and not from `nbdinfo`.
 
 ## Problem
 
