@@ -30,6 +30,9 @@ moves, write-offs, remnants and the catalog's rebuild have no new rule, and "who
 - **A base takes only what it lacks** (`jobs/heirs.rs`), from the origin or from a member. Guests' writes and trims go to their own layers.
 - **A base goes in the change that removes its last heir,** replica or remnant (`index/bases.rs`). There is no stored count, timer or message.
   The simulator judges that rule after every act, and catches a base that goes early or is taken for another.
+- **A base is named by what fixes its contents,** and by no hash (`proto/base.rs`). That is usually its snapshot. But Cinder clones a volume, and so its cached images,
+  by way of a new snapshot each time. So all snapshots of a detached volume since its last change have one name, made of its generation and that change's index.
+  The index alone would do, but for trusted old disks, after which it can recur.
 - **Placement** sends a base's clones to one shard of each node until those have 64 each, and then to the next. That is about a shard's share of the target
   fleet. A move prefers a shard with the same index, as it always has.
 - **Room** is reserved once for each base on a shard. The planner counts a clone with all of its base, so no move lands where that doesn't fit.
@@ -40,6 +43,7 @@ A clone of a remnant, which includes every salvage, takes a full copy: a remnant
 
 - A base stays whole until its last clone on that shard has gone. A lone clone that overwrites everything takes twice the room that it did.
 - A clone of a clone's snapshot has a base of its own, and shares nothing with its parent. A revert copies the blocks that it brings back.
+- Clones of one snapshot get a second base if its volume was detached for some of them and has been attached since.
 - A read of both own and inherited blocks waits for the drive twice.
 - The planner overrates what moving a clone frees and needs. On nearly full nodes a move may wait that would have fitted.
 

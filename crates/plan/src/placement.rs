@@ -195,7 +195,7 @@ impl Placer {
         let nodes = self.racks.iter().map(Vec::len).sum::<usize>().max(1);
         let placed = self.clones.entry(base).or_default();
         // Every controller begins a base on the same shards, and different bases on different ones.
-        let first = usize::from(Pcg64Mcg::seed_from_u64(base.snapshot.0).random::<u16>());
+        let first = usize::from(Pcg64Mcg::seed_from_u64(base.number()).random::<u16>());
         let nth = first + *placed * REPLICAS / (nodes * CLONES_PER_SHARD);
         *placed += 1;
         self.place_among(full, Some(nth)).or_else(|_| self.place_among(full, None))

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, Snapshot, SnapshotId, Stamp, VolumeId};
+use crate::{Generation, Index, Ownership, Snapshot, SnapshotId, Stamp, State, VolumeId};
 
 /// The version of the blocks that a clone inherits. A log's first entry is never a write.
 pub const INHERITED: Index = 1;
@@ -22,13 +22,52 @@ pub struct Base {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BaseId {
     pub volume: VolumeId,
-    pub snapshot: SnapshotId,
-    pub entry: Stamp,
-    pub cut: u64,
+    pub as_of: AsOf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AsOf {
+    Snapshot {
+        id: SnapshotId,
+        entry: Stamp,
+        cut: u64,
+    },
+    /// Any snapshot since the last change of a volume that is detached. Cinder takes a snapshot for each
+    /// clone of such a volume. An index can recur once old disks have been trusted, but a later write
+    /// needs a higher generation.
+    Detached {
+        highest: Generation,
+        last_change: Index,
+    },
 }
 
 impl BaseId {
     pub fn of(volume: VolumeId, snapshot: &Snapshot) -> Self {
-        Self { volume, snapshot: snapshot.id, entry: snapshot.entry(), cut: snapshot.cut }
+        let as_of = AsOf::Snapshot { id: snapshot.id, entry: snapshot.entry(), cut: snapshot.cut };
+        Self { volume, as_of }
+    }
+
+    /// The id that the most snapshots have in common with this one. `last_change` is the highest version
+    /// of any of the volume's blocks as of this state, if that is known.
+    pub fn widest(
+        volume: VolumeId,
+        state: &State,
+        snapshot: &Snapshot,
+        last_change: Option<Index>,
+    ) -> Self {
+        let Ownership { ref owner, ref offered, highest, .. } = state.ownership;
+        match last_change.filter(|it| *it < snapshot.index && owner.is_none() && offered.is_none())
+        {
+            Some(last_change) => Self { volume, as_of: AsOf::Detached { highest, last_change } },
+            None => Self::of(volume, snapshot),
+        }
+    }
+
+    /// Seldom the same for two bases.
+    pub fn number(self) -> u64 {
+        match self.as_of {
+            AsOf::Snapshot { id, .. } => id.0,
+            AsOf::Detached { highest, .. } => highest.0,
+        }
     }
 }

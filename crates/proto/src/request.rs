@@ -64,6 +64,8 @@ pub enum Op {
     Hold(Grant),
     /// How much room a clone would take, in one [`Answer::Growth`]. Controllers only.
     GrowthByClone { snapshot: SnapshotId },
+    /// What a clone would share with others, in an [`Answer::Base`]. Controllers only.
+    Base { snapshot: SnapshotId },
 }
 
 impl Op {
@@ -130,6 +132,7 @@ pub enum Answer {
     Awaited(Generation),
     /// Unasked, to this offer's destination: ask about the hold again.
     Lifted(Generation),
+    Base(Box<crate::Base>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -531,6 +531,11 @@ impl<Q: Queue> Flaws for ShardStore<Q> {
         self.volume(volume).changed_since(index) | self.volume(volume).extents_of_base(base)
     }
 
+    fn last_change(&self, volume: VolumeId) -> Option<Index> {
+        let versions = self.volume(volume).map().versions().map(|(_, version)| version);
+        self.outline(volume).is_whole().then(|| versions.fold(INHERITED, Index::max))
+    }
+
     fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64 {
         self.volume(volume).written_since(index).len()
     }

@@ -77,3 +77,33 @@ fn clones_keep_their_image_and_their_own_writes_through_lost_disks_a_rebuild_and
         assert!(open(api, name).read(0, IMAGE_BYTES as u32).unwrap() == data, "{name} differs");
     }
 }
+
+/// That is how Cinder clones a volume, and so an image in its cache.
+#[test]
+fn clones_by_way_of_a_snapshot_each_share_a_detached_volumes_image_until_that_changes() {
+    let cluster = TestCluster::start();
+    let (api, mut data) = (&cluster.api, noise(1, IMAGE_BYTES as usize));
+    api.post("volumes", json!({ "name": "image", "size_bytes": GIB })).ok::<Value>();
+    let mut clones = Vec::new();
+    for round in 0..3 {
+        let mut image = open(api, "image");
+        match round {
+            0 => image.write(0, &data).unwrap(),
+            1 => image.write(0, &[1; 4096]).map(|()| data[..4096].fill(1)).unwrap(),
+            _ => image.trim(0, 4096).map(|()| data[..4096].fill(0)).unwrap(),
+        }
+        api.delete("attachments/image").ok::<Value>();
+        for name in (0..3).map(|nth| format!("c{round}-{nth}")) {
+            api.snapshot(&name, &["image"]);
+            api.clone_of(&name, "image", &name);
+            clones.push((name, data.clone()));
+        }
+    }
+    api.clone_of("c1-0", "image", "late");
+    clones.push(("late".into(), clones[3].1.clone()));
+    for (name, data) in clones {
+        wait_until("it was full", || !api.volume(&name).filling);
+        assert!(open(api, &name).read(0, IMAGE_BYTES as u32).unwrap() == data, "{name} differs");
+    }
+    wait_until("each node held it and four bases", || used_bytes(api) / IMAGE_BYTES == 3 * 5);
+}

@@ -117,6 +117,14 @@ impl Targets {
         Ok(total.try_into().unwrap_or(0))
     }
 
+    /// What a clone of the snapshot would share with others.
+    pub async fn base(&self, volume: &Volume, snapshot: SnapshotId) -> Result<baton_proto::Base> {
+        match self.ask(volume, Op::Base { snapshot }).await?.1.answer {
+            Answer::Base(base) => Ok(*base),
+            _ => Err(crate::failure::CONTENDED),
+        }
+    }
+
     /// The bytes that each replica of a clone would take.
     pub async fn growth_by_clone(&self, volume: &Volume, snapshot: SnapshotId) -> Result<u64> {
         match self.ask(volume, Op::GrowthByClone { snapshot }).await?.1.answer {

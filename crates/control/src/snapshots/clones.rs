@@ -11,8 +11,8 @@ use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Base, BaseId, Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since,
-    SnapshotId, Version, VolumeId,
+    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, Version,
+    VolumeId,
 };
 use futures_util::future::join_all;
 
@@ -69,24 +69,23 @@ impl Clones {
             transaction.commit().await?;
         }
         let (state, remnant) = keeper?;
-        let taken = state.snapshots.get_kept(snapshot.id).expect("its keeper has it");
-        let id @ BaseId { entry, .. } = BaseId::of(source.id, taken);
+        let entry = state.snapshots.get_kept(snapshot.id).expect("its keeper has it").entry();
         let pin = self.numbers.pin(&[state]).await?;
-        let mut source = Source {
+        // A remnant may lack blocks for good, which must not pass to the snapshot's other clones.
+        let shares = self.versions.in_force() >= Version::SHARED_BASES
+            && remnant.is_none()
+            && !Bug::ClonesShareNothing.is_planted();
+        let base = if shares { Some(self.targets.base(&source, snapshot.id).await?) } else { None };
+        let source = Source {
             volume: source.id,
             placement: remnant.map_or(source.placement, |it| Placement::of_remnant(it.shard)),
             snapshot: snapshot.id,
             index: entry.index,
             epoch: Some(entry.epoch),
             pin,
-            base: Since(None),
+            base: Since(base),
         };
         let bytes = self.size(&source).await?;
-        // A remnant may lack blocks for good, which must not pass to the snapshot's other clones.
-        let shares = self.versions.in_force() >= Version::SHARED_BASES
-            && source.placement.remnant().is_none()
-            && !Bug::ClonesShareNothing.is_planted();
-        source.base.0 = shares.then_some(Base { id, bytes });
         Ok((source, size_blocks.unwrap_or(disk.size_blocks), bytes))
     }
 

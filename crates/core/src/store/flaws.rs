@@ -14,6 +14,8 @@ pub trait Flaws: Fills {
     fn has_gaps(&self, volume: VolumeId) -> bool;
     /// At least the extents that any entry after `index` changed, those still in a gap included.
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
+    /// The highest version of any block. `None` if a flaw or an unfilled extent may hide a higher one.
+    fn last_change(&self, volume: VolumeId) -> Option<Index>;
     /// How many extents have a block whose version is above `index`.
     fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64;
     fn flawed_extents(&self, volume: VolumeId) -> u64;

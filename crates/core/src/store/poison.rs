@@ -129,6 +129,7 @@ impl<S: Store> Flaws for Poisonable<S> {
     forward! {
         fn has_gaps(&self, volume: VolumeId) -> bool;
         fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
+        fn last_change(&self, volume: VolumeId) -> Option<Index>;
         fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64;
         fn flawed_extents(&self, volume: VolumeId) -> u64;
         fn gaps_end(&self, volume: VolumeId) -> Option<Index>;

@@ -183,8 +183,8 @@ fn no_replica_is_placed_on_a_node_that_is_down_while_any_other_would_do() {
 
 #[test]
 fn a_bases_clones_keep_to_few_shards_of_every_node_until_they_are_many() {
-    let (volume, snapshot) = (baton_proto::VolumeId(1), baton_proto::SnapshotId(1));
-    let base = BaseId { volume, snapshot, entry: Default::default(), cut: 0 };
+    let as_of = baton_proto::AsOf::Detached { highest: Default::default(), last_change: 1 };
+    let base = BaseId { volume: baton_proto::VolumeId(1), as_of };
     let mut placer = cluster(6, 3, 8);
     let all = Vec::from_iter((0..1024).flat_map(|_| placer.place_clone(base, &[]).unwrap()));
     let (hundred, thousand) = (counts(all[..300].to_vec()), counts(all));

@@ -29,6 +29,7 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
         | Op::Extents { .. }
         | Op::HeldAlone { .. }
         | Op::GrowthByClone { .. }
+        | Op::Base { .. }
         | Op::GrowthByRevert { .. } => (None, true),
     };
     match sender {

@@ -193,6 +193,7 @@ impl Target {
             Op::GrowthByRevert { snapshot, from } => {
                 self.ask(cx, group, caller, Question::GrowthByRevert { snapshot, from });
             }
+            Op::Base { snapshot } => self.ask(cx, group, caller, Question::Base(snapshot)),
             Op::GrowthByClone { snapshot } => {
                 self.ask(cx, group, caller, Question::GrowthByClone(snapshot));
             }

@@ -10,8 +10,8 @@ use baton_proto::fetch::Reading;
 use baton_proto::peer::{Body, PatchBlock, Space};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Access, Answer, Blocks, Description, Extent, Extents, Grant, Payload, Refusal, Snapshot,
-    SnapshotId, State, Time,
+    Access, Answer, Base, BaseId, Blocks, Description, Extent, Extents, Grant, Payload, Refusal,
+    Snapshot, SnapshotId, State, Time,
 };
 
 use super::Target;
@@ -47,6 +47,7 @@ pub enum Question {
         from: Extent,
     },
     GrowthByClone(SnapshotId),
+    Base(SnapshotId),
     Describe,
     Hold(Grant),
     /// A refusal is final too, so a deposed target must not give one.
@@ -495,6 +496,13 @@ impl Target {
                 let (bytes, next) = state.snapshots.get_kept(snapshot).map_or((0, None), count);
                 Answer::Growth { bytes, next }
             }
+            Question::Base(id) => match state.snapshots.get_kept(id) {
+                Some(snapshot) => Answer::Base(Box::new(Base {
+                    id: BaseId::widest(volume, state, snapshot, cx.store.last_change(volume)),
+                    bytes: cx.store.growth_by_clone(volume, Some(snapshot)),
+                })),
+                None => Answer::Refused(Refusal::Invalid),
+            },
             Question::GrowthByClone(id) => {
                 let count = |snapshot| cx.store.growth_by_clone(volume, Some(snapshot)) as i64;
                 Answer::Growth { bytes: state.snapshots.get_kept(id).map_or(0, count), next: None }
