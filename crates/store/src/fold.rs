@@ -121,6 +121,11 @@ impl Fold {
                 return Some(now);
             }
         }
+        // The rest of the batch has gone with its volume.
+        if !self.drafts.is_empty() {
+            self.batch = Some(Batch::begin(&mut self.drafts, engine));
+            return Some(now);
+        }
         let tally = engine.index().tally();
         let foldable = tally.deltas - tally.logged;
         let is_due = foldable > engine.config().deltas.max(DELTAS_PER_ROW * tally.rows);
