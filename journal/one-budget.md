@@ -28,7 +28,7 @@ With [the fast sums](fast-sums.md), and before the last change, the store's own 
 ## What was left
 
 **Small writes still wait for the direct writes in their commit.** A store's flushed position is a prefix of its log. To let them pass, a large write's units must be written first and its record after, which makes it half as slow again.
-Over 4% of the drain's writes are large, so they would then set the p99 themselves. That is reasoned, not measured.
+Over 4% of the drain's writes are large, so they would then set the p99 themselves. That is reasoned, not measured. [They now wait less.](early-direct-writes.md)
 
 ## What went wrong
 

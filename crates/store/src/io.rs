@@ -45,6 +45,7 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Commit(usize),
+    Direct(usize),
     Root(DriveId, usize, u64),
     Provision,
     Prezero,

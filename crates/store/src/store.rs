@@ -160,11 +160,12 @@ impl<Q: Queue> ShardStore<Q> {
 
     fn finish(&mut self, done: Finished, now: Time) {
         let is_usual =
-            matches!(done.purpose, Purpose::Commit(_) | Purpose::Job(_)) && done.result.is_ok();
+            matches!(done.purpose, Purpose::Commit(_) | Purpose::Direct(_) | Purpose::Job(_))
+                && done.result.is_ok();
         let is_read = matches!(done.purpose, Purpose::Job(_));
         let Self { engine, .. } = self;
         match done.purpose {
-            Purpose::Commit(number) => engine.finish_commit_write(number, done, now),
+            Purpose::Commit(_) | Purpose::Direct(_) => engine.finish_commit_write(done, now),
             Purpose::Root(drive, at, revision) => {
                 engine.log_mut().finish_root(drive, at, revision, &done, now)
             }

@@ -828,8 +828,15 @@ impl<Q: Queue> Engine<Q> {
 
     // Driving it.
 
-    pub fn finish_commit_write(&mut self, number: usize, done: Finished, now: Time) {
-        let failed = self.log.finish_write(number, done, now, self.lease.node_bytes(&self.io));
+    pub fn finish_commit_write(&mut self, done: Finished, now: Time) {
+        self.log.finish_write(done, now);
+        self.end_commits(now);
+    }
+
+    fn end_commits(&mut self, now: Time) {
+        // A rescue is data, so no leap could skip the records that have piled up before it.
+        let may_rescue = self.has_placed_its_records() || self.has_spare_slabs(ADMISSION_SLABS);
+        let failed = self.log.end_commits(now, self.lease.node_bytes(&self.io), may_rescue);
         if !failed.is_empty() {
             self.stats.rescues += failed.len() as u64;
             failed.into_iter().for_each(|write| self.rescue(write));
@@ -866,6 +873,8 @@ impl<Q: Queue> Engine<Q> {
         for (volume, bytes) in self.reservations.take_begun(now, &self.index) {
             self.expect_size(volume, bytes);
         }
+        // One may have been waiting only to try a drive again that has since been lost.
+        self.end_commits(now);
         self.commit(now);
         let root_at = self.log.keep_up(now, &mut self.io, &mut self.lease);
         let demand = self.demand();

@@ -95,7 +95,7 @@ pub struct DirectWrite {
     /// Its place in its volume.
     pub first_block: u32,
     /// See [`unit_sum`].
-    sum: u32,
+    pub sum: u32,
     /// Its data, and then whatever followed that in the same payload.
     onward: Bytes,
 }
@@ -138,7 +138,8 @@ pub struct Frame {
     pub sums: SmallVec<[BlockSum; 16]>,
     /// Blocks after it that are left as they are. It then holds nothing.
     pub skipped_blocks: u64,
-    pub direct: Vec<DirectWrite>,
+    /// See [`Header::units`].
+    pub direct: Vec<(Unit, u32)>,
 }
 
 impl Frame {
@@ -189,7 +190,7 @@ impl Frame {
         buffer.resize(start + BLOCK_BYTES, 0);
         self.payloads.iter().for_each(|payload| buffer.extend_from_slice(payload));
         let (block, payload) = buffer[start..].split_at_mut(BLOCK_BYTES);
-        let units: Vec<_> = self.direct.iter().map(|it| (it.unit, it.sum)).collect();
+        let units = self.direct.clone();
         let header = Header {
             stamp,
             address: self.address,

@@ -15,6 +15,7 @@
 mod arena;
 mod cache;
 mod cold;
+mod direct;
 mod frame;
 mod latency;
 mod reader;

@@ -1,7 +1,8 @@
 //! The log's head: frames gather in memory, and go to the drives by group commit.
 //!
-//! One commit is in flight at a time. It is a durable write of its frames, and beside that one for
-//! each run of its direct writes.
+//! A commit is a durable write of its frames, and one such write is in flight at a time. [Direct
+//! writes](super::direct) go beside those, as soon as they come. Commits end in order, each once its
+//! frames and their direct writes are on the drives.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,12 +10,12 @@ use std::time::Duration;
 use baton_proto::limits::EXTENT_BYTES;
 use baton_proto::{Position, Time, Version};
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::RETRY_PAUSE;
 use super::arena::Arena;
 use super::cache::Cache;
+use super::direct::Directs;
 use super::frame::{DirectWrite, Frame, Prefix, RECORD_BYTES_MAX, Stamp};
 use super::latency::Latency;
 use super::root::{Checkpoint, Root, RootWriter};
@@ -70,8 +71,9 @@ pub struct Log {
     /// The frames that are not yet written. Only the last can be open to more.
     frames: VecDeque<Frame>,
     is_open: bool,
-    /// Their direct writes, for reads meanwhile.
-    direct: FxHashMap<Unit, Bytes>,
+    direct: Directs,
+    /// None of those starts before this.
+    direct_at: Time,
     backlog_blocks: u64,
     end: Address,
     last: Position,
@@ -97,7 +99,10 @@ pub struct Log {
     awaited: Position,
     awaited_settled: Position,
 
-    commit: Option<Commit>,
+    /// Those that have begun and not ended. They hold the first frames, in order.
+    under_way: VecDeque<Commit>,
+    /// The writes of the latest one's frames, until all have ended. One that has is `None`.
+    writes: SmallVec<[Option<Write>; 1]>,
     /// No frame is written until the root has this revision, which names this run and the latest detour.
     needed_revision: u64,
     /// When the oldest record that no commit has taken was first seen, and first due.
@@ -120,36 +125,30 @@ struct Commit {
     started: Time,
     /// When its writes began, and the bytes that the node had moved by then.
     began: (Time, u64),
-    /// `None` once it has ended.
-    writes: SmallVec<[Option<Write>; 1]>,
-    failed: Vec<DirectWrite>,
 }
 
-enum Write {
-    /// While it waits to be started, it has its buffer and its time.
-    Frames {
-        address: Address,
-        tries: u32,
-        waiting: Option<(Aligned, Time)>,
-    },
-    Direct(Vec<DirectWrite>),
+struct Write {
+    address: Address,
+    tries: u32,
+    /// While it waits to be started: its buffer, and its time.
+    waiting: Option<(Aligned, Time)>,
 }
 
-/// The blocks that a commit writes to each drive, by its number. It lasts as long as the busiest takes.
+/// The blocks that some frames write to each drive, if they have one yet. They take as long as the busiest.
+#[derive(Default)]
 struct Load {
-    blocks: [u32; 1 << u8::BITS],
+    blocks: SmallVec<[(Option<DriveNumber>, u64); 4]>,
     busiest: u64,
 }
 
 impl Load {
-    fn new() -> Self {
-        Self { blocks: [0; _], busiest: 0 }
-    }
-
-    fn add(&mut self, drive: DriveNumber, blocks: u64) {
-        let total = &mut self.blocks[usize::from(drive.get())];
-        *total += blocks as u32;
-        self.busiest = self.busiest.max((*total).into());
+    fn add(&mut self, drive: Option<DriveNumber>, blocks: u64) {
+        let at = self.blocks.iter().position(|it| it.0 == drive).unwrap_or_else(|| {
+            self.blocks.push((drive, 0));
+            self.blocks.len() - 1
+        });
+        self.blocks[at].1 += blocks;
+        self.busiest = self.busiest.max(self.blocks[at].1);
     }
 }
 
@@ -174,7 +173,8 @@ impl Log {
             shared: Vec::new(),
             frames: VecDeque::new(),
             is_open: false,
-            direct: FxHashMap::default(),
+            direct: Directs::default(),
+            direct_at: Time(0),
             backlog_blocks: 0,
             end,
             last,
@@ -189,7 +189,8 @@ impl Log {
             rescued: last,
             awaited: last,
             awaited_settled: last,
-            commit: None,
+            under_way: VecDeque::new(),
+            writes: SmallVec::new(),
             needed_revision,
             lingering: None,
             due_since: None,
@@ -237,9 +238,9 @@ impl Log {
         if self.format >= Version::FAST_SUMS {
             sums.into_iter().for_each(|sums| frame.sums.extend_from_slice(sums));
         }
-        self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
         self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
-        frame.direct.extend(direct);
+        frame.direct.extend(direct.iter().map(|write| (write.unit, write.sum)));
+        self.direct.add(self.last, direct);
         frame.records.extend_from_slice(prefix);
         self.end = frame.end();
 
@@ -350,18 +351,11 @@ impl Log {
 
     /// Drops the direct writes to a drive that has left the pool. A rescue must follow.
     pub fn drop_direct_writes(&mut self, drive: DriveNumber) {
-        self.direct.retain(|unit, _| unit.drive != drive);
+        self.direct.forget_drive(drive);
         for frame in &mut self.frames {
-            let dropped = frame.direct.extract_if(.., |write| write.unit.drive == drive).count();
+            let dropped = frame.direct.extract_if(.., |(unit, _)| unit.drive == drive).count();
             self.backlog_blocks -= dropped as u64 * UNIT_BLOCKS;
         }
-        // By the time that one of them fails, its unit's number may be another's.
-        let Some(Commit { writes, failed, .. }) = &mut self.commit else { return };
-        let runs = writes.iter_mut().filter_map(|write| match write {
-            Some(Write::Direct(run)) => Some(run),
-            _ => None,
-        });
-        runs.chain([failed]).for_each(|run| run.retain(|write| write.unit.drive != drive));
     }
 
     /// Returns the root's new revision.
@@ -442,7 +436,7 @@ impl Log {
     pub fn promised_slabs(&self) -> u64 {
         let Position(last) = self.last_with_data;
         let later = self.geometry.segment(self.end) - self.geometry.segment(last);
-        let rescue = self.direct.len() as u64 * (UNIT_BLOCKS + 1) / self.geometry.slab_blocks;
+        let rescue = self.direct.count() * (UNIT_BLOCKS + 1) / self.geometry.slab_blocks;
         if last < self.written_end() {
             0
         } else {
@@ -464,7 +458,7 @@ impl Log {
     }
 
     pub fn unwritten_unit(&self, unit: Unit) -> Option<&Bytes> {
-        self.direct.get(&unit)
+        self.direct.data(unit)
     }
 
     pub fn segments(&self) -> &Segments {
@@ -506,7 +500,7 @@ impl Log {
 
     /// What a flush has lately taken, or what the one that is due has taken so far if that is more.
     pub fn flush_time(&self, now: Time) -> Duration {
-        let since = self.commit.as_ref().map(|commit| commit.started).or(self.due_since);
+        let since = self.under_way.front().map(|commit| commit.started).or(self.due_since);
         self.usual_flush(now).max(since.map(|since| now - since).unwrap_or_default())
     }
 
@@ -523,11 +517,17 @@ impl Log {
 
     pub fn step<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
         (self.wake_at, self.is_starved) = (None, false);
-        if self.commit.is_none() && self.is_due(now) {
+        if self.writes.is_empty() && self.is_due(now) {
             self.due_since.get_or_insert(now);
             self.begin_commit(now, io, lease);
         }
         self.start_frame_writes(now, io, lease);
+        if self.direct.are_waiting() && now < self.direct_at {
+            self.wake_by(self.direct_at);
+        } else if self.direct.are_waiting() {
+            let window = self.window(now).max(self.committed_frames());
+            self.direct.start(Position(self.frames[window - 1].address), self.geometry, io);
+        }
     }
 
     /// Whether frames wait for a root, which only [`Self::keep_up`] writes.
@@ -557,56 +557,96 @@ impl Log {
         self.root.finish(drive, at, revision, done, now);
     }
 
-    /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
-    pub fn finish_write(
+    /// [`Self::end_commits`] must follow.
+    pub fn finish_write(&mut self, done: Finished, now: Time) {
+        match done.purpose {
+            Purpose::Commit(number) => self.finish_frame_write(number, done, now),
+            Purpose::Direct(number) => self.direct.finish(number, done.result.is_ok()),
+            other => unreachable!("{other:?} is no part of a commit"),
+        }
+    }
+
+    /// Ends those whose writes have ended. Returns their direct writes that have failed, and a rescue must
+    /// follow. Unless it `may_rescue`, those are tried again instead.
+    pub fn end_commits(
         &mut self,
-        number: usize,
-        done: Finished,
         now: Time,
         node_bytes: u64,
+        may_rescue: bool,
     ) -> Vec<DirectWrite> {
-        let mut commit = self.commit.take().expect("a write belongs to a commit");
-        let (result, buffer) = (done.result, done.into_written());
-        match (commit.writes[number].take().expect("it ends once"), result) {
-            (Write::Frames { address, .. }, Ok(())) => {
-                self.cache.add(address, buffer.expect("a write has a buffer").into())
+        let mut failed = Vec::new();
+        while self.under_way.len() > usize::from(!self.writes.is_empty()) {
+            let written = Position(self.frames[self.under_way[0].frames - 1].address);
+            if !self.direct.have_ended(written) {
+                break;
             }
-            (Write::Direct(_), Ok(())) => {}
-            // After a failed flush nothing is known of what the drive holds, so all is written again.
-            (Write::Frames { address, tries, .. }, Err(_)) => {
-                // A drive that hangs keeps the buffer.
-                let buffer =
-                    buffer.unwrap_or_else(|| self.encode(commit.frames).swap_remove(number).1);
-                let waiting = Some((buffer, now + RETRY_PAUSE));
-                commit.writes[number] = Some(Write::Frames { address, tries: tries + 1, waiting });
+            if !may_rescue && self.direct.retry(written) {
+                self.direct_at = now + RETRY_PAUSE;
+                break;
             }
-            (Write::Direct(writes), Err(_)) => commit.failed.extend(writes),
+            let commit = self.under_way.pop_front().expect("it was just seen");
+            failed.extend(self.direct.take_failed(written));
+            self.end_commit(&commit, written, failed.is_empty());
+            self.flush_time = ((3 * self.usual_flush(now) + (now - commit.started)) / 4, now);
+            let (began_at, bytes_before) = commit.began;
+            self.latency.note_commit(now, now - began_at, node_bytes.saturating_sub(bytes_before));
         }
-        if commit.writes.iter().any(Option::is_some) {
-            self.commit = Some(commit);
-            return Vec::new();
-        }
+        failed
+    }
 
-        let written = Position(self.frames[commit.frames - 1].address);
+    fn finish_frame_write(&mut self, number: usize, done: Finished, now: Time) {
+        let Write { address, tries, .. } = self.writes[number].take().expect("it ends once");
+        let (result, buffer) = (done.result, done.into_written());
+        if result.is_ok() {
+            self.cache.add(address, buffer.expect("a write has a buffer").into());
+        } else {
+            // After a failed flush nothing is known of what the drive holds, so all is written again.
+            // A drive that hangs keeps the buffer.
+            let buffer = buffer.unwrap_or_else(|| self.encode().swap_remove(number).1);
+            let waiting = Some((buffer, now + RETRY_PAUSE));
+            self.writes[number] = Some(Write { address, tries: tries + 1, waiting });
+        }
+        if self.writes.iter().all(Option::is_none) {
+            self.writes.clear();
+        }
+    }
+
+    /// `is_whole` says that no direct write up to `written` awaits its rescue.
+    fn end_commit(&mut self, commit: &Commit, written: Position, is_whole: bool) {
         for frame in self.frames.drain(..commit.frames) {
-            frame.direct.iter().for_each(|write| drop(self.direct.remove(&write.unit)));
+            frame.direct.iter().for_each(|(unit, _)| self.direct.forget(*unit));
             self.backlog_blocks -= size(&frame);
         }
         if self.leap.is_none() {
             self.settled = commit.attests;
             let risen = self.next_format.take_if(|(_, since)| *since <= self.settled);
             self.format = risen.map_or(self.format, |(format, _)| format);
-            if commit.failed.is_empty() && written >= self.rescued {
+            if is_whole && written >= self.rescued {
                 self.attested = written;
             }
             if !self.is_rescuing() {
                 self.flushed = self.attested;
             }
         }
-        self.flush_time = ((3 * self.usual_flush(now) + (now - commit.started)) / 4, now);
-        let (began_at, bytes_before) = commit.began;
-        self.latency.note_commit(now, now - began_at, node_bytes.saturating_sub(bytes_before));
-        commit.failed
+    }
+
+    /// How many of the frames belong to commits.
+    fn committed_frames(&self) -> usize {
+        self.under_way.iter().map(|commit| commit.frames).sum()
+    }
+
+    /// How many of the frames may be on their way to the drives at once.
+    fn window(&self, now: Time) -> usize {
+        let factor = if self.latency(now).is_zero() { 1 } else { LATE_COMMIT_FACTOR };
+        let mut load = Load::default();
+        let fills_it = |frame: &Frame| {
+            let slab = self.segments.slab(frame.address);
+            load.add(slab.map(|it| it.drive), 1 + frame.payload_blocks);
+            frame.direct.iter().for_each(|(unit, _)| load.add(Some(unit.drive), UNIT_BLOCKS));
+            load.busiest >= factor * self.commit_blocks_max
+        };
+        let but_last = self.frames.len() - 1;
+        1 + self.frames.range(..but_last).position(fills_it).unwrap_or(but_last)
     }
 
     /// The first that is in the way of this many more blocks, or of the header after them.
@@ -636,13 +676,17 @@ impl Log {
 
     fn is_due(&mut self, now: Time) -> bool {
         let must_attest = self.settled < self.awaited_settled;
-        if self.frames.is_empty() {
-            if !must_attest {
+        if self.frames.len() == self.committed_frames() {
+            if !must_attest || !self.under_way.is_empty() {
                 return false;
             }
             self.begin_frame(true);
         }
         let until = *self.lingering.get_or_insert(now) + LINGER;
+        // Whatever no one waits for can wait until those have ended.
+        if !self.under_way.is_empty() {
+            return self.awaited.0 >= self.frames[self.committed_frames()].address;
+        }
         let is_awaited = must_attest || self.is_awaited();
         let is_due = is_awaited || self.backlog_blocks >= LINGER_BLOCKS_MAX || now >= until;
         if !is_due {
@@ -652,46 +696,32 @@ impl Log {
     }
 
     fn begin_commit<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
-        let (mut frames, mut load) = (0, Load::new());
-        let factor = if self.latency(now).is_zero() { 1 } else { LATE_COMMIT_FACTOR };
-        while frames < self.frames.len()
-            && load.busiest < factor * self.commit_blocks_max
-            && self.leap.is_none_or(|(_, last)| self.frames[frames].address <= last.0)
-            && self.place(self.frames[frames].address, lease)
-        {
-            let frame = &self.frames[frames];
-            let slab = self.segments.slab(frame.address).expect("it is placed");
-            load.add(slab.drive, 1 + frame.payload_blocks);
-            frame.direct.iter().for_each(|write| load.add(write.unit.drive, UNIT_BLOCKS));
-            frames += 1;
+        let (first, window) = (self.committed_frames(), self.window(now));
+        if first >= window {
+            return;
         }
-        if frames == 0 {
+        let mut end = first;
+        while end < window
+            && self.leap.is_none_or(|(_, last)| self.frames[end].address <= last.0)
+            && self.place(self.frames[end].address, lease)
+        {
+            end += 1;
+        }
+        if end == first {
             let outlook = lease.outlook();
             // Otherwise it only waits for a thin device to back one.
             self.is_starved = self.leap.is_none() && outlook.free_slabs <= outlook.leap_slabs;
             return self.wake_by(now + SLAB_POLL);
         }
-        self.is_open &= frames < self.frames.len();
+        self.is_open &= end < self.frames.len();
         self.logged_blocks +=
-            self.frames.range(..frames).map(|it| 1 + it.payload_blocks).sum::<u64>();
-        let write = |(address, buffer)| {
-            Some(Write::Frames { address, tries: 0, waiting: Some((buffer, now)) })
-        };
-        let mut writes: SmallVec<_> = self.encode(frames).into_iter().map(write).collect();
-        let direct: Vec<_> =
-            self.frames.range(..frames).flat_map(|frame| &frame.direct).cloned().collect();
-        let are_neighbours = |a: &DirectWrite, b: &DirectWrite| {
-            a.unit.start().plus(UNIT_BLOCKS) == b.unit.start()
-                && self.geometry.split(b.unit.number).1 > 0
-        };
-        for run in direct.chunk_by(are_neighbours) {
-            let buffer = DirectWrite::join(run);
-            io.write(Purpose::Commit(writes.len()), run[0].unit.start(), buffer, true);
-            writes.push(Some(Write::Direct(run.to_vec())));
-        }
+            self.frames.range(first..end).map(|it| 1 + it.payload_blocks).sum::<u64>();
         let started = self.due_since.take().unwrap_or(now);
         let (attests, began) = (self.attested, (now, lease.node_bytes(io)));
-        self.commit = Some(Commit { frames, attests, started, began, writes, failed: Vec::new() });
+        self.under_way.push_back(Commit { frames: end - first, attests, started, began });
+        let write =
+            |(address, buffer)| Some(Write { address, tries: 0, waiting: Some((buffer, now)) });
+        self.writes = self.encode().into_iter().map(write).collect();
         self.lingering = None;
         self.commits += 1;
     }
@@ -753,7 +783,7 @@ impl Log {
     }
 
     fn free_abandoned<Q: Queue>(&mut self, io: &Io<Q>, lease: &mut Lease<Q::Device>) {
-        let has_spare = self.commit.is_some() && lease.spare_slabs().is_some_and(|it| it > 0);
+        let has_spare = !self.writes.is_empty() && lease.spare_slabs().is_some_and(|it| it > 0);
         let kept = if has_spare { lease.outlook().log_share_slabs / 2 } else { 0 };
         let mut at = 0;
         while at + (kept as usize) < self.abandoned.len() {
@@ -768,13 +798,16 @@ impl Log {
         }
     }
 
-    /// One buffer for each stretch of a slab that the first `count` frames fill, which is nearly always one.
-    fn encode(&mut self, count: usize) -> SmallVec<[(Address, Aligned); 1]> {
+    /// One buffer for each stretch of a slab that the latest commit's frames fill, which is nearly always one.
+    fn encode(&mut self) -> SmallVec<[(Address, Aligned); 1]> {
+        let (count, commit) =
+            (self.committed_frames(), self.under_way.back().expect("it has begun"));
+        let (mut first, attested) = (count - commit.frames, commit.attests);
         let (salt, run) = (self.root.get().salt, self.root.get().head.run);
-        let (stamp, key) = (Stamp { salt, run, attested: self.attested }, self.sum_key());
+        let (stamp, key) = (Stamp { salt, run, attested }, self.sum_key());
         let Self { frames, segments, arena, geometry, .. } = self;
         let segment_end = |address| geometry.addresses(geometry.segment(address)).end;
-        let (mut runs, mut first) = (SmallVec::new(), 0);
+        let mut runs = SmallVec::new();
         while first < count {
             let is_apart = |at: &usize| frames[*at].address != frames[at - 1].end();
             let next = (first + 1..count).find(is_apart).unwrap_or(count);
@@ -804,10 +837,9 @@ impl Log {
         io: &mut Io<Q>,
         lease: &mut Lease<Q::Device>,
     ) {
-        let Some(mut commit) = self.commit.take() else { return };
-        let mut previous = None;
-        for (number, write) in commit.writes.iter_mut().enumerate() {
-            let Some(Write::Frames { address, tries, waiting }) = write else { continue };
+        let (mut writes, mut previous) = (std::mem::take(&mut self.writes), None);
+        for (number, write) in writes.iter_mut().enumerate() {
+            let Some(Write { address, tries, waiting }) = write else { continue };
             // A detour moves the rest of a segment, so the writes to one segment take turns.
             let segment = self.geometry.segment(*address);
             let is_next = previous.replace(segment) != Some(segment);
@@ -829,7 +861,7 @@ impl Log {
                 io.write(Purpose::Commit(number), location, buffer, true);
             }
         }
-        self.commit = Some(commit);
+        self.writes = writes;
     }
 
     fn usual_flush(&self, now: Time) -> Duration {

@@ -49,6 +49,45 @@ fn a_commit_is_flushed_only_with_its_direct_writes_and_without_them_it_is_void()
 }
 
 #[test]
+fn later_frames_are_written_beside_a_direct_write_and_are_void_without_it() {
+    for lands in [false, true] {
+        let (mut rig, _) = at_home();
+        rig.drive().hold_writes(HOMES);
+        rig.write(OTHER, unit(0), 100);
+        let position = rig.store.sync();
+        for fill in [200, 300, 400] {
+            rig.rest(1);
+            rig.write(VOLUME, FIRST, fill);
+        }
+        rig.rest(1);
+        assert!(!rig.drive().find(&block(400)).is_empty() && rig.store.flushed() < position);
+        if lands {
+            rig.drive().hold_writes(LOGS..u64::MAX);
+            rig.flush();
+        }
+        let mut rig = tear(rig);
+        // The next run writes over some of the frames that were left ahead.
+        for _ in 0..2 {
+            assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(if lands { 400 } else { 10 }, 4)));
+            rig.commit(OTHER, FIRST, 500);
+            rig = tear(rig);
+        }
+    }
+}
+
+#[test]
+fn a_direct_write_does_not_wait_for_the_commit_before_its_own() {
+    let (mut rig, _) = at_home();
+    rig.drive().hold_writes(LOGS..u64::MAX);
+    rig.write(OTHER, FIRST, 30);
+    rig.rest(1);
+    rig.write(VOLUME, unit(0), 100);
+    rig.rest(1);
+    assert!(HOMES.contains(&rig.drive().find(&block(100))[0]));
+    assert_eq!(tear(rig).read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
 fn a_direct_write_is_durable_once_it_is_flushed() {
     let (mut rig, _) = at_home();
     rig.commit(VOLUME, unit(0), 100);
