@@ -34,7 +34,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
 - [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
-- [A long log](long-log.md) in its place writes less, and dirties more fresh space.
+- [A long log](long-log.md) in its place writes less, and dirties more fresh space. So only block devices [adopt segments](adopted-segments.md).
+- [Early direct writes](early-direct-writes.md), which later commits overlap.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
 - [Using every drive](every-drive.md): writes dealt in turn, logs that move, and discards.
 - [Handing I/O to the kernel](handing-io-to-the-kernel.md): where io_uring's workers run.
@@ -199,7 +200,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H64](bug-H64-a-loan-of-a-shelved-servers-volume.md), [H65](bug-H65-an-answer-from-a-dying-drive.md), [H66](bug-H66-a-join-removes-a-running-member.md),
   [H67](bug-H67-rot-makes-a-node-full.md), [H68](bug-H68-a-write-off-during-a-move.md), [H69](bug-H69-a-stale-export-looks-like-a-salvage.md),
   [H70](bug-H70-an-unshelve-during-an-upload.md), [H71](bug-H71-a-salvaged-revert-on-a-full-node.md), [H73](bug-H73-a-rebuild-that-is-never-enough.md),
-  [H80](bug-H80-a-frozen-member-never-answered.md), [H87](bug-H87-a-stale-agreement.md).
+  [H80](bug-H80-a-frozen-member-never-answered.md), [H87](bug-H87-a-stale-agreement.md), [H88](bug-H88-a-rescue-behind-a-flood.md).
 - **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
   [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
   [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),

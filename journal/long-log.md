@@ -1,6 +1,6 @@
 # A long log in place of the cold log
 
-**Status:** rejected. The [cold log](cold-log.md) stays. The long log is 7d5c88a5, which the next commit removes.
+**Status:** rejected. The [cold log](cold-log.md) stays, and on block devices [adopts segments](adopted-segments.md). The long log is 7d5c88a5, which the next commit removes.
 
 ## Problem
 

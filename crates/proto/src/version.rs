@@ -36,6 +36,8 @@ impl Version {
     pub const FAST_SUMS: Self = Self(19);
     /// A store's log writes around damaged blocks.
     pub const SKIPPING_FRAMES: Self = Self(19);
+    /// A store's cold log adopts segments. An older build would take no writes until it had emptied them.
+    pub const ADOPTED_SEGMENTS: Self = Self(19);
     /// A detach first lets the host finish the writes of clients that have disconnected.
     pub const ORDERLY_DETACH: Self = Self(19);
     /// A voter that has long been away is demoted.

@@ -188,7 +188,7 @@ impl Imaging {
         if is_finished && engine.log().written_end() > start {
             let earlier =
                 engine.log().segments().iter().take_while(|(range, _)| range.start <= start);
-            let slabs = earlier.chain(engine.cold_segments().iter());
+            let slabs = earlier.chain(engine.cold().own_segments().iter());
             let slabs = slabs.map(|(range, slab)| (range.start, slab)).collect();
             self.bytes += engine.record_image(Image::End(slabs));
             engine.set_image_size(ImageSize::new(self.estimate, self.bytes));
@@ -202,7 +202,7 @@ impl Imaging {
 
 /// How much of other changes may come for each block of the image. `None` if it is in a hurry.
 fn blocks_per_image_block<Q: Queue>(engine: &Engine<Q>) -> Option<u64> {
-    let room = engine.log_limits().slabs_max.saturating_sub(engine.log().segments().count());
+    let room = engine.log_limits().slabs_max.saturating_sub(engine.log_length());
     let room = room.min(engine.lease().spare_slabs()?) * engine.lease().geometry().slab_blocks;
     let is_calm = !engine.is_short_of_slabs() && engine.log().root().detours.is_empty();
     Some(room / ROOM_PARTS / (engine.image_blocks() + 1)).filter(|ratio| *ratio > 1 && is_calm)

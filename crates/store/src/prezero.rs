@@ -35,13 +35,13 @@ pub struct Prezero {
 impl Prezero {
     pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>) {
         let (geometry, earned) = (engine.lease().geometry(), engine.stats_mut().direct_blocks);
-        let wanted = engine.log_limits().lap.saturating_sub(engine.log().segments().count());
+        let wanted = engine.log_limits().lap.saturating_sub(engine.log_length());
         let wanted = if engine.has_spare_slabs(ADMISSION_SLABS) { wanted } else { 0 };
         let spares = engine.lease_mut().trim_spares(wanted);
         let direct_per_zero = DIRECT_PER_ZERO * engine.lease().drives().len() as u64;
         let price = direct_per_zero * geometry.slab_blocks;
         let earlier = if engine.has_debt() { self.written_slabs } else { 0 };
-        self.written_slabs = earlier.max(engine.log().segments().count() + spares);
+        self.written_slabs = earlier.max(engine.log_length() + spares);
         if spares == wanted || self.written_slabs >= engine.log_limits().lap {
             self.spent = earned;
         } else if self.slab.is_none() && earned - self.spent >= price {

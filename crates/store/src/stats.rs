@@ -19,6 +19,10 @@ pub struct Stats {
     pub written_back_blocks: u64,
     /// Blocks that write-back put in the cold log, and not at home.
     pub cold_blocks: u64,
+    /// Segments of the log that the cold log took as they were.
+    pub adopted_segments: u64,
+    /// Not a count, but how many blocks are in either log, and have yet to go home.
+    pub pending_blocks: u64,
     /// Blocks that could not go home, and were logged again.
     pub relogged_blocks: u64,
     /// Copied, in order to free a deleted snapshot's space.

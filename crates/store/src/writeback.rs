@@ -11,6 +11,9 @@
 //! Scattered survivors cost the drive an operation each, all over its space. So while the cold log has
 //! room they go there instead, in long writes, and most are overwritten before they move again. The
 //! cold log's oldest segment is emptied in the same way as the log's.
+//!
+//! Cheaper still, the cold log [adopts](crate::log::ColdLog) the whole segment, and nothing is copied. But
+//! the log must then go on in a slab that it has not lately written, which a file system may be slow to take.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +24,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{Position, Time};
 use bytes::Bytes;
 
-use crate::drive::{Buffer, DEVICE_BYTES_MAX, Queue};
+use crate::drive::{Buffer, DEVICE_BYTES_MAX, Device, Queue};
 use crate::engine::{BLOCK_COST, EXTENT_COST, Engine};
 use crate::index::{Change, Logged, Place, Slot, unit_of};
 use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose, WriteBatch, run_length};
@@ -146,10 +149,17 @@ impl WriteBack {
                 self.rest_until = now + RETRY_PAUSE;
             }
         }
+        if self.may_adopt(now, engine) {
+            while self.cold_segments(engine) <= engine.log_limits().cold_target
+                && engine.adopt_segment()
+            {}
+            // What the cold log frees, the log gets.
+            self.was_cold = false;
+        }
         if now >= self.rest_until
             && let Some(segments) = self.choose(now, engine)
         {
-            self.was_cold = engine.lease().geometry().is_cold(segments.start);
+            self.was_cold = !engine.cold().others().contains(&segments.start);
             let may_go_cold = self.may_go_cold(now, engine);
             let batch = self.batch.insert(Batch::new(segments, may_go_cold, engine));
             return batch.advance(engine).then_some(now);
@@ -175,8 +185,8 @@ impl WriteBack {
 
     /// Not counting those that are stuck.
     fn cold_segments<Q: Queue>(&self, engine: &Engine<Q>) -> u64 {
-        let stuck = self.stuck.range(engine.lease().geometry().segment(COLD_START)..);
-        engine.cold_segments().count() - stuck.count() as u64
+        let stuck = self.stuck.keys().filter(|it| !engine.cold().others().contains(it));
+        engine.cold().count().saturating_sub(stuck.count() as u64)
     }
 
     /// The cold log may run a batch over its target, or it could not be compacted.
@@ -189,6 +199,19 @@ impl WriteBack {
             && !is_draining(engine)
     }
 
+    fn may_adopt<Q: Queue>(&self, now: Time, engine: &Engine<Q>) -> bool {
+        // First writes are seldom overwritten. They go home more cheaply now, from the cache.
+        let tally = engine.index().tally();
+        let is_mostly_new = tally.owed_units * UNIT_BLOCKS > tally.logged / 2;
+        engine.live_segments() > engine.log_limits().target
+            && self.may_go_cold(now, engine)
+            && !is_mostly_new
+            && self.stuck.is_empty()
+            && !engine.is_short_of_slabs()
+            && !engine.is_any_leaving(engine.referred_segments())
+            && !engine.lease().drives().iter().any(|it| it.device.prefers_overwrites())
+    }
+
     fn choose<Q: Queue>(&self, now: Time, engine: &mut Engine<Q>) -> Option<Range<u64>> {
         match self.was_cold {
             true => self.choose_in_log(now, engine).or_else(|| self.choose_cold(now, engine)),
@@ -197,7 +220,7 @@ impl WriteBack {
     }
 
     fn choose_cold<Q: Queue>(&self, now: Time, engine: &Engine<Q>) -> Option<Range<u64>> {
-        let oldest = engine.cold_segments().numbers().find(|it| self.is_due(now, *it))?;
+        let oldest = engine.cold().by_age().find(|it| self.is_due(now, *it))?;
         let is_wanted = self.cold_segments(engine) > engine.log_limits().cold_target
             || self.is_idle(now)
             || !engine.has_spare_slabs(ADMISSION_SLABS)
@@ -207,7 +230,7 @@ impl WriteBack {
         let count =
             if engine.has_spare_slabs(ADMISSION_SLABS) { 1 } else { urgent_segments(engine) };
         let more = (oldest + 1..oldest + count).take_while(|it| {
-            engine.cold_segments().slabs_of(*it).next().is_some() && self.is_due(now, *it)
+            engine.cold().by_age().any(|cold| cold == *it) && self.is_due(now, *it)
         });
         is_wanted.then(|| oldest..more.last().unwrap_or(oldest) + 1)
     }
@@ -299,7 +322,7 @@ impl WriteBack {
                     self.stuck.remove(&segment);
                 }
             }
-            let stuck = self.stuck.range(..engine.lease().geometry().segment(COLD_START));
+            let stuck = self.stuck.range(engine.cold().others());
             engine.set_stuck_segments(stuck.count() as u64);
             (batch.stage, batch.next) = (Stage::Checking(segment + 1), 0);
         }

@@ -18,6 +18,8 @@ pub struct DeviceWork {
     /// What replicas were sent, as writes or as repairs.
     pub stored_bytes: u64,
     pub repaired_bytes: u64,
+    /// The growth of what the logs have yet to write home.
+    pub pending_bytes: u64,
     /// Each counts once, at its target.
     pub write_requests: u64,
     /// By node, and by the drive's place on its list.
@@ -61,6 +63,7 @@ impl DeviceWork {
             flushes: with(self.flushes, other.flushes),
             stored_bytes: with(self.stored_bytes, other.stored_bytes),
             repaired_bytes: with(self.repaired_bytes, other.repaired_bytes),
+            pending_bytes: with(self.pending_bytes, other.pending_bytes),
             write_requests: with(self.write_requests, other.write_requests),
         }
     }
@@ -70,6 +73,7 @@ impl DeviceWork {
 #[derive(Clone, Copy, Serialize)]
 pub struct Device {
     pub written: Option<f64>,
+    pub put_off: Option<f64>,
     pub read: Option<f64>,
     pub operations: Option<f64>,
     pub flushes: Option<f64>,
@@ -84,6 +88,7 @@ impl Device {
         let own_read_bytes = timed.read_bytes.saturating_sub(timed.client_read_bytes);
         Self {
             written: ratio(timed.written_bytes, timed.stored_bytes),
+            put_off: ratio(timed.pending_bytes, timed.stored_bytes),
             read: ratio(own_read_bytes, timed.stored_bytes),
             operations: ratio(timed.operations, timed.write_requests),
             flushes: ratio(timed.flushes, timed.write_requests),

@@ -132,13 +132,15 @@ impl Report {
             let peak = self.peak_disk_mib.unwrap_or(0.0);
             writeln!(f, "disks    {written:.0} MiB written, {peak:.0} MiB in use at most")?;
         }
-        if let Some(Device { written, read, operations, flushes, fill_written }) = self.device {
-            let [written, read, operations, flushes, fill] =
-                [written, read, operations, flushes, fill_written]
+        if let Some(Device { written, put_off, read, operations, flushes, fill_written }) =
+            self.device
+        {
+            let [written, put_off, read, operations, flushes, fill] =
+                [written, put_off, read, operations, flushes, fill_written]
                     .map(|figure| figure.map_or("-".into(), |it| format!("{it:.2}")));
             writeln!(
                 f,
-                "device   {written} bytes written and {read} read per byte stored; {fill} in the fill"
+                "device   {written} bytes written, {put_off} put off and {read} read per byte stored; {fill} in the fill"
             )?;
             writeln!(f, "{operations:>14} operations and {flushes} flushes per write request")?;
         }

@@ -55,6 +55,7 @@ impl Metrics {
             flushes: self.sum("baton_device_flushes_total"),
             stored_bytes: blocks.map(|name| self.sum(name) * BLOCK).iter().sum(),
             repaired_bytes: self.sum("baton_node_repaired_blocks_total") * BLOCK,
+            pending_bytes: self.sum("baton_node_pending_blocks") * BLOCK,
             write_requests: self.sum("baton_node_writes_total"),
             drives: drives.collect(),
         }

@@ -328,6 +328,11 @@ impl Device for FileDevice {
         self.0.size_bytes.map_or_else(thin, |size_bytes| Provisioning::Thick { size_bytes })
     }
 
+    /// An emulated drive stands for a block device.
+    fn prefers_overwrites(&self) -> bool {
+        self.0.size_bytes.is_none() && self.0.rated.get().is_none()
+    }
+
     /// In each half, all up to the last byte that a file has reached.
     fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
         let mut ranges = Vec::new();

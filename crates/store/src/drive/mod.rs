@@ -47,6 +47,10 @@ pub trait Device: Clone {
         items.iter().map(|(device, item)| work(device, item)).collect()
     }
     fn provisioning(&self) -> Provisioning;
+    /// Whether a write to space that it has not lately written may cost much more than an overwrite.
+    fn prefers_overwrites(&self) -> bool {
+        matches!(self.provisioning(), Provisioning::Thin { .. })
+    }
     /// On a thin device, ranges outside of which nothing takes up room.
     fn allocated(&self) -> io::Result<Vec<Range<u64>>>;
     /// How many flushes have failed, on any queue. Each may have dropped any write that was not yet

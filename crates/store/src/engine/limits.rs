@@ -58,10 +58,11 @@ pub struct LogLimits {
 }
 
 impl LogLimits {
-    /// See [`Demand::cushion_slabs`](crate::space::Demand::cushion_slabs). From its target on, that is under way.
-    pub fn cushion_slabs(self, segments: u64) -> u64 {
+    /// See [`Demand::cushion_slabs`](crate::space::Demand::cushion_slabs). From its target on, that is
+    /// under way, unless its segments are being adopted.
+    pub fn cushion_slabs(self, segments: u64, adopted: u64) -> u64 {
         let wanted = (segments / SLABS_PER_CUSHION).saturating_sub(1).min(CUSHION_SLABS_MAX);
-        wanted.min(self.target.saturating_sub(segments))
+        wanted.min(self.target.saturating_sub(segments) + adopted)
     }
 
     /// `floor` is the slabs that the pool keeps for this log, and `share` the most that it may take.
@@ -82,8 +83,10 @@ impl LogLimits {
 
         // Its last segment may be all but empty.
         let to_hold = |blocks: u64| (COLD_SLACK * blocks).div_ceil(slab_blocks) + 1;
-        let cold_target =
-            to_hold(data).min(cold_room / slab_blocks).min(share.saturating_sub(slabs_max) / 2);
+        // Adopted segments bring their dead blocks along. Those of a few busy blocks are all dead.
+        let cold_target = to_hold(data.min(COLD_SLACK * tally.logged))
+            .min(cold_room / slab_blocks)
+            .min(share.saturating_sub(slabs_max) / 2);
         let has_cold_room = to_hold(tally.logged) <= cold_target;
         Self {
             target,

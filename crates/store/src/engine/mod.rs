@@ -158,6 +158,7 @@ impl<Q: Queue> Engine<Q> {
         engine.pin_head();
         engine.lease.provision_now(engine.demand());
         engine.set_limits(engine.demand());
+        while engine.cold.count() < engine.limits.cold_target && engine.adopt_segment() {}
         engine
     }
 
@@ -205,6 +206,7 @@ impl<Q: Queue> Engine<Q> {
             log_blocks,
             detours: self.log.detours(),
             sinking_layers: self.index.tally().sinking_layers,
+            pending_blocks: self.index.tally().logged,
             cache_bytes: self.cache_bytes(),
             ..self.stats
         }
@@ -379,7 +381,7 @@ impl<Q: Queue> Engine<Q> {
             self.log.segments().iter().filter(|(_, slab)| self.lease.device_of(*slab).is_none());
         loss.log.extend(gone.map(|(range, _)| range.start..range.end.min(written)));
         let gone =
-            self.cold.segments().iter().filter(|(_, it)| self.lease.device_of(*it).is_none());
+            self.cold.own_segments().iter().filter(|(_, it)| self.lease.device_of(*it).is_none());
         loss.log.extend(gone.map(|(range, _)| range));
         loss.log = baton_proto::union(std::mem::take(&mut loss.log));
         let is_loss = !loss.is_empty();
@@ -472,8 +474,12 @@ impl<Q: Queue> Engine<Q> {
 
     /// The log's segments that hold blocks, or may.
     pub fn live_segments(&self) -> u64 {
-        (self.referrers.len() as u64)
-            .saturating_sub(self.cold.segments().count() + self.stuck_segments)
+        (self.referrers.len() as u64).saturating_sub(self.cold.count() + self.stuck_segments)
+    }
+
+    /// Those and its empty ones.
+    pub fn log_length(&self) -> u64 {
+        self.log.segments().count().saturating_sub(self.cold.adopted())
     }
 
     pub fn log_limits(&self) -> LogLimits {
@@ -503,7 +509,7 @@ impl<Q: Queue> Engine<Q> {
     fn is_log_short(&self) -> bool {
         // Detours and frames in memory are no debt of write-back's. A target whose drive takes no
         // writes has both, and serves on from the other replicas.
-        self.log.segments().count() < self.limits.slabs_max + self.stuck_segments
+        self.log_length() < self.limits.slabs_max + self.stuck_segments
     }
 
     /// Whether the pool has that many slabs for this log's data, beyond what its frames so far need.
@@ -604,11 +610,23 @@ impl<Q: Queue> Engine<Q> {
 
     /// Those of the log, oldest first.
     pub fn referred_segments(&self) -> impl Iterator<Item = u64> {
-        self.referrers.range(..self.lease.geometry().segment(COLD_START)).map(|(it, _)| *it)
+        self.referrers.range(self.cold.others()).map(|(it, _)| *it)
     }
 
-    pub fn cold_segments(&self) -> &Segments {
-        self.cold.segments()
+    pub fn cold(&self) -> &ColdLog {
+        &self.cold
+    }
+
+    /// Gives the log's oldest segment to the cold log as it is, and says so, if the log is over its target.
+    pub fn adopt_segment(&mut self) -> bool {
+        let is_due = self.live_segments() > self.limits.target
+            && self.log.format() >= Version::ADOPTED_SEGMENTS;
+        let written = self.lease.geometry().segment(self.log.written_end());
+        let oldest = is_due.then(|| self.referred_segments().next()).flatten();
+        let Some(oldest) = oldest.filter(|it| *it < written) else { return false };
+        self.cold.adopt(oldest);
+        self.stats.adopted_segments += 1;
+        true
     }
 
     /// A fresh place in the cold log, for a block of this extent.
@@ -686,7 +704,7 @@ impl<Q: Queue> Engine<Q> {
         found
     }
 
-    /// Replay needs no cold segment, so one of those is let go at once.
+    /// Replay needs none of the cold log's own segments, so one of those is let go at once.
     pub fn note_segment_empty(&mut self, segment: u64) {
         let slabs = self.cold.remove(segment);
         self.let_go(slabs);
@@ -735,12 +753,12 @@ impl<Q: Queue> Engine<Q> {
 
     /// Those of both logs, each with its slabs.
     fn segments(&self) -> impl Iterator<Item = (u64, Slab)> {
-        let all = self.log.segments().iter().chain(self.cold.segments().iter());
+        let all = self.log.segments().iter().chain(self.cold.own_segments().iter());
         all.map(|(range, slab)| (self.lease.geometry().segment(range.start), slab))
     }
 
     fn segments_in(&self, slab: Slab) -> impl Iterator<Item = u64> {
-        self.log.segments().sharers(slab).chain(self.cold.segments().sharers(slab))
+        self.log.segments().sharers(slab).chain(self.cold.own_segments().sharers(slab))
     }
 
     /// The log's segments whose slabs only replay needs.
@@ -798,7 +816,7 @@ impl<Q: Queue> Engine<Q> {
         let geometry = self.lease.geometry();
         let has_data = |from: Address| self.is_referred_to(geometry.segment(from));
         let slabs = self.log.segments().iter().filter(|(range, _)| has_data(range.start));
-        let slabs = slabs.chain(self.cold.segments().iter());
+        let slabs = slabs.chain(self.cold.own_segments().iter());
         let end = Image::End(slabs.map(|(range, slab)| (range.start, slab)).collect());
         let encode = |piece| {
             let mut record = Vec::new();
@@ -964,7 +982,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     fn segments_of(&self, address: Address) -> &Segments {
-        if address < COLD_START { self.log.segments() } else { self.cold.segments() }
+        if address < COLD_START { self.log.segments() } else { self.cold.own_segments() }
     }
 
     fn set_limits(&mut self, demand: Demand) {
@@ -978,9 +996,9 @@ impl<Q: Queue> Engine<Q> {
             promised_slabs: self.log.promised_slabs(),
             reserved_bytes: self.index.tally().reserved_bytes
                 + self.reservations.bytes(&self.index),
-            cushion_slabs: self.limits.cushion_slabs(self.log.segments().count()),
+            cushion_slabs: self.limits.cushion_slabs(self.log_length(), self.cold.adopted()),
             stuck_slabs: self.stuck_segments,
-            cold_slabs: self.cold.segments().count(),
+            cold_slabs: self.cold.count(),
             is_root_stale: self.log.is_root_stale(&self.lease),
             unusable_drives: self.io.unusable_drives(),
             ..least_demand(&self.index, self.image_size, self.lease.geometry())

@@ -24,7 +24,11 @@ struct Scattered {
 
 impl Scattered {
     fn new(drives: u64, cold_log_bytes: u64) -> Self {
-        let disks = (0..drives).map(|seed| disk(seed, false)).collect();
+        Self::on(drives, false, cold_log_bytes)
+    }
+
+    fn on(drives: u64, are_block_devices: bool, cold_log_bytes: u64) -> Self {
+        let disks = (0..drives).map(|seed| disk(seed, are_block_devices)).collect();
         let mut rig = Rig::open(disks, Config { cold_log_bytes, ..Config::tiny() }).unwrap();
         rig.create(VOLUME);
         for first in (0..BLOCKS).step_by(64) {
@@ -70,6 +74,36 @@ fn scattered_blocks_stay_in_a_cold_log_of_twice_the_data_through_power_cuts() {
 }
 
 #[test]
+fn on_a_block_device_the_cold_log_adopts_segments_and_copies_far_fewer_blocks() {
+    let [folder, device] = [false, true].map(|is_block_device| {
+        let mut it = Scattered::on(1, is_block_device, 1 << 30);
+        it.overwrite(6 * BLOCKS);
+        assert!(it.rig.pool.status().drives[0].log_bytes < 2 * DATA_BYTES + 8 * MIB);
+        assert_eq!(it.refused(), 0);
+        it.rig.store.stats()
+    });
+    assert!(folder.adopted_segments == 0 && device.adopted_segments > 100);
+    let copied = device.cold_blocks + device.written_back_blocks;
+    assert!(3 * copied < 2 * folder.cold_blocks, "{device:?} {folder:?}");
+}
+
+#[test]
+fn a_restart_takes_writes_at_once_though_it_finds_the_adopted_segments_in_its_log() {
+    let mut it = Scattered::on(1, true, 1 << 30);
+    for _ in 0..8 {
+        it.overwrite(BLOCKS / 2 + 77);
+        assert!(it.rig.store.stats().adopted_segments > 8);
+        it.rig = it.rig.lose_power();
+        assert!(it.rig.store.takes_writes());
+        assert_eq!(it.refused(), 0);
+    }
+    it.rig.rest(30);
+    assert_eq!(it.rig.store.stats().pending_blocks, 0);
+    assert!(it.rig.pool.status().drives[0].log_bytes < 4 * MIB, "an idle store gives them back");
+    assert_eq!(it.refused(), 0);
+}
+
+#[test]
 fn what_the_cold_log_has_no_room_for_goes_home() {
     let mut it = Scattered::new(1, DATA_BYTES);
     it.overwrite(4 * BLOCKS);
@@ -85,6 +119,18 @@ fn the_cold_log_leaves_a_drive_that_is_drained_under_load() {
     let mut it = Scattered::new(2, 1 << 30);
     it.overwrite(BLOCKS);
     assert!(it.rig.store.stats().cold_blocks > 1000);
+    drain_under_load(it);
+}
+
+#[test]
+fn adopted_segments_leave_a_drive_that_is_drained_under_load() {
+    let mut it = Scattered::on(2, true, 1 << 30);
+    it.overwrite(BLOCKS);
+    assert!(it.rig.store.stats().adopted_segments > 8);
+    drain_under_load(it);
+}
+
+fn drain_under_load(mut it: Scattered) {
     it.rig.pool.set_draining("0", true).unwrap();
     let is_drained = |it: &mut Scattered| {
         it.overwrite(16);
@@ -118,15 +164,27 @@ fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read()
 
 #[test]
 fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_be_trimmed() {
+    fill_up_quickly(false);
+}
+
+#[test]
+fn a_store_that_fills_up_faster_than_its_adopted_segments_empty_does_too() {
+    fill_up_quickly(true);
+}
+
+fn fill_up_quickly(is_block_device: bool) {
     // Each write's blocks, the writes in a turn, and the room that is left on the drive.
     for (count, burst, left_mib) in
         [(64, 16, 24), (64, 2, 24), (1, 64, 24), (1, 16, 0), (1, 256, 24), (64, 1, 0), (1, 64, 2)]
     {
-        let mut it = Scattered::new(1, 1 << 30);
+        let mut it = Scattered::on(1, is_block_device, 1 << 30);
         it.overwrite(3 * BLOCKS);
         let rig = &mut it.rig;
         let size_bytes = rig.drive().used_bytes() + left_mib * MIB;
-        rig.drive().size_bytes = size_bytes;
+        match is_block_device {
+            true => assert!(rig.store.stats().adopted_segments > 8),
+            false => rig.drive().size_bytes = size_bytes,
+        }
         let mut first = BLOCKS;
         while rig.store.health(rig.now).space < Space::Scarce {
             rig.wait_until("room in the log", |store| store.takes_writes());

@@ -1,0 +1,43 @@
+# The cold log adopts segments, on block devices
+
+**Status:** current. It adds to [the cold log](cold-log.md), and explains why [the long log](long-log.md) failed.
+
+## Problem
+
+Two thirds of the drain's blocks survive the log, and are copied to the cold log. That is 0.45 of the 1.51 bytes that it writes for each one stored. The goal is 1.4, with the work that is put off.
+
+## Options
+
+The cold log can *adopt* the log's oldest segment as it is. Nothing is copied, and the log goes on in another slab. That can be decided for each segment.
+
+Each figure is one run on 32 cores, with six nodes on one virtual disk. "Put off" is the growth of what has yet to go home, for each byte stored.
+
+| A segment is adopted | The drain on disk, 60 s: written; put off | Write p99, ms | The peak in memory: write p99, ms | CPU for a request, µs |
+| --- | --- | --- | --- | --- |
+| Never | 1.51; 0.15 | 166 | 3.9 | 191 |
+| Always | 1.06; 0.17 | 5,734 | | |
+| While commits take under 2 ms | 1.29; 0.10 | 15,499 | 767, 6.8 | 194, 186 |
+
+**Why it fails on that disk.** We read the kernel's counters every 4 s. For about 28 s the disk took the 600 MiB/s of a log that always adopts, at 0.2 ms a write, and the p99 was 4 to 8 ms.
+By then about 13 GB of distinct space were dirty, which is [its wall](the-write-cache.md). It fell to 430 to 510 MiB/s, at 6 to 10 ms a write, until its host had written back.
+A log that copies sends 770 MiB/s, but half of that goes round the same slabs. It touched the wall once, for 2 s.
+
+By arithmetic, any mix of the two that writes under 1.4 dirties over 15 GB in each period. So does a log of 768 MiB in front of the cold log.
+Sending the blocks that are likely to survive straight to the cold log would dirty about 13, but makes each commit two writes. It was not built.
+
+In memory the cost is probably fresh memory, which a virtual machine is slow to give: the run of 767 ms was the first to use over 35 GB.
+
+## Decision
+
+Segments are adopted unless a drive prefers overwrites, which a folder does. A block device does not, and nor does an [emulated drive](emulated-drives.md), which stands for one.
+**So in folders the goal of 1.4 is missed,** since the write p99 counts first. To try the other way, have `prefers_overwrites` say no.
+
+- The cold log is no longer than before, and at most four times what it holds. Its oldest segment of either kind is emptied first, into its own segments.
+- A log of mostly first writes is not adopted. Those are seldom overwritten.
+- Nothing records an adoption. A restart finds a long log, and adopts the old part again.
+
+No real block device has been timed. One that is itself a virtual disk with such a wall may lose as these folders did.
+
+## What went wrong
+
+We expected the rule by commit time to get the best of both. It was the worst: it fills the disk's cache while all seems well, and then adds copies when the disk is slowest.
