@@ -1097,3 +1097,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `clones_that_race_through_three_controllers…`, `a_node_that_is_paused_while_sparse_clones…` | Each clone of one snapshot was to need its own room. | Each is a clone of a snapshot of its own. No assertion has changed, and the first also sees that a sibling needs no room. | Awaited |
 | `a_remnant_of_a_clone_keeps_the_snapshot…` | The replica that is built beside the remnant now fills that too, so the pin rightly ends. | Its clone takes a full copy, as version 18's do. No assertion has changed. | Awaited |
+
+## Sinking that waits for a repair
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| The store's wide model, `everything.rs` | It waited for all layers to sink before it repaired anything. Since L53 a row waits for the repair of a rotten block. So 13 of 850 runs beyond CI's were stuck, some of them before any change. | Where it has harmed a drive, it repairs during that wait. The limit is the same. Five still fail (118, 122, 226, 364 and 390), all on nodes too full for the model to repair. | Not yet reviewed. |
