@@ -212,7 +212,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md), [T28](bug-T28-an-abandoned-join-stops-renewals.md),
   [T29](bug-T29-held-writes-need-a-controller.md), [T30](bug-T30-a-starved-agent-and-long-reads.md), [T31](bug-T31-a-slow-connection-to-libvirt.md),
   [T32](bug-T32-patches-push-each-other-out.md),
-  [T37](bug-T37-slow-allocation.md), [T33](bug-T33-a-storm-of-resends.md), [T36](bug-T36-a-committed-log-that-never-drains.md).
+  [T37](bug-T37-slow-allocation.md), [T33](bug-T33-a-storm-of-resends.md), [T36](bug-T36-a-committed-log-that-never-drains.md), [T40](bug-T40-an-election-that-cannot-end.md).
 
 ## Replaced
 

@@ -15,6 +15,7 @@ use baton_proto::peer::{Body, Envelope, Health, Round, Space, VoteRequest};
 use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use rustc_hash::FxBuildHasher;
 
+use super::doubt::is_stuck;
 use super::group::Group;
 use crate::context::Context;
 use crate::health::is_far_slower;
@@ -438,6 +439,18 @@ impl Election {
     pub fn hear_candidate(&mut self, cx: &mut Context, group: &Group, shard: ShardId) {
         self.be_patient(cx, group);
         self.candidate = Some(shard);
+    }
+
+    /// A candidate asks for a vote that we can't give, since our log is longer. A voter whose log is stuck
+    /// may have backed it in the pre-vote, but can flush no vote. Such an election is not waited for.
+    pub fn hear_outrun_candidate(&mut self, cx: &Context, group: &Group, candidate: ReplicaId) {
+        let mut others = group.other_voters().filter(|it| it.id != candidate);
+        if others.all(|it| is_stuck(cx, it))
+            && flush(cx.health()) < STUCK_AFTER
+            && !group.is_candidate()
+        {
+            self.patient_until = self.patient_until.min(cx.now);
+        }
     }
 
     /// Gives a real election, which has just begun here, the time to finish.

@@ -163,6 +163,8 @@ impl Replica {
                     }
                 } else if epoch > group.epoch() {
                     election.hear_candidate(cx, group, sender);
+                } else if epoch == group.epoch() && request.last < group.log().last() {
+                    election.hear_outrun_candidate(cx, group, from);
                 }
                 group.receive(cx, envelope);
             }

@@ -1,6 +1,6 @@
 //! Losing the target: one change, and a short stall.
 
-use baton_sim::{Fault, Kind, Verb, shard_of};
+use baton_sim::{Ailments, Fault, Kind, Verb, shard_of};
 
 use super::*;
 
@@ -189,5 +189,22 @@ fn a_replica_that_once_stood_in_vain_takes_over_when_it_is_told_to() {
         drain(world, ms(100))?;
         assert_eq!(world.targets(LEAD), [TARGET, 1]);
         Ok(())
+    });
+}
+
+/// T40. The stuck voter backs the other follower in its pre-vote, and only the target has the last write.
+#[test]
+fn a_deposed_target_does_not_wait_for_an_election_that_needs_a_stuck_voter() {
+    tell(|world| {
+        let failing = Ailments { failing_percent: 100, ..Ailments::default() };
+        world.inflict(Fault::Disk(2, failing), FOREVER);
+        world.run_for(ms(4000))?;
+        for node in [1, 2] {
+            world.inflict(Fault::Lag { from: node, to: TARGET, by: ms(2500) }, ms(2000));
+            world.inflict(Fault::Lag { from: TARGET, to: node, by: ms(2500) }, ms(100));
+        }
+        world.request(Verb::Write, LEAD, 0..8);
+        // The last of what is delayed arrives after 4.5 s.
+        drain(world, ms(5300))
     });
 }
