@@ -128,6 +128,14 @@ impl World {
                 self.heal()?;
             }
             verdict = self.demand_progress();
+            // An heir that has rebooted holds its volume up only once it has a vote.
+            if is_stall(&verdict)
+                && self.losses.expelled.is_some()
+                && self.is_waiting_after_a_reboot()
+            {
+                self.trust_disks();
+                verdict = self.demand_progress();
+            }
         }
         verdict
     }
