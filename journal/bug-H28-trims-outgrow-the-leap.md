@@ -21,8 +21,12 @@ Only refusing such trims would bound that, and the promises say that a full volu
 
 Refusing them was tried, and undone: it held up whole volumes after 5,000 trims ([H55](bug-H55-a-refused-trim-blocked-the-log.md)).
 
+A shard that has stopped so now [drops that replica](letting-a-copy-go.md), if the other two are whole. Otherwise it may hold one of only two records of those trims, and waits for room.
+To end that, followers would have to tell the target in time to give ENOSPC, and the promise would have to change.
+
 ## Tests
 
+`a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_again` gives a simulated shard 1.5 million trims.
 `a_full_node_commits_the_trim_of_a_large_volume_that_it_has_yet_to_copy`, which fails without the fix, and the test after it.
 `a_full_node_commits_millions_of_scattered_trims_of_a_volume_that_it_has_yet_to_copy` is expected to fail.
 

@@ -30,7 +30,7 @@ the member for 15 s and is out of doubt. Without that question, one broken link 
   If there is none, it writes two entries in the next epoch, in which nobody can have led: one promotes the heir, and one demotes the survivor that is gone.
 - *The configuration is still joint.* The outgoing member may have committed writes with the lost one. So the two that are left count votes by the old side alone, which meets every quorum that could be, and leave the joint configuration. The first case follows.
 
-Only an operator says that a survivor is gone for good, with `baton node expel`. A node that is down is revoked. One that runs with another disk, or has frozen the replica, stays a member, and only the replicas that volumes wait for are given up.
+Only an operator says that a survivor is gone for good, with `baton node expel`. A node that has stopped is revoked. One that runs with another disk, or has frozen the replica, stays a member, and only the replicas that volumes wait for are given up.
 
 An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`.
 
@@ -44,6 +44,9 @@ All on a machine that others were using. With a node away for a minute, eight vo
 
 In one run of `storms/rack-demoted.toml` at half its load, all 40,000 replicas were demoted in 20 s, from 30 s after the kill. The median second's write p99 was about 23 ms meanwhile, and 14 ms in the ten seconds before. The worst were 49 and 33 ms.
 
+With 600 agents at the full load, demotions took 21 s. Seconds' p99s were then 9 to 106 ms, and 2 to 121 before, on a machine whose host took much of its CPU away, so that shows nothing.
+With a quarter of the nodes, volumes and load, and 60 agents, on cores of their own, the median second had 4.3 ms meanwhile and 4.3 before.
+
 ## What went wrong
 
 - At first a target announced each change of votes to its hosts, and turns were 2 ms apart. With 600 agents on eight cores, which the failover alone had stalled for 25 s, the p99 then rose from 0.1 to 11 s. Both were changed, and the run above has 60 agents and more cores, so what either gained is not known.
@@ -51,4 +54,6 @@ In one run of `storms/rack-demoted.toml` at half its load, all 40,000 replicas w
 - A replica in doubt that had yet to apply the joint configuration never said whom it waited for, so it never heard of the expulsion (seed 213).
 - A write-off waited for a target, which two voters can't have without the node. See [the rule that replaced it](letting-a-copy-go.md).
 - The status and the command said that an expulsion loses no write, even beside a survivor that knew it was damaged (W116). Shards now report that, and the command then needs `--accept-data-loss`. Rot that nobody has found is still a risk.
+- A node that waited for a write-off counted as down, so `expel` revoked it with all its other drives. That write-off waited for a volume which the demoted member had never had.
+  The command now writes the drive off, and gives up only what went with it. It needs `--accept-data-loss` unless each survivor is whole, on a node whose drives all work.
 - The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.

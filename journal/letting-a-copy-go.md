@@ -38,4 +38,4 @@ or if its shard commits nothing while its drives are idle ([H28](bug-H28-trims-o
 ## What went wrong
 
 - Two copies with more than 256 flaws between which a repair would succeed still wait, and so does an unfinalised cluster in all the new cases.
-- H28's cure has no test of its own: the simulator can't make a million trims, and the store by itself still stops. So H28 stays listed.
+- H28's cure needs the other two replicas whole, so that bug stays listed for when they are not.

@@ -1,6 +1,6 @@
 # The volumes that were used last elect first
 
-**Status:** current. **The aims of 20 ms for a killed node, and 150 ms for a silent one, are missed.**
+**Status:** current. **The aim of 20 ms for a killed node is missed.**
 
 ## Problem
 
@@ -34,4 +34,4 @@ A target with no work reviews its followers at a later heartbeat.
 
 The delay first had a cap of 50 ms. Most volumes then stood at that one moment, and the longest request took 28 to 40 ms, against 22 to 28 for an earlier build with no delay.
 
-The wait for a silent node is untouched. It is five heartbeats, and to shorten it needs quicker heartbeats, or risks changes of target in every hiccup.
+The wait for a silent node has since been [shortened](silence.md).

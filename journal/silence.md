@@ -28,6 +28,30 @@ Some other peer must have been heard within 60 ms, which rules out a glitch of e
 A mute peer is first dialled anew, beside the old connection, and has 15 ms and three round trips to answer. One that runs is so heard at once, whatever TCP's timers say.
 A later answer is dropped, so a peer that was only slow keeps its connection and all that is in it. No message changed.
 
+## Measured
+
+The stages, from the logs of three nodes at a quarter of `peak-faults.toml`, in ms:
+
+| | Killed | Silent |
+| --- | --- | --- |
+| Until it counts as lost | The process's end, and about 4 for a refused dial | 100, and 15 to 20 for the redial |
+| From then to the first new target | 3 | 3 |
+| To the last busy volume's | 9 more | 10 more |
+| The longest request, in two runs | 25, 34 | 156, 142 |
+
+The whole of `peak-faults.toml`, in memory on 32 virtual cores, in turns with d2047c4. Their host took CPU away in all runs but the last, so **only that one is a fair figure.**
+
+| | d2047c4 | This |
+| --- | --- | --- |
+| CPU taken away, s | 573, 296, 126 | 1,033, 480, 7 (with a storm each) |
+| Longest stall, ms | 14,336, 1,119, 312 | 4,297, 994, **145** |
+| Longest while the rack was dead, under the pileup, ms | 562, 217, 189 | 81, 74, **26** |
+| Write p99, ms | 11,887, 75, 17 | 2,783, 36, **2.7** |
+| Changes of target | 2,240, 2,237, 2,210 | 2,215, 2,241, 2,216 |
+
+Earlier quiet runs gave d2047c4 304 to 314 ms and a p99 of 8.6 to 10.6, and the build before this change 284 to 306 and 3.3 to 3.9. Too few writes meet the silence for it to explain that p99.
+A calm second's p99 was 2.1 ms, and 4.8 and 4.1 while the rack caught up. `storms/everything` changed no target, and `storms/rack-lost` 13,335, once each.
+
 ## What went wrong
 
 A node that stops for 120 to 250 ms out of a clear sky now loses its targets, once, and didn't before. One erratic peer takes the gain away from all.
