@@ -311,6 +311,11 @@ impl<Q: Queue> Volumes for ShardStore<Q> {
         self.engine.index().copies().map(|(id, _)| id).collect()
     }
 
+    fn volumes_after(&self, after: VolumeId, limit: usize) -> Vec<VolumeId> {
+        let ids = self.engine.index().volumes_from(after).map(|(id, _)| id);
+        ids.filter(|&id| id > after).take(limit).collect()
+    }
+
     fn state(&self, volume: VolumeId) -> Option<&State> {
         self.engine.index().get(volume).filter(|_| !is_base(volume)).map(|it| &it.replica().state)
     }

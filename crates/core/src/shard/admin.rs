@@ -85,9 +85,8 @@ impl<S: Store + 'static> Shard<S> {
                 return Err(CommandError::Refused(why.into()));
             }
             Command::List { after } => {
-                let volumes =
-                    BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(VolumeId::volume));
-                let volumes = volumes.into_iter().filter(|&volume| volume > after);
+                let ids = self.ids_after(after, LIST_MAX).into_iter();
+                let volumes = BTreeSet::from_iter(ids.map(VolumeId::volume)).into_iter();
                 return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
             Command::NoteDeletion { deletion, .. } if !deletion.tombstone().is_remnant() => {

@@ -11,6 +11,7 @@ use crate::tuning::LIST_MAX;
 
 /// About 200 volumes, so that a page holds up no I/O for long.
 const PAGE_BYTES: usize = 64 * 1024;
+const PAGE_REPLICAS_MAX: usize = 512;
 
 impl<S: Store + 'static> Shard<S> {
     /// `None` for any other kind of command.
@@ -48,13 +49,23 @@ impl<S: Store + 'static> Shard<S> {
         self.page(after).into_iter().map(logged).collect()
     }
 
+    /// The store's ids for the first `limit` replicas of later volumes, and for every remnant of the
+    /// volumes up to the last of those. They are in the order of their volumes.
+    pub(super) fn ids_after(&self, after: VolumeId, limit: usize) -> Vec<VolumeId> {
+        let (store, highest) = (&self.cx.store, VolumeId(u64::MAX).volume());
+        let mut ids = store.volumes_after(after, limit);
+        ids.retain(|id| !id.is_remnant());
+        let last = ids.get(limit - 1).copied().unwrap_or(highest);
+        let remnants = store.volumes_after(highest, usize::MAX).into_iter();
+        ids.extend(remnants.filter(|id| after < id.volume() && id.volume() <= last));
+        ids.sort_by_key(|&id| id.volume());
+        ids
+    }
+
     /// Each with its id in the store. A page ends between two volumes.
     fn page(&self, after: VolumeId) -> Vec<(VolumeId, HeldCopy)> {
-        let mut ids = self.cx.store.volumes();
-        ids.retain(|&id| id.volume() > after);
-        ids.sort_by_key(|&id| id.volume());
         let (mut page, mut bytes) = (Vec::<(_, HeldCopy)>::new(), 0);
-        for id in ids {
+        for id in self.ids_after(after, PAGE_REPLICAS_MAX) {
             let volume = id.volume();
             if bytes > PAGE_BYTES && page.last().is_some_and(|(_, last)| last.volume != volume) {
                 break;

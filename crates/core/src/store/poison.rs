@@ -78,6 +78,7 @@ impl<S: Store> ShardRecord for Poisonable<S> {
 impl<S: Store> Volumes for Poisonable<S> {
     forward! {
         fn volumes(&self) -> Vec<VolumeId>;
+        fn volumes_after(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
         fn state(&self, volume: VolumeId) -> Option<&State>;
         fn install(&mut self, volume: VolumeId, vote: Vote, state: State, changed: &RoaringBitmap) -> Position;
         fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;

@@ -9,6 +9,8 @@ use super::Vote;
 pub trait Volumes {
     /// In order.
     fn volumes(&self) -> Vec<VolumeId>;
+    /// The first few of those after this one.
+    fn volumes_after(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
     /// `None` if the store lacks the volume.
     fn state(&self, volume: VolumeId) -> Option<&State>;
     /// Adds the volume, or moves it on to a `state` that is no earlier, dropping its unapplied
