@@ -171,7 +171,11 @@ impl Client {
 
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<Volume, Error> {
         let (name, size_bytes) = (name.to_owned(), Some(size_bytes));
-        self.post("volumes", &NewVolume { name, size_bytes, from: None, creator: None }).await
+        self.create(&NewVolume { name, size_bytes, ..NewVolume::default() }).await
+    }
+
+    pub async fn create(&self, new: &NewVolume) -> Result<Volume, Error> {
+        self.post("volumes", new).await
     }
 
     /// Fails if the volume exists, unless an earlier call with this `creator` made it.
@@ -182,7 +186,7 @@ impl Client {
         creator: &str,
     ) -> Result<Volume, Error> {
         let (name, size_bytes, creator) = (name.into(), Some(size_bytes), Some(creator.into()));
-        self.post("volumes", &NewVolume { name, size_bytes, from: None, creator }).await
+        self.create(&NewVolume { name, size_bytes, creator, ..NewVolume::default() }).await
     }
 
     /// Without `size_bytes`, the clone is as large as its snapshot.
@@ -192,8 +196,8 @@ impl Client {
         from: Origin,
         size_bytes: Option<u64>,
     ) -> Result<Volume, Error> {
-        let new = NewVolume { name: name.to_owned(), size_bytes, from: Some(from), creator: None };
-        self.post("volumes", &new).await
+        let (name, from) = (name.to_owned(), Some(from));
+        self.create(&NewVolume { name, size_bytes, from, ..NewVolume::default() }).await
     }
 
     pub async fn revert(&self, volume: &str, snapshot: &str) -> Result<Volume, Error> {

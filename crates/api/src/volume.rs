@@ -5,7 +5,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{Origin, words};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewVolume {
     pub name: String,
@@ -17,6 +17,10 @@ pub struct NewVolume {
     /// A name that only this caller uses. With it, the call gets 409 for a volume that it didn't make.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creator: Option<String>,
+    /// Another disk of the same VM. The volume goes on that one's nodes if they are up and have room,
+    /// so that a failure of several nodes stops fewer VMs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub beside: Option<String>,
 }
 
 /// A volume as its replicas describe it. While it is unavailable they can't, and `owner`,

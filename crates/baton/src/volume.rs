@@ -38,6 +38,9 @@ enum Verb {
         /// Make it a clone, usable at once. Name the volume if the snapshot has several
         #[arg(long, value_name = "SNAPSHOT[/VOLUME]")]
         from: Option<String>,
+        /// Put it on the nodes of this other disk of its VM, so that failures stop fewer VMs
+        #[arg(long, value_name = "VOLUME")]
+        beside: Option<String>,
     },
     /// List every volume
     #[command(alias = "ls")]
@@ -162,11 +165,13 @@ impl Volumes {
 impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         match self {
-            Self::Create { name, size, from: Some(from) } => {
-                out.one(api.clone_volume(&name, origin(api, &from).await?, size).await?)
-            }
-            Self::Create { name, size, from: None } => {
-                out.one(api.create_volume(&name, size.expect("clap requires it")).await?)
+            Self::Create { name, size: size_bytes, from, beside } => {
+                let from = match from {
+                    Some(from) => Some(origin(api, &from).await?),
+                    None => None,
+                };
+                let new = baton_api::NewVolume { name, size_bytes, from, beside, creator: None };
+                out.one(api.create(&new).await?)
             }
             Self::Revert { name, to } => {
                 let volume = api.volume(&name).await?;

@@ -167,7 +167,26 @@ impl Placer {
     /// The shards of a new volume, its first target first. They are in three racks, if there are
     /// three. One may be down, if no other will do. They are counted at once, ahead of their next reports.
     pub fn place(&mut self) -> Result<[ShardId; REPLICAS], NoPlace> {
-        let mut chosen = self.choose().ok_or_else(|| self.why_not())?;
+        let chosen = self.choose().ok_or_else(|| self.why_not())?;
+        Ok(self.settle_on(chosen))
+    }
+
+    /// The same, on the shards of another disk of its VM, unless one of those should take no more or
+    /// is on a node that is `full`. A VM stops with any of its disks, so fewer then stop in a failure.
+    pub fn place_beside(
+        &mut self,
+        shards: &[ShardId; REPLICAS],
+        full: &[NodeId],
+    ) -> Option<[ShardId; REPLICAS]> {
+        let mut chosen = Vec::new();
+        for shard in shards {
+            let suits = |it: &Slot| it.load.up && !full.contains(&it.shard.node);
+            chosen.push(self.cheapest([*self.slot_of.get(shard)?], &chosen, suits)?);
+        }
+        Some(self.settle_on(chosen.try_into().expect("each shard has given one")))
+    }
+
+    fn settle_on(&mut self, mut chosen: [usize; REPLICAS]) -> [ShardId; REPLICAS] {
         chosen.sort_by_key(|&at| {
             let load = &self.slots[at].load;
             (!load.up, load.weigh(load.targets))
@@ -175,10 +194,10 @@ impl Placer {
         self.slots[chosen[0]].load.targets += 1;
         let shards = chosen.map(|at| self.slots[at].shard);
         shards.iter().for_each(|&shard| self.count_replica(shard));
-        Ok(shards)
+        shards
     }
 
-    /// The same, as if these nodes were full.
+    /// Like [`place`](Self::place), as if these nodes were full.
     pub fn place_avoiding(&mut self, full: &[NodeId]) -> Result<[ShardId; REPLICAS], NoPlace> {
         self.place_among(full, None)
     }

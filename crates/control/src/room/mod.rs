@@ -66,13 +66,16 @@ impl Room {
         volume: VolumeId,
         bytes: u64,
         base: Option<BaseId>,
+        beside: Option<[ShardId; REPLICAS]>,
     ) -> Result<([ShardId; REPLICAS], Reservation<'_>)> {
         let mut reservation = Reservation { base, ..self.reservation(volume, 0, bytes) };
         let (mut full, mut least_lacked) = (Vec::new(), u64::MAX);
         'placing: loop {
-            let placed = match base {
-                Some(base) => self.fleet.placer().place_clone(base, &full),
-                None => self.fleet.placer().place_avoiding(&full),
+            let placed = beside.and_then(|shards| self.fleet.placer().place_beside(&shards, &full));
+            let placed = match (placed, base) {
+                (Some(shards), _) => Ok(shards),
+                (None, Some(base)) => self.fleet.placer().place_clone(base, &full),
+                (None, None) => self.fleet.placer().place_avoiding(&full),
             };
             let shards = match placed {
                 Ok(shards) => shards,

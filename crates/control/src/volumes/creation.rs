@@ -49,7 +49,11 @@ part! {
 
 impl Creations {
     pub async fn create(&self, new: &api::NewVolume) -> Result<api::Volume> {
-        new.creator.iter().chain([&new.name]).try_for_each(|name| check_name(name))?;
+        new.creator
+            .iter()
+            .chain(&new.beside)
+            .chain([&new.name])
+            .try_for_each(|name| check_name(name))?;
         let size_blocks = new.size_bytes.map(blocks).transpose()?;
         if size_blocks.is_none() && new.from.is_none() {
             return Err(Failure::Malformed("give `size_bytes`, or `from` for a clone".into()));
@@ -86,7 +90,7 @@ impl Creations {
     async fn record_volume(
         &self,
         transaction: &mut Transaction,
-        api::NewVolume { name, from, creator, .. }: &api::NewVolume,
+        api::NewVolume { name, from, creator, beside, .. }: &api::NewVolume,
         size_blocks: Option<u64>,
     ) -> Result<Volume> {
         let (source, size_blocks, bytes) = match from {
@@ -96,11 +100,17 @@ impl Creations {
             }
             None => (None, size_blocks.expect("only a clone may have no size"), 0),
         };
+        let beside = match beside {
+            Some(other) => {
+                Some(self.catalog.known::<Volume>("volume", other).await?.placement.shards)
+            }
+            None => None,
+        };
         let base = source.as_ref().and_then(|it| it.base.0).map(|it| it.id);
         let id = self.numbers.volume_id().await?;
         // Guards against a copy of this commit that arrives after the volume's deletion.
         transaction.get::<VolumeName>(&id.to_string()).await?;
-        let (shards, reservation) = self.room.place(id, bytes, base).await?;
+        let (shards, reservation) = self.room.place(id, bytes, base, beside).await?;
         let roster = self.fleet.roster();
         let founders = shards.map(|shard| {
             (shard, roster.rack(shard), roster.shard(shard).expect("it has joined").disk)

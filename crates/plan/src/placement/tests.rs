@@ -195,3 +195,18 @@ fn a_bases_clones_keep_to_few_shards_of_every_node_until_they_are_many() {
     hundred.keys().for_each(|&shard| placer.set_load(shard, down));
     assert!(placer.place_clone(base, &[]).unwrap().iter().all(|it| !hundred.contains_key(it)));
 }
+
+#[test]
+fn a_disk_goes_beside_another_unless_a_shard_there_is_down_full_or_shares_a_rack() {
+    let mut placer = cluster(6, 3, 1);
+    let first = placer.place().unwrap();
+    let second = placer.place_beside(&first, &[]).unwrap();
+    assert!(BTreeSet::from(first) == BTreeSet::from(second) && first[0] != second[0]);
+
+    assert_eq!(placer.place_beside(&first, &[first[1].node]), None);
+    assert_eq!(placer.place_beside(&[0, 1, 3].map(shard), &[]), None);
+    for load in [Load { up: false, ..IDLE }, Load { room: Account::new(1000, 950), ..IDLE }] {
+        placer.set_load(first[2], load);
+        assert_eq!(placer.place_beside(&first, &[]), None);
+    }
+}
