@@ -72,8 +72,11 @@ pub struct Upkeep {
     /// How long after start-up, or after any fault, nothing is balanced. A full node is relieved
     /// all the same.
     pub hold_down_s: u64,
-    /// The most replicas that are copied to one shard at a time.
+    /// The most replicas that are copied to one shard at a time. One of under 64 MiB counts in part.
     pub rebuilds_per_shard: usize,
+    /// How long a migration is remembered once it is over, so that a repeat of its calls gets the
+    /// same answer.
+    pub migration_memory_s: u64,
 }
 
 impl Upkeep {
@@ -82,13 +85,19 @@ impl Upkeep {
             grace: std::time::Duration::from_secs(self.grace_s),
             hold_down: std::time::Duration::from_secs(self.hold_down_s),
             copies_per_shard: self.rebuilds_per_shard,
+            slot_bytes: baton_plan::cluster::SLOT_BYTES,
         }
     }
 }
 
 impl Default for Upkeep {
     fn default() -> Self {
-        Self { grace_s: 600, hold_down_s: 600, rebuilds_per_shard: 8 }
+        Self {
+            grace_s: 600,
+            hold_down_s: 600,
+            rebuilds_per_shard: 8,
+            migration_memory_s: 7 * 24 * 3600,
+        }
     }
 }
 

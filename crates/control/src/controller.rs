@@ -247,8 +247,10 @@ impl Controller {
             &upkeep, &catalog, &links, &targets, &fleet, &metrics, &deletions, &copies, &stakes,
             &clones, &exports,
         );
-        let auditor =
-            Auditor::new(&catalog, &links, &fleet, &deletions, &remnants, &exports, &leftovers);
+        let auditor = Auditor::new(
+            &upkeep, &catalog, &metrics, &links, &fleet, &deletions, &remnants, &exports,
+            &leftovers,
+        );
         let drains = Drains::new(&catalog, &links, &fleet);
         let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers);

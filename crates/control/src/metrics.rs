@@ -28,6 +28,7 @@ pub struct Metrics {
     pub unfinished: Gauge,
     pub stuck: Gauge,
     pub moves: Gauge,
+    pub shards_audited: Gauge,
     pub volumes_waiting_for_room: Gauge,
     pub room_needed_bytes: Gauge,
     pub machines: Gauge,
@@ -74,6 +75,10 @@ impl Metrics {
             ),
             stuck: gauge("stuck", "Those of them that the reconciler can't complete"),
             moves: gauge("moves", "Volumes with a replica on its way to another node"),
+            shards_audited: gauge(
+                "shards_audited",
+                "On the leader: shards whose last audit left nothing to clear",
+            ),
             volumes_waiting_for_room: gauge(
                 "volumes_waiting_for_room",
                 "On the leader: volumes with a rebuild, a move or a fill that does not fit",
@@ -109,6 +114,7 @@ impl Metrics {
         scopeguard::guard(self, |metrics| {
             metrics.leader.set(0);
             metrics.moves.set(0);
+            metrics.shards_audited.set(0);
         })
     }
 }

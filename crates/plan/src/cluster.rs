@@ -23,9 +23,14 @@ pub struct Policy {
     pub grace: Duration,
     /// How long after a fault nothing is balanced.
     pub hold_down: Duration,
-    /// The most replicas that are copied to one shard at a time.
+    /// How many slots a shard has for the replicas that are being copied to it.
     pub copies_per_shard: usize,
+    /// A replica of this size takes a whole slot. Smaller ones share.
+    pub slot_bytes: u64,
 }
+
+/// Enough that a shard whose slots are full has something to fetch until the planner's next round.
+pub const SLOT_BYTES: u64 = 64 << 20;
 
 /// What a controller knows of a node that has not been removed.
 #[derive(Clone, Debug)]

@@ -25,8 +25,11 @@ use crate::spread::{Spreader, Step};
 
 /// The most shards whose volumes a round reads, for each cause.
 const PAGES_MAX: usize = 128;
-/// How many volumes a page has.
+/// How many volumes a page has, unless they are small.
 const PAGE_LENGTH: usize = 64;
+/// How many of the smallest copies share one of a shard's slots. A move lasts for two rounds however
+/// little it copies, so this is what limits their rate.
+const SLOT_PARTS: usize = 64;
 /// The most replicas that are being copied in the cluster.
 const COPIES_MAX: usize = 4096;
 /// A move counts for this long after it was last seen to copy, or ended. By then the shards'
@@ -107,9 +110,12 @@ pub struct Planner {
     moves: BTreeMap<VolumeId, Progress>,
     /// The volumes that have a move in the catalog.
     listed: BTreeSet<VolumeId>,
-    /// The copies under way to each shard, and in all.
+    /// The parts of each shard's slots that the copies under way take.
     arriving: BTreeMap<ShardId, usize>,
+    /// How many copies are under way in all.
     copies: usize,
+    /// The parts that the replicas which lately left each shard took, on average.
+    typical_parts: BTreeMap<ShardId, usize>,
     /// The shards that are giving up a replica.
     giving: BTreeSet<ShardId>,
     scans: BTreeMap<(Cause, ShardId), Scan>,
@@ -133,6 +139,7 @@ impl Planner {
             listed: BTreeSet::new(),
             arriving: BTreeMap::new(),
             copies: 0,
+            typical_parts: BTreeMap::new(),
             giving: BTreeSet::new(),
             scans: BTreeMap::new(),
             suspects: BTreeSet::new(),
@@ -312,6 +319,7 @@ impl Planner {
             };
             shards = shards.map(|shard| if shard == from { to } else { shard });
             first.get_or_insert((cause, from, to));
+            self.typical_parts.insert(from, (3 * self.typical_parts(from) + self.parts(bytes)) / 4);
             if cause == Cause::Starved && description.footprint_bytes.0.is_none() {
                 self.starved.entry(volume).or_default().push((from, self.now));
             }
@@ -427,7 +435,7 @@ impl Planner {
         bytes <= free.saturating_sub(self.queue.kept_from(urgency, to.node))
     }
 
-    /// How many more copies may begin. What can wait leaves slots free for what can't.
+    /// How many more copies like the last from that shard may begin. What can wait leaves slots free for what can't.
     fn free_slots(&self, cause: Cause, from: ShardId, to: ShardId) -> usize {
         let all = self.cluster.policy().copies_per_shard;
         let (slots, in_cluster) = match cause {
@@ -441,7 +449,26 @@ impl Planner {
             }
         };
         let arriving = self.arriving.get(&to).copied().unwrap_or(0);
-        slots.saturating_sub(arriving).min(in_cluster.saturating_sub(self.copies))
+        let free_parts = slots.saturating_mul(SLOT_PARTS).saturating_sub(arriving);
+        // Balancing weighs each move by the outcome of the last.
+        let free = match cause {
+            Cause::Hot | Cause::Uneven => free_parts / SLOT_PARTS,
+            _ => free_parts.div_ceil(self.typical_parts(from)),
+        };
+        free.min(in_cluster.saturating_sub(self.copies))
+    }
+
+    /// How much of a slot a copy of this size takes.
+    fn parts(&self, bytes: u64) -> usize {
+        let slot_bytes = self.cluster.policy().slot_bytes;
+        match bytes < slot_bytes {
+            true => 1 + (bytes * SLOT_PARTS as u64 / slot_bytes) as usize,
+            false => SLOT_PARTS,
+        }
+    }
+
+    fn typical_parts(&self, from: ShardId) -> usize {
+        self.typical_parts.get(&from).copied().unwrap_or(SLOT_PARTS)
     }
 
     fn has_stood_still(&self, shard: ShardId) -> bool {
@@ -481,7 +508,8 @@ impl Planner {
         self.listed.clear();
         for (volume, shards) in listed {
             self.listed.insert(volume);
-            let new = || Progress::new(Move::default(), 0, now);
+            // Until it has been described, another leader's move takes a whole slot.
+            let new = || Progress::new(Move::default(), self.cluster.policy().slot_bytes, now);
             moves.entry(volume).or_insert_with(new).shards = shards;
         }
         // One that is not listed has just ended, or is about to be recorded.
@@ -500,7 +528,8 @@ impl Planner {
         if is_copying {
             self.copies += to.len();
             self.giving.extend(from);
-            to.iter().for_each(|&to| *self.arriving.entry(to).or_default() += 1);
+            let parts = self.parts(bytes);
+            to.iter().for_each(|&to| *self.arriving.entry(to).or_default() += parts);
         }
     }
 
@@ -527,11 +556,13 @@ impl Planner {
         let mut due: Vec<_> =
             by_cause.flat_map(|some| some.iter().take(PAGES_MAX)).copied().collect();
         due.sort_by(|a, b| self.by_urgency(a, b));
+        let length_max = (COPIES_MAX / 4 / due.len().max(1)).max(PAGE_LENGTH);
         let page = |(cause, shard)| {
+            let length = (PAGE_LENGTH * SLOT_PARTS / self.typical_parts(shard)).min(length_max);
             let scan = self.scans.entry((cause, shard)).or_default();
             scan.round = self.round;
             // Balancing takes one at a time, and some shards are uneven for good.
-            let limit = if cause == Cause::Uneven { PAGE_LENGTH / 8 } else { PAGE_LENGTH };
+            let limit = if cause == Cause::Uneven { PAGE_LENGTH / 8 } else { length };
             Page { shard, after: scan.after, limit, cause }
         };
         due.into_iter().map(page).collect()

@@ -152,7 +152,16 @@ impl Catalog {
     /// The first rows whose keys come before `end`. etcd walks no further than that.
     pub async fn before<R: Row>(&self, end: &str, limit: usize) -> Result<Vec<R>, CatalogError> {
         self.admit().await?;
-        self.backend.range(path::<R>("")..path::<R>(end), limit).await?.iter().map(decode).collect()
+        let (mut rows, mut first) = (Vec::<R>::new(), path::<R>(""));
+        loop {
+            let wanted = PAGE_ROWS.min(limit - rows.len());
+            let page = self.backend.range(first..path::<R>(end), wanted).await?;
+            rows.extend(page.iter().map(decode).collect::<Result<Vec<_>, _>>()?);
+            match rows.last().filter(|_| page.len() == wanted && rows.len() < limit) {
+                Some(last) => first = path::<R>(&last.key()) + "\0",
+                None => return Ok(rows),
+            }
+        }
     }
 
     pub async fn all<R: Row>(&self, prefix: &str) -> Result<Vec<R>, CatalogError> {

@@ -11,12 +11,14 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
+use crate::Upkeep;
 use crate::attachments::exports::Exports;
 use crate::catalog::rows::{Ended, Migration, VolumeName, WRITES_MAX, now_ms};
 use crate::catalog::{Catalog, Row};
 use crate::deletions::Deletions;
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links};
+use crate::metrics::Metrics;
 use crate::part::part;
 use crate::remnants::Remnants;
 use crate::upkeep::leftovers::Leftovers;
@@ -32,11 +34,13 @@ const SHARDS_PER_ROUND: usize = 8;
 const TROUBLED_PER_ROUND: usize = 32;
 /// A host is reconciled when it connects, and then every this many rounds.
 const HOST_ROUNDS: u64 = 60;
-/// For this long, a repeat of a migration's calls gets the same answer.
-const MIGRATION_MEMORY: Duration = Duration::from_secs(7 * 24 * 3600);
-/// Clocks may be wrong, so one is forgotten only once this leader has also known it for this long.
+/// Clocks may be wrong, so a migration is forgotten only once this leader has also known it for this long.
 const MIGRATION_MEMORY_MIN: Duration = Duration::from_secs(3600);
-const EXPIRED_MAX: usize = 20_000;
+/// How many can be forgotten in that time. Ten times the target fleet makes 30,000.
+const EXPIRED_MAX: usize = 250_000;
+/// Each has two rows, and perhaps a signpost.
+const FORGOTTEN_PER_COMMIT: usize = WRITES_MAX / 3;
+const FORGOTTEN_PER_ROUND: usize = 64 * FORGOTTEN_PER_COMMIT;
 
 struct Audited {
     at: Instant,
@@ -45,7 +49,9 @@ struct Audited {
 
 part! {
     pub struct Auditor {
+        upkeep: Upkeep,
         catalog: Catalog,
+        metrics: Arc<Metrics>,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         deletions: Arc<Deletions>,
@@ -88,6 +94,8 @@ impl Auditor {
             let again_after = if is_clean { SHARD_INTERVAL } else { RETRY_INTERVAL };
             audited.insert(shard, Audited { at, again_after });
         }
+        let clean = audited.values().filter(|it| it.again_after == SHARD_INTERVAL).count();
+        self.metrics.shards_audited.set(clean as i64);
     }
 
     /// A replica that missed its volume's deletion reports that the others are gone. The return of
@@ -141,17 +149,23 @@ impl Auditor {
         &self,
         (expired, found_at): &mut (Vec<Ended>, Instant),
     ) -> Result<()> {
+        let memory = Duration::from_secs(self.upkeep.migration_memory_s);
         if expired.is_empty() {
-            let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
+            let horizon_ms = now_ms().saturating_sub(memory.as_millis() as u64);
             let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
             *expired = self.catalog.before(&horizon, EXPIRED_MAX).await?;
             *found_at = Instant::now();
         }
-        if found_at.elapsed() < MIGRATION_MEMORY_MIN {
+        if found_at.elapsed() < MIGRATION_MEMORY_MIN.min(memory) {
             return Ok(());
         }
-        // Each has two rows, and perhaps a signpost. What fails is found again.
-        let old = expired.split_off(expired.len().saturating_sub(WRITES_MAX / 3));
+        // What fails is found again.
+        let old = expired.split_off(expired.len().saturating_sub(FORGOTTEN_PER_ROUND));
+        let commits: Vec<_> = old.chunks(FORGOTTEN_PER_COMMIT).map(|it| self.forget(it)).collect();
+        join_all(commits).await.into_iter().collect()
+    }
+
+    async fn forget(&self, old: &[Ended]) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
         let migrations = transaction.get_each::<Migration>(&ids).await?;

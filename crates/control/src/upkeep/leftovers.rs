@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_proto::admin::{Command, DELETED, Done};
 use baton_proto::{Party, ShardId, VolumeId};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
@@ -19,6 +20,8 @@ use crate::recovery::Continuity;
 use crate::upkeep::moves::record_placement;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that returns after its replicas were rebuilt has thousands.
+const AT_ONCE: usize = 32;
 
 part! {
     pub struct Leftovers {
@@ -42,22 +45,25 @@ impl Leftovers {
         let held = self.list(shard).await?;
         let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
         let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
-        let mut is_clean = true;
-        for id in held.into_iter().filter(|id| !placed.contains(id)) {
-            if let Ok(Some((salvages, as_of))) = self.leftover_as_of(id, shard).await {
-                tracing::info!(%shard, volume = %id, "removing a leftover replica");
-                match as_of {
-                    DELETED => is_clean &= self.deletions.erase(id, &[shard]).await > 0,
-                    _ => self.deletions.remove_replicas(id, salvages, as_of, &[shard]).await,
-                }
-            } else {
-                is_clean = false;
-            }
+        let strays = held.into_iter().filter(|id| !placed.contains(id));
+        let removals = stream::iter(strays).map(|id| self.remove_if_leftover(id, shard));
+        let are_gone: Vec<_> = removals.buffer_unordered(AT_ONCE).collect().await;
+        let left = stream::iter(self.catalog.all::<Left>(&format!("{}/", shard.node)).await?);
+        let forget = |left| async move { self.copies.forget_left(&left).await };
+        left.map(forget).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        Ok(!are_gone.contains(&false))
+    }
+
+    async fn remove_if_leftover(&self, id: VolumeId, shard: ShardId) -> bool {
+        let Ok(Some((salvages, as_of))) = self.leftover_as_of(id, shard).await else {
+            return false;
+        };
+        tracing::info!(%shard, volume = %id, "removing a leftover replica");
+        if as_of == DELETED {
+            return self.deletions.erase(id, &[shard]).await > 0;
         }
-        for left in self.catalog.all::<Left>(&format!("{}/", shard.node)).await? {
-            self.copies.forget_left(&left).await?;
-        }
-        Ok(is_clean)
+        self.deletions.remove_replicas(id, salvages, as_of, &[shard]).await;
+        true
     }
 
     /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this

@@ -28,6 +28,9 @@ use crate::snapshots::clones::Clones;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
+/// A round's looks begin this far apart, unless they would outlast it. Hundreds of changes of members
+/// at one instant would stand in front of guests' requests.
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PAGES_AT_ONCE: usize = 16;
 
 part! {
@@ -58,10 +61,16 @@ impl Mover {
             while tasks.try_join_next().is_some() {}
             looks.retain(|_, look| !look.is_finished());
             // What fails is looked at afresh in a later round.
-            for (id, name) in due.unwrap_or_default() {
-                let (this, planner) = (self.clone(), planner.clone());
-                let look = async move { drop(this.look_at(&planner, id, &name).await) };
-                looks.entry(id).or_insert_with(|| tasks.spawn(look));
+            for volumes in due.unwrap_or_default() {
+                let interval = LOOK_INTERVAL.min(BUSY_INTERVAL / volumes.len().max(1) as u32);
+                for (place, (id, name)) in (0..).zip(volumes) {
+                    let (this, planner) = (self.clone(), planner.clone());
+                    let look = async move {
+                        sleep(interval * place).await;
+                        drop(this.look_at(&planner, id, &name).await);
+                    };
+                    looks.entry(id).or_insert_with(|| tasks.spawn(look));
+                }
             }
             sleep(BUSY_INTERVAL).await;
             if !planner.lock().is_busy() {
@@ -75,13 +84,13 @@ impl Mover {
         &self,
         planner: &Mutex<Planner>,
         now: Time,
-    ) -> Result<Vec<(VolumeId, String)>> {
+    ) -> Result<[Vec<(VolumeId, String)>; 2]> {
         let moves = self.catalog.all::<Move>("").await?;
         self.metrics.moves.set(moves.len() as i64);
         let cluster = self.fleet.cluster(self.upkeep.policy());
         let pages =
             planner.lock().observe(now, cluster, moves.iter().map(|it| (it.id, it.shards())));
-        let mut due: Vec<_> = moves.into_iter().map(|it| (it.id, it.name)).collect();
+        let mut due = Vec::new();
         for some in pages.chunks(PAGES_AT_ONCE) {
             let reads: Vec<_> = some.iter().map(|&page| self.read_page(page)).collect();
             for (&page, rows) in some.iter().zip(join_all(reads).await) {
@@ -97,7 +106,7 @@ impl Mover {
             busy.iter().map(async |id| self.catalog.get::<VolumeName>(&id.to_string()).await);
         let rows = join_all(rows.collect::<Vec<_>>()).await;
         due.extend(rows.into_iter().flatten().flatten().map(|row| (row.id, row.name)));
-        Ok(due)
+        Ok([moves.into_iter().map(|it| (it.id, it.name)).collect(), due])
     }
 
     async fn read_page(&self, Page { shard, after, limit, .. }: Page) -> Result<Vec<Placed>> {

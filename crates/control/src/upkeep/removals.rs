@@ -119,7 +119,8 @@ impl Removals {
 
     async fn is_vacated(&self, node: &Node) -> Result<bool> {
         let placed = self.catalog.page::<Placed>(&format!("{}/", node.id()), None, 1).await?;
-        let moves = self.catalog.all::<Move>("").await?;
+        let moves =
+            if placed.is_empty() { self.catalog.all::<Move>("").await? } else { Vec::new() };
         Ok(plan::is_vacated(node.id(), !placed.is_empty(), moves.iter().map(Move::shards)))
     }
 }

@@ -17,6 +17,7 @@ pub const POLICY: Policy = Policy {
     grace: Duration::from_secs(20),
     hold_down: Duration::from_secs(60),
     copies_per_shard: 2,
+    slot_bytes: 1,
 };
 /// What a replica fetches in a second.
 const COPY_RATE: u64 = 20;

@@ -136,6 +136,22 @@ fn no_more_are_copied_to_a_shard_than_it_has_slots_however_long_they_take() {
 }
 
 #[test]
+fn empty_replicas_share_slots_and_let_no_more_large_ones_in() {
+    let sizes = Vec::from_iter((0..600).map(|at| if at % 100 == 99 { 2000 } else { 0 }));
+    let mut model = with_a_spare(&sizes);
+    model.node(3).capacity = 100_000;
+    model.set_up(0, false);
+    model.run(POLICY.grace.as_secs() + 15);
+    assert!((0..199).filter(|&at| model.is_whole(at)).count() > 150);
+    for _ in 0..400 {
+        model.run(1);
+        let large = model.volumes.iter().filter(|it| it.bytes > 0 && it.moving.is_some());
+        assert!(large.count() <= POLICY.copies_per_shard);
+    }
+    assert!(all_are_whole(&model));
+}
+
+#[test]
 fn a_stuck_move_and_a_degraded_volume_stop_no_balancing() {
     let mut model = with_a_spare(&[100; 6]);
     model.add_node(4, 1);

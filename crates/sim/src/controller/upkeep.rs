@@ -52,7 +52,12 @@ pub struct Overview {
 impl Overview {
     /// Its planner starts no move until it has observed a cluster.
     pub fn new(now: Time) -> Self {
-        let never = Policy { grace: Duration::MAX, hold_down: Duration::MAX, copies_per_shard: 0 };
+        let never = Policy {
+            grace: Duration::MAX,
+            hold_down: Duration::MAX,
+            copies_per_shard: 0,
+            slot_bytes: 0,
+        };
         Self {
             planner: Planner::new(never),
             started_at: now,

@@ -344,6 +344,8 @@ fn choose_upkeep(dice: &mut Dice) -> Upkeep {
         grace: dice.pick(&[ms(0), ms(1000), ms(3000)]),
         hold_down: dice.pick(&[ms(0), ms(0), ms(2000)]),
         copies_per_shard: dice.pick(&[1, 4]),
+        // Some of a run's volumes are larger than this, and some smaller.
+        slot_bytes: 1 << 20,
     };
     let capacity_bytes = dice.pick(&[128 << 10, 512 << 10, 2 << 20, u64::MAX]);
     Upkeep { policy, capacity_bytes, request_weight: dice.pick(&[1, 1000]) }

@@ -26,7 +26,8 @@ impl TightRoom {
         world.leave_for_copies(&Vec::from_iter(left))?;
         let judged = Vec::from_iter(world.node_pids().filter(|&it| world.left_for_copies(it) > 0));
         let refused = world.refused_for_space();
-        let policy = Policy { grace: ms(1000), hold_down: ms(0), copies_per_shard: 4 };
+        let policy =
+            Policy { grace: ms(1000), hold_down: ms(0), copies_per_shard: 4, slot_bytes: 1 << 20 };
         let upkeep = Upkeep { policy, capacity_bytes: u64::MAX, request_weight: 1 };
         world.keep_up(dice.percent(60).then_some(upkeep));
         let overwritten = world.lasting_volumes();

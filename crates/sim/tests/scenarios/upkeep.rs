@@ -7,7 +7,7 @@ use super::*;
 
 const GRACE: Duration = ms(4000);
 const UPKEEP: Upkeep = Upkeep {
-    policy: Policy { grace: GRACE, hold_down: ms(2000), copies_per_shard: 2 },
+    policy: Policy { grace: GRACE, hold_down: ms(2000), copies_per_shard: 2, slot_bytes: 0 },
     capacity_bytes: u64::MAX,
     request_weight: 1,
 };
