@@ -12,7 +12,7 @@ else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
 $(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
 endif
 
-.PHONY: help build package demo quick test test-openstack check lint deny setup samples seal-samples rehearse compare
+.PHONY: help build package demo quick test test-openstack check lint deny setup samples seal-samples rehearse compare scale
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -76,3 +76,6 @@ rehearse: package ## Follow the operator's guides on eight emulated machines; sl
 compare: build ## Run Baton, Ceph RBD and the bare disk in turns (ARGS=--help for options)
 	@scripts/setup.sh compare
 	compare/compare.py --baton $(BATON) --json $(TARGET)/compare.json $(ARGS)
+
+scale: build ## Time what grows with the fleet, at 40,000 volumes and at 400,000 (ARGS=--help for more)
+	cargo run --release --locked -p baton-bench --example fleet -- --baton $(BATON) $(or $(ARGS),costs)
