@@ -29,14 +29,15 @@ const REST: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Step {
-    Calls,
     Rest,
+    Calls,
+    /// It comes before any failover has made the targets uneven.
+    Drain,
     NodeLoss,
     RackLoss,
     ColdStart,
     Audit,
     Catalog,
-    Drain,
     Removal,
     Rebuild,
     RackRemoval,

@@ -25,7 +25,9 @@ const AT_ONCE: usize = 48;
 const DISK_BYTES: u64 = 20 << 30;
 
 pub async fn run(options: &Options, days: usize) -> Result {
-    let shape = Shape { hosts: 4, capacity_bytes: Some(2 << 30), ..Shape::default() };
+    // A cache that took all year to fill would look like a leak.
+    let emulate = Some([("cache_divisor".into(), 100)].into());
+    let shape = Shape { hosts: 4, capacity_bytes: Some(2 << 30), emulate, ..Shape::default() };
     let rig = Rig::start(options, shape, toml::toml! { upkeep = { migration_memory_s = 60 } })?;
     let api = &rig.api;
     api.create_volume("image", DISK_BYTES).await?;

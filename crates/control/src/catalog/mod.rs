@@ -177,6 +177,20 @@ impl Catalog {
         }
     }
 
+    /// How many rows have keys that start with `prefix`. It decodes only one of each page.
+    pub async fn count<R: Row>(&self, prefix: &str) -> Result<u64, CatalogError> {
+        self.admit().await?;
+        let (mut count, mut first) = (0, path::<R>(prefix));
+        loop {
+            let page = self.backend.range(first..path::<R>(prefix) + "\x7f", PAGE_ROWS).await?;
+            count += page.len() as u64;
+            match page.get(PAGE_ROWS - 1) {
+                Some(last) => first = path::<R>(&decode::<R>(last)?.key()) + "\0",
+                None => return Ok(count),
+            }
+        }
+    }
+
     pub fn transaction(&self) -> Transaction {
         Transaction {
             catalog: self.clone(),

@@ -200,6 +200,9 @@ async fn pages_keep_to_their_prefix_and_order(a: &Catalog, b: &Catalog) {
     assert_eq!(b.all::<Count>("b/").await.unwrap(), inside);
     assert_eq!(b.page::<Count>("b/", Some("b/0001"), 3).await.unwrap(), inside[2..5]);
     assert_eq!(b.page::<Count>("b/", Some("b/9999"), 3).await.unwrap(), []);
+    let everything = b.all::<Count>("").await.unwrap();
+    assert_eq!(b.count::<Count>("").await.unwrap(), everything.len() as u64);
+    assert_eq!(b.before::<Count>("~", usize::MAX).await.unwrap(), everything);
     assert_eq!(b.before::<Count>("b/0000", 3).await.unwrap(), outside[..2]);
     assert_eq!(b.page::<Count>("", Some("~~"), 3).await.unwrap(), []);
 }

@@ -35,6 +35,10 @@ impl Stakes {
         Ok(self.catalog.all(&format!("{}/", node.id())).await?)
     }
 
+    pub async fn count_placed_on(&self, node: &Node) -> Result<u64> {
+        Ok(self.catalog.count::<Placed>(&format!("{}/", node.id())).await?)
+    }
+
     /// A replica that is being moved is placed elsewhere already, but it votes until the move ends.
     /// The tables are read in the order in which a copy passes through them, so none is missed.
     pub async fn of(&self, node: &Node) -> Result<Vec<Stake>> {

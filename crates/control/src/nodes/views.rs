@@ -57,9 +57,9 @@ impl NodeViews {
         if node.mode == NodeMode::Removed {
             shown.replicas = 0;
         } else if node.mode == NodeMode::Removing
-            && let Ok(placed) = self.stakes.placed_on(&node).await
+            && let Ok(placed) = self.stakes.count_placed_on(&node).await
         {
-            shown.replicas = placed.len() as u64;
+            shown.replicas = placed;
             shown.problems.extend(self.lack_of_places(&node).await);
         }
         shown

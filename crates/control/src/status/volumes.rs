@@ -56,7 +56,7 @@ impl VolumeProblems {
         let mut extents = live().map(|report| report.flawed_extents).fold(0, u64::saturating_add);
         for (shard, sighting) in leaving {
             let Report { used_bytes, replicas, .. } = *sighting.report;
-            let unmoved = self.catalog.all::<Placed>(&format!("{shard}/")).await?.len() as u64;
+            let unmoved = self.catalog.count::<Placed>(&format!("{shard}/")).await?;
             let each = used_bytes.div_ceil(u64::from(replicas.max(1)) * EXTENT_BYTES as u64);
             extents = extents.saturating_add(unmoved * each);
         }

@@ -1,8 +1,10 @@
 //! Moving targets off nodes that are drained.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_proto::admin::Report;
 use baton_proto::{Op, ShardId, VolumeId};
 use futures_util::future::join_all;
 use rand::seq::IndexedRandom;
@@ -35,12 +37,12 @@ impl Drains {
             shards.retain(|(shard, sighting)| {
                 !roster.is_active(*shard) && sighting.report.targets > 0
             });
-            join_all(shards.into_iter().map(|(shard, _)| self.drain(shard))).await;
+            join_all(Vec::from_iter(shards.iter().map(|(shard, it)| self.drain(*shard, &it.report)))).await;
         }
     }
 
-    /// Asks each of the shard's replicas to hand over. Those that aren't targets just say so.
-    async fn drain(&self, shard: ShardId) -> Result<()> {
+    /// Asks each of the shard's targets to hand over.
+    async fn drain(&self, shard: ShardId, report: &Report) -> Result<()> {
         let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
         let mut held: Vec<_> = placed.into_iter().map(|it| (it.id, it.shards.to_vec())).collect();
         // A replica that is leaving may be the target until its move ends.
@@ -49,6 +51,9 @@ impl Drains {
             let placed = self.catalog.get::<Volume>(&name).await?.map(|it| it.placement.shards);
             held.push((id, placed.into_iter().flatten().chain(from).collect()));
         }
+        // Version 18 does not list them, so every replica is asked. Those that aren't targets say so.
+        let targets = HashSet::<_>::from_iter(report.served.0.iter().map(|it| it.volume));
+        held.retain(|(id, _)| targets.is_empty() || targets.contains(id));
         for some in held.chunks(HANDOVERS_AT_ONCE) {
             let roster = self.fleet.roster();
             if roster.is_active(shard) {
