@@ -1,11 +1,13 @@
 //! What an operator does to volumes, by the command line.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use baton_api::{Attachment, Node, Page, Volume};
+use baton_local::Shape;
 use baton_nbd_client::Client;
 
 use crate::harness::{GIB, Load, MIB, Ran, TestCluster, wait_until};
@@ -26,6 +28,22 @@ fn a_volume_grows_under_load_and_never_shrinks() {
     let moved = &cluster.api.begin("move", "vm", "h2").exports["disk"];
     written.assert_on(moved);
     assert_eq!(Client::connect(moved).unwrap().read(20 * GIB - 4096, 4096).unwrap(), [5; 4096]);
+}
+
+#[test]
+fn a_volume_that_is_created_beside_another_shares_its_nodes_unless_one_is_drained() {
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let create = |name: &str, options: &str| {
+        cluster.baton(&format!("volume create {name} --size 1G{options}")).ok();
+        BTreeSet::from_iter(cluster.api.volume(name).replicas.into_iter().map(|it| it.node))
+    };
+    let nodes = create("root", "");
+    assert_eq!(create("data", " --beside root"), nodes);
+    let drained = nodes.first().unwrap();
+    cluster.baton(&format!("node drain {drained}")).ok();
+    assert!(!create("logs", " --beside root").contains(drained));
+    let ran = cluster.baton("volume create swap --size 1G --beside rot");
+    assert!(ran.code != Some(0) && ran.stderr.contains("rot"), "{ran:?}");
 }
 
 #[test]

@@ -37,7 +37,10 @@ impl Drains {
             shards.retain(|(shard, sighting)| {
                 !roster.is_active(*shard) && sighting.report.targets > 0
             });
-            join_all(Vec::from_iter(shards.iter().map(|(shard, it)| self.drain(*shard, &it.report)))).await;
+            join_all(Vec::from_iter(
+                shards.iter().map(|(shard, it)| self.drain(*shard, &it.report)),
+            ))
+            .await;
         }
     }
 

@@ -49,17 +49,8 @@ impl<S: Store + 'static> Shard<S> {
         self.page(after).into_iter().map(logged).collect()
     }
 
-    /// The store's ids for the first `limit` replicas of later volumes, and for every remnant of the
-    /// volumes up to the last of those. They are in the order of their volumes.
     pub(super) fn ids_after(&self, after: VolumeId, limit: usize) -> Vec<VolumeId> {
-        let (store, highest) = (&self.cx.store, VolumeId(u64::MAX).volume());
-        let mut ids = store.volumes_after(after, limit);
-        ids.retain(|id| !id.is_remnant());
-        let last = ids.get(limit - 1).copied().unwrap_or(highest);
-        let remnants = store.volumes_after(highest, usize::MAX).into_iter();
-        ids.extend(remnants.filter(|id| after < id.volume() && id.volume() <= last));
-        ids.sort_by_key(|&id| id.volume());
-        ids
+        with_remnants(|after, limit| self.cx.store.volumes_after(after, limit), after, limit)
     }
 
     /// Each with its id in the store. A page ends between two volumes.
@@ -78,6 +69,22 @@ impl<S: Store + 'static> Shard<S> {
     }
 }
 
+/// The ids that `list` has for the first `limit` replicas of later volumes, and for every remnant of the
+/// volumes up to the last of those. They are in the order of their volumes.
+fn with_remnants(
+    list: impl Fn(VolumeId, usize) -> Vec<VolumeId>,
+    after: VolumeId,
+    limit: usize,
+) -> Vec<VolumeId> {
+    let (mut ids, highest) = (list(after, limit), VolumeId(u64::MAX).volume());
+    ids.retain(|id| !id.is_remnant());
+    let last = ids.get(limit - 1).copied().unwrap_or(highest);
+    let remnants = list(highest, usize::MAX).into_iter();
+    ids.extend(remnants.filter(|id| after < id.volume() && id.volume() <= last));
+    ids.sort_by_key(|&id| id.volume());
+    ids
+}
+
 /// Whether the record may change what a catalog holds of its volume.
 fn is_fact(record: &Record) -> bool {
     !matches!(
@@ -88,4 +95,24 @@ fn is_fact(record: &Record) -> bool {
             | Record::Open { .. }
             | Record::ForgetEpochs { .. }
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_of_any_length_list_each_replica_and_remnant_once() {
+        let slot = VolumeId(u64::MAX).volume().0 + 1;
+        let held = [2, 3, 5, 8, slot + 1, slot + 3, slot + 4, slot + 9, 2 * slot + 3].map(VolumeId);
+        let list = |after, limit| held.into_iter().filter(|&id| id > after).take(limit).collect();
+        let mut in_order = held;
+        in_order.sort_by_key(|id| id.volume());
+        for limit in 1..=held.len() {
+            let first = with_remnants(list, VolumeId(0), limit);
+            let next =
+                |page: &Vec<VolumeId>| Some(with_remnants(list, page.last()?.volume(), limit));
+            assert!(std::iter::successors(Some(first), next).flatten().eq(in_order), "{limit}");
+        }
+    }
 }
