@@ -85,6 +85,8 @@ pub enum Decision {
 struct Progress {
     shards: Move,
     bytes: u64,
+    /// Of a slot.
+    parts: usize,
     /// Since when it has had something to copy, and a shard to copy to.
     copying_since: Option<Time>,
     /// When it was last seen to copy, or ended.
@@ -319,12 +321,13 @@ impl Planner {
             };
             shards = shards.map(|shard| if shard == from { to } else { shard });
             first.get_or_insert((cause, from, to));
-            self.typical_parts.insert(from, (3 * self.typical_parts(from) + self.parts(bytes)) / 4);
+            self.typical_parts
+                .insert(from, (3 * self.typical_parts(from) + self.parts(description)) / 4);
             if cause == Cause::Starved && description.footprint_bytes.0.is_none() {
                 self.starved.entry(volume).or_default().push((from, self.now));
             }
         }
-        Some(self.start(volume, placement, moving, shards, first?, bytes))
+        Some(self.start(volume, placement, moving, shards, first?, description))
     }
 
     /// Takes work off the shard for which the volume was picked as busy, if it was and if that helps.
@@ -356,12 +359,12 @@ impl Planner {
             Some(Step::Transfer { to }) => Decision::Transfer { to },
             Some(Step::Move { from, to }) => {
                 let shards = shards.map(|shard| if shard == from { to } else { shard });
-                self.start(volume, placement, None, shards, (Cause::Hot, from, to), bytes)
+                self.start(volume, placement, None, shards, (Cause::Hot, from, to), description)
             }
         }
     }
 
-    /// Begins to move a volume of `bytes` to `shards`, and counts that ahead of the catalog.
+    /// Begins to move a volume to `shards`, and counts that ahead of the catalog.
     fn start(
         &mut self,
         volume: VolumeId,
@@ -369,8 +372,9 @@ impl Planner {
         moving: Option<&Move>,
         shards: [ShardId; REPLICAS],
         (cause, from, to): (Cause, ShardId, ShardId),
-        bytes: u64,
+        description: &Description,
     ) -> Decision {
+        let (bytes, parts) = (footprint_bytes(description), self.parts(description));
         let mut next = moving.cloned().unwrap_or_default();
         let left: Vec<_> = placement.shards.into_iter().filter(|it| !shards.contains(it)).collect();
         let new: Vec<_> = shards.into_iter().filter(|it| !placement.shards.contains(it)).collect();
@@ -379,8 +383,8 @@ impl Planner {
         next.from.extend(&left);
         next.to.extend(&new);
         new.iter().for_each(|&shard| self.cluster.count_replica(shard));
-        self.count(&Move { from: left, to: new }, bytes, true);
-        let progress = Progress::new(next.clone(), bytes, self.now);
+        self.count(&Move { from: left, to: new }, bytes, Some(parts));
+        let progress = Progress { bytes, parts, ..Progress::new(next.clone(), self.now) };
         self.moves.insert(volume, progress);
         let racks =
             shards.map(|shard| self.cluster.rack(shard).map(RackId::named).unwrap_or_default());
@@ -458,8 +462,10 @@ impl Planner {
         free.min(in_cluster.saturating_sub(self.copies))
     }
 
-    /// How much of a slot a copy of this size takes.
-    fn parts(&self, bytes: u64) -> usize {
+    /// How much of a slot a copy of the volume takes. A clone may have to bring its base along.
+    fn parts(&self, description: &Description) -> usize {
+        let base_bytes = description.state.base().map_or(0, |it| it.bytes);
+        let bytes = footprint_bytes(description).saturating_add(base_bytes);
         let slot_bytes = self.cluster.policy().slot_bytes;
         match bytes < slot_bytes {
             true => 1 + (bytes * SLOT_PARTS as u64 / slot_bytes) as usize,
@@ -491,9 +497,9 @@ impl Planner {
             is_due && self.cluster.is_up(to) && !self.cluster.is_out_of_room(to)
         });
         let (now, stands_still) = (self.now, moving.to.iter().all(|&to| self.has_stood_still(to)));
-        let new = || Progress::new(moving.clone(), 0, now);
+        let (new, parts) = (|| Progress::new(moving.clone(), now), self.parts(description));
         let progress = self.moves.entry(volume).or_insert_with(new);
-        progress.bytes = footprint_bytes(description);
+        (progress.bytes, progress.parts) = (footprint_bytes(description), parts);
         progress.copying_since = is_copying.then(|| progress.copying_since.unwrap_or(now));
         let is_long = progress.copying_since.is_some_and(|since| now - since >= STALL);
         progress.is_stalled = is_copying && (progress.is_stalled || (is_long && stands_still));
@@ -508,8 +514,7 @@ impl Planner {
         self.listed.clear();
         for (volume, shards) in listed {
             self.listed.insert(volume);
-            // Until it has been described, another leader's move takes a whole slot.
-            let new = || Progress::new(Move::default(), self.cluster.policy().slot_bytes, now);
+            let new = || Progress::new(Move::default(), now);
             moves.entry(volume).or_insert_with(new).shards = shards;
         }
         // One that is not listed has just ended, or is about to be recorded.
@@ -518,17 +523,18 @@ impl Planner {
         self.arriving.clear();
         self.giving.clear();
         for progress in moves.values().filter(|progress| progress.is_active(now)) {
-            self.count(&progress.shards, progress.bytes, progress.copying_since.is_some());
+            let parts = progress.copying_since.map(|_| progress.parts);
+            self.count(&progress.shards, progress.bytes, parts);
         }
         self.moves = moves;
     }
 
-    fn count(&mut self, Move { from, to }: &Move, bytes: u64, is_copying: bool) {
+    /// It takes `parts` of a slot only while it is copying.
+    fn count(&mut self, Move { from, to }: &Move, bytes: u64, parts: Option<usize>) {
         self.cluster.expect(from, to, bytes);
-        if is_copying {
+        if let Some(parts) = parts {
             self.copies += to.len();
             self.giving.extend(from);
-            let parts = self.parts(bytes);
             to.iter().for_each(|&to| *self.arriving.entry(to).or_default() += parts);
         }
     }
@@ -576,8 +582,10 @@ impl Planner {
 }
 
 impl Progress {
-    fn new(shards: Move, bytes: u64, now: Time) -> Self {
-        Self { shards, bytes, copying_since: Some(now), active_at: now, is_stalled: false }
+    /// Until its volume has been described, a move takes a whole slot.
+    fn new(shards: Move, now: Time) -> Self {
+        let (bytes, parts) = (0, SLOT_PARTS);
+        Self { shards, bytes, parts, copying_since: Some(now), active_at: now, is_stalled: false }
     }
 
     fn is_active(&self, now: Time) -> bool {

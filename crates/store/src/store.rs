@@ -313,7 +313,7 @@ impl<Q: Queue> Volumes for ShardStore<Q> {
 
     fn volumes_after(&self, after: VolumeId, limit: usize) -> Vec<VolumeId> {
         let ids = self.engine.index().volumes_from(after).map(|(id, _)| id);
-        ids.filter(|&id| id > after).take(limit).collect()
+        ids.filter(|&id| id > after && !is_base(id)).take(limit).collect()
     }
 
     fn state(&self, volume: VolumeId) -> Option<&State> {
