@@ -25,7 +25,7 @@ use baton_proto::{Position, Time};
 use bytes::Bytes;
 
 use crate::drive::{Buffer, DEVICE_BYTES_MAX, Device, Queue};
-use crate::engine::{BLOCK_COST, EXTENT_COST, Engine};
+use crate::engine::{BLOCK_COST, EXTENT_COST, Engine, scan_cost};
 use crate::index::{Change, Logged, Place, Slot, unit_of};
 use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
@@ -312,9 +312,10 @@ impl WriteBack {
                     self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
                 }
                 // An extent is not noted again while it is the last, so no turn may end after that one.
-                Some(_) if engine.referrer(segment, batch.next + 1).is_some() => {
+                Some(key) if engine.referrer(segment, batch.next + 1).is_some() => {
                     batch.next += 1;
-                    if engine.spend(EXTENT_COST) { continue } else { break }
+                    let deltas = engine.index().extent(key).map_or(0, |it| it.delta_count());
+                    if engine.spend(scan_cost(deltas)) { continue } else { break }
                 }
                 _ => {
                     engine.stats_mut().written_back_segments += 1;
@@ -424,14 +425,14 @@ impl Batch {
             && let Some(key) = self.keys.next()
         {
             let first = self.survivors.len();
-            find_survivors(key, &addresses, engine, &mut self.survivors);
+            let deltas = find_survivors(key, &addresses, engine, &mut self.survivors);
             let found = &mut self.survivors[first..];
             self.homeless += found.iter().filter(|it| it.home.is_none()).count() as u64;
             self.order.extend(found.iter().map(|it| it.address).zip(first..));
             if self.may_go_cold && !found.is_empty() {
                 send_cold(found, engine);
             }
-            if !engine.spend(EXTENT_COST) {
+            if !engine.spend(scan_cost(deltas)) {
                 break;
             }
         }
@@ -613,18 +614,17 @@ impl Survivor {
 }
 
 /// Adds an extent's blocks in these addresses, and records a home for each unit that lacks one.
+/// Returns how many deltas it has looked through.
 fn find_survivors<Q: Queue>(
     key: ExtentKey,
     addresses: &Range<Address>,
     engine: &mut Engine<Q>,
     survivors: &mut Vec<Survivor>,
-) {
-    let Some(volume) = engine.index().get(key.0) else { return };
+) -> usize {
+    let Some(volume) = engine.index().get(key.0) else { return 0 };
     let (applied, extent) = (volume.applied(), volume.map().extent(key.1));
-    let here: Vec<_> = extent
-        .deltas()
-        .filter_map(|(block, slot)| Some((block, slot, lies_in(slot.place, addresses)?)))
-        .collect();
+    let (here, deltas) =
+        (Vec::from_iter(extent.deltas_in(addresses.clone())), extent.delta_count());
     let mut homes = extent.row.homes;
     let may_go_home = here.iter().filter(|(_, slot, _)| slot.version <= applied);
     let mut homeless: Vec<_> =
@@ -641,14 +641,14 @@ fn find_survivors<Q: Queue>(
         let home = homes[unit_of(block)].filter(|_| slot.version <= applied);
         Survivor { key, block, slot, address, home, cold: None, data: None, is_written: false }
     }));
+    deltas
 }
 
 /// Finds places in the cold log for those of an extent's survivors that are scattered: all but whole
 /// units, unless the extent is hot.
 fn send_cold<Q: Queue>(survivors: &mut [Survivor], engine: &mut Engine<Q>) {
     let extent = engine.index().extent(survivors[0].key).expect("it has survivors");
-    let recent = extent.deltas().filter(|(_, slot)| matches!(slot.place, Place::Log(..COLD_START)));
-    if recent.count() < HOT_BLOCKS {
+    if extent.delta_count() < HOT_BLOCKS || extent.deltas_in(0..COLD_START).count() < HOT_BLOCKS {
         let units = survivors.chunk_by_mut(Survivor::shares_unit);
         let scattered = units.filter(|unit| unit.len() < UNIT_BLOCKS as usize).flatten();
         for survivor in scattered.filter(|it| it.home.is_some()) {
@@ -665,9 +665,10 @@ fn has_block_in<Q: Queue>(segment: u64, (id, row): ExtentKey, engine: &Engine<Q>
     let addresses = engine.lease().geometry().addresses(segment);
     engine.index().get(id).is_some_and(|volume| {
         let is_here = |it: &&Logged| it.blocks().is_some_and(|it| it.extent() == row.extent());
-        let entries = volume.replica().unapplied.iter().filter(is_here).flat_map(Logged::places);
-        let deltas = volume.map().extent(row).deltas().map(|(block, slot)| (block, slot.place));
-        deltas.chain(entries).any(|(_, place)| lies_in(place, &addresses).is_some())
+        let mut entries =
+            volume.replica().unapplied.iter().filter(is_here).flat_map(Logged::places);
+        volume.map().extent(row).deltas_in(addresses.clone()).next().is_some()
+            || entries.any(|(_, place)| lies_in(place, &addresses).is_some())
     })
 }
 

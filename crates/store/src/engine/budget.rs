@@ -4,12 +4,17 @@
 //! and pay for each from here. Work is counted and not timed, since the store has no clock. The unit
 //! is about a microsecond.
 
-/// To look through one extent's deltas, or to record a change to it.
+/// To find an extent, or to record a change to it.
 pub const EXTENT_COST: u64 = 1;
 /// To check or to copy a block.
 pub const BLOCK_COST: u64 = 1;
 /// To make a block of metadata: a page, or a part of a checkpoint.
 pub const METADATA_COST: u64 = 16;
+
+/// To look through an extent's deltas, which are seldom in the CPU's cache.
+pub fn scan_cost(deltas: usize) -> u64 {
+    EXTENT_COST + deltas as u64 / 64
+}
 
 /// A turn that has had no write gets this much. The store asks for such turns while it has work.
 const SLICE: u64 = 48;

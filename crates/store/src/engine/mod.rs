@@ -20,7 +20,7 @@ use baton_proto::{
 use bytes::Bytes;
 
 use self::budget::Budget;
-pub use self::budget::{BLOCK_COST, EXTENT_COST, METADATA_COST, Pressure};
+pub use self::budget::{BLOCK_COST, EXTENT_COST, METADATA_COST, Pressure, scan_cost};
 use self::limits::leap_slabs;
 pub use self::limits::{ImageSize, LogLimits};
 use self::page_space::PageSpace;

@@ -378,6 +378,23 @@ impl<'a> ExtentRef<'a> {
         self.deltas.iter().map(|delta| (delta.block(), delta.slot()))
     }
 
+    /// Those whose blocks lie at these addresses of the log. The others cost a comparison each.
+    #[inline]
+    pub fn deltas_in(
+        self,
+        addresses: Range<Address>,
+    ) -> impl Iterator<Item = (u8, Slot, Address)> + 'a {
+        let first = addresses.start.max(Delta::HOME + 1);
+        let length = addresses.end.saturating_sub(first);
+        let address = |delta: &Delta| delta.block_and_place >> Delta::BLOCK_BITS;
+        let here = self.deltas.iter().filter(move |it| address(it).wrapping_sub(first) < length);
+        here.map(move |delta| (delta.block(), delta.slot(), address(delta)))
+    }
+
+    pub fn delta_count(self) -> usize {
+        self.deltas.len()
+    }
+
     /// The highest version of any block.
     pub fn version(self) -> Index {
         highest(self.row.version, self.deltas)
