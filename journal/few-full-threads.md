@@ -34,7 +34,7 @@ The second row ran first in each round, and its 33 ms was the machine's first ru
 - A guest's epoll is registered in its host's, so a shard that runs alone pays nothing.
 - A thread that works for nine tenths of 2 ms sends all its guests home. Every 50 ms a guest's own thread fetches it if it is kept waiting.
 - A thread spins only for a few clients. Otherwise the peak takes all twelve cores, 200 µs a request, however short its turns become.
-- Turns are not spaced: 4% of the CPU is not worth 10 to 20% of the p50.
+- A thread that is too busy to share [spaces its turns](spaced-turns.md).
 
 The other rows differ only in the constants of `node/threads/packing.rs`, and in one sleep.
 

@@ -37,6 +37,11 @@ impl Poller {
         self.poll.registry()
     }
 
+    /// Whether it has lately heard from more descriptors than one client's I/O takes.
+    pub fn serves_many(&self) -> bool {
+        self.history.had_many
+    }
+
     /// Returns once there are events, or the deadline has passed.
     pub fn wait(&mut self, events: &mut Events, deadline: Time) -> io::Result<()> {
         let began = now();
@@ -71,11 +76,13 @@ struct History {
     /// A bit for each descriptor that has been ready since `sources_since`. Some share one.
     sources: u64,
     sources_since: Time,
+    /// Of the span before that.
+    had_many: bool,
 }
 
 impl History {
     fn new(spin_max: Duration, now: Time) -> Self {
-        Self { spin_max, streak_began: now, sources: 0, sources_since: now }
+        Self { spin_max, streak_began: now, sources: 0, sources_since: now, had_many: false }
     }
 
     fn spin(&self, now: Time) -> Duration {
@@ -85,6 +92,7 @@ impl History {
 
     fn note_wait(&mut self, began: Time, ended: Time, tokens: impl Iterator<Item = usize>) {
         if ended - self.sources_since > STREAK * self.spin_max {
+            self.had_many = self.sources.count_ones() > SOURCES_MAX;
             (self.sources, self.sources_since) = (0, ended);
         }
         self.sources = tokens.fold(self.sources, |bits, token| bits | 1 << (token % 61));

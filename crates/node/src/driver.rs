@@ -84,6 +84,14 @@ impl Turns for Running {
         Ok(events.iter().any(|event| event.token().0 >= FIRST_TOKEN))
     }
 
+    fn await_drives(&mut self, end: Time) -> io::Result<bool> {
+        self.shard.store().queue().wait(end - now())
+    }
+
+    fn serves_many(&self) -> bool {
+        self.driver.poll.serves_many()
+    }
+
     fn turn(&mut self) -> Result<Time, Error> {
         let Self { driver, shard, span, events, stop, departure } = self;
         let (_span, start) = (span.enter(), now());

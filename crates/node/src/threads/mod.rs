@@ -6,6 +6,7 @@
 //! that thread has lost its CPU, is fetched home by its own.
 
 mod packing;
+mod spacing;
 
 use std::convert::Infallible;
 use std::io;
@@ -21,6 +22,7 @@ use mio::{Interest, Registry, Token};
 use rustix::event::{EventfdFlags, eventfd};
 
 use self::packing::{Load, Packing};
+use self::spacing::Spacing;
 use crate::Error;
 use crate::config::CORES_MAX;
 
@@ -37,6 +39,11 @@ pub trait Turns {
     /// Waits for events until `deadline`, and returns whether it has any of its own. The tokens
     /// below [`FIRST_TOKEN`] go to `guest`.
     fn wait(&mut self, deadline: Time, guest: impl FnMut(usize)) -> io::Result<bool>;
+
+    /// Waits until `end` for its drives alone, and returns whether they have finished something.
+    fn await_drives(&mut self, end: Time) -> io::Result<bool>;
+
+    fn serves_many(&self) -> bool;
 
     /// Returns when the next is due, even with no event.
     fn turn(&mut self) -> Result<Time, Error>;
@@ -95,13 +102,20 @@ impl<T: Turns> Threads<T> {
     /// Takes turns until another thread has room for the shard, and returns that one.
     fn work(&self, thread: usize, own: &mut T) -> Result<usize, Error> {
         let (mut guests, mut due, mut load) = (Vec::<Guest>::new(), now(), Load::new(now()));
+        let mut spacing = Spacing::default();
         loop {
             let deadline = guests.iter().map(|guest| guest.due).fold(due, Time::min);
-            let has_events = own.wait(deadline, |index| {
-                guests.retain(|guest| guest.index != index);
-                guests.push(Guest { index, due: Time(0) });
-            })?;
+            let gap_end = spacing.gap_end(now(), deadline).filter(|_| guests.is_empty());
+            let is_in_gap = gap_end.map_or(Ok(false), |end| own.await_drives(end))?;
+            let has_events = is_in_gap
+                || own.wait(deadline, |index| {
+                    guests.retain(|guest| guest.index != index);
+                    guests.push(Guest { index, due: Time(0) });
+                })?;
             let woke = now();
+            if !is_in_gap {
+                spacing.note_look(woke);
+            }
             if has_events || due <= woke {
                 due = own.turn()?;
             }
@@ -117,9 +131,9 @@ impl<T: Turns> Threads<T> {
             if load.is_bursting() {
                 guests.drain(..).for_each(|guest| self.send_home(thread, guest.index));
             }
-            if let Some(share) = load.take_share()
-                && let Some(other) = lock(&self.packing).report(thread, share)
-            {
+            let Some(share) = load.take_share() else { continue };
+            spacing.note_share(share, own.serves_many());
+            if let Some(other) = lock(&self.packing).report(thread, share) {
                 return Ok(other);
             }
         }

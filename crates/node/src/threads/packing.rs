@@ -9,7 +9,7 @@ use super::BURST;
 /// A thread that has worked for this share of a [`BURST`] keeps requests waiting.
 const BURSTING: f64 = 0.9;
 /// Shards share a thread if together they would work for no more than this share of its time.
-const PACKED: f64 = BURSTING / 2.0;
+pub const PACKED: f64 = BURSTING / 2.0;
 /// That is judged over this long, so that moving costs next to nothing.
 const PERIOD: Duration = BURST.saturating_mul(16);
 

@@ -24,6 +24,14 @@ impl Turns for Jobs {
         Ok(tokens().any(|token| token == FIRST_TOKEN))
     }
 
+    fn await_drives(&mut self, _: Time) -> io::Result<bool> {
+        unreachable!("it serves one client")
+    }
+
+    fn serves_many(&self) -> bool {
+        self.0.serves_many()
+    }
+
     fn turn(&mut self) -> Result<Time, Error> {
         self.1.try_iter().for_each(|job| job());
         Ok(now() + HEARTBEAT_INTERVAL)

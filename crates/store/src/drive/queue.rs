@@ -8,7 +8,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::event::{EventfdFlags, eventfd};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use rustix::io::{Errno, read};
 
 use super::alarm::Alarm;
 use super::files::WeakDevice;
@@ -68,6 +69,19 @@ impl FileQueue {
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let (lanes, delays, delayed, resubmit_at, alarm) = Default::default();
         Ok(Self { signal, has_rings: false, lanes, delays, delayed, resubmit_at, alarm })
+    }
+
+    /// Waits for its descriptor alone, and returns whether there may be something to poll. The caller
+    /// must then poll, since that firing is not reported again.
+    pub fn wait(&self, timeout: Duration) -> io::Result<bool> {
+        let timeout = timeout.try_into().map_err(io::Error::other)?;
+        match poll(&mut [PollFd::new(self, PollFlags::IN)], Some(&timeout)) {
+            Ok(0) => Ok(false),
+            Ok(_) => Ok(read(self, &mut [0; 8])? > 0),
+            // io_uring interrupts the wait in order to post completions.
+            Err(Errno::INTR) => Ok(true),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Without an alarm, the caller is woken at once, and so polls.
