@@ -39,6 +39,19 @@ moves, write-offs, remnants and the catalog's rebuild have no new rule, and "who
 
 A clone of a remnant, which includes every salvage, takes a full copy: a remnant may lack blocks for good. So does a clone that version 18 made.
 
+## Results
+
+From `compare/clones.py`: six nodes in memory and an image of 64 MiB. Nodes, hosts and fio shared eight cores of a busy machine, so times are rough. Three runs.
+
+| | Result | Goal |
+| --- | --- | --- |
+| Room of 100 clones | 384 MiB, or 2.0% | 5% |
+| 1,000 clones | Made in 1.0 to 3.1 s, and full after 2.2 to 4.9 | 10 s |
+| Reads, clone over plain, by medians of three | 4 KiB at depth 1: 0.90, 0.95, 0.90. At depth 32: 1.01, 1.01, 0.90. 1 MiB: 0.92, 1.05, 0.95. Repeats differ by more than that | 1 |
+| A bystander's write p99 while all 1,000 read, over the calm one | 1.2 at 0.5 GiB/s in all; 6 at 1 GiB/s; 10 at 2; 18 and 41 unlimited | 2: **missed** |
+
+The storm reads local drives alone. What it runs out of is CPU: each reader is within its [share](cpu-shares.md), and one turn serves them all.
+
 ## What it costs
 
 - A base stays whole until its last clone on that shard has gone. A lone clone that overwrites everything takes twice the room that it did.
@@ -52,4 +65,6 @@ A clone of a remnant, which includes every salvage, takes a full copy: a remnant
 - An unreadable block that every heir had overwritten was nobody's flaw, so nothing repaired it, and a drive's drain never ended.
   One seed in 700 found that, and so did a review. Such a block or page is now given up once it must leave the log or a drive.
   The first cure gave it up at any failed read, and the judge of sound disks refused that.
+- Such blocks stay damaged, and pass to the bases of new replicas. A base then kept an unreadable page for their sake, and its clones were never whole again.
+  The same oversight twice: every rule that waits for repair must ask whether anyone needs the block.
 - The simulator's controller had never deleted a clone that was still filling, and left its pin behind.

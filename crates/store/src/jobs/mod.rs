@@ -502,7 +502,7 @@ impl Jobs {
     fn may_drop_page<Q: Queue>(&mut self, engine: &Engine<Q>, key: ExtentKey, task: &Task) -> bool {
         let (volume, row) = (engine.index().volume(key.0), key.1);
         if let Task::Merge(_, patch) = task {
-            let vouched = patch::vouched_for(volume, row, patch);
+            let vouched = patch::vouched_for(volume, row, patch, engine.index().needless(key));
             if patch::can_rebuild_page(volume, row, self.unreadable.add_elsewhere(key, vouched)) {
                 return true;
             }

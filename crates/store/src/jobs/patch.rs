@@ -106,13 +106,13 @@ pub fn uncover<Q: Queue>(engine: &mut Engine<Q>, key @ (id, row): ExtentKey, pag
 }
 
 /// Whether merging the patch would bring back all that is lost with that page.
-fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
-    covers_page(volume, row, patch) && has_no_worse_block(volume, row, patch)
+fn replaces_page(volume: &Volume, row: RowId, patch: &Patch, needless: Bits) -> bool {
+    covers_page(volume, row, patch) && has_no_worse_block(volume, row, patch, needless)
 }
 
 /// The versions for which the patch could stand in for that page.
-pub fn vouched_for(volume: &Volume, row: RowId, patch: &Patch) -> Gaps {
-    if has_no_worse_block(volume, row, patch) { spoken_for(patch) } else { Gaps::new() }
+pub fn vouched_for(volume: &Volume, row: RowId, patch: &Patch, needless: Bits) -> Gaps {
+    if has_no_worse_block(volume, row, patch, needless) { spoken_for(patch) } else { Gaps::new() }
 }
 
 /// Whether those versions, and what the volume's origin still keeps, are all that the page speaks for.
@@ -131,11 +131,13 @@ pub fn is_page_overwritten(volume: &Volume, row: RowId) -> bool {
 }
 
 /// A damaged block may yet read right, so it is worse to lose the page that has its sum.
-fn has_no_worse_block(volume: &Volume, row: RowId, patch: &Patch) -> bool {
+/// A base need not keep its page for blocks that are [needless](crate::index::Index::needless).
+fn has_no_worse_block(volume: &Volume, row: RowId, patch: &Patch, needless: Bits) -> bool {
     let with_slots = volume.map().extent(row).deltas().map(|(block, _)| block).collect();
     let damaged = volume.replica().flaws.damaged(row) & with_slots & !hidden(volume, row);
-    let is_no_worse =
-        |(block, slot, _): (u8, Slot, _)| slot.place != Place::Damaged || damaged.contains(block);
+    let is_no_worse = |(block, slot, _): (u8, Slot, _)| {
+        slot.place != Place::Damaged || (damaged | needless).contains(block)
+    };
     blocks_for(volume, row, patch).all(is_no_worse)
 }
 
@@ -158,7 +160,8 @@ pub fn merge<Q: Queue>(
     let rows = rows(volume, patch);
     let pageless: Vec<_> = rows.iter().copied().filter(|row| pages.lack(volume, *row)).collect();
     let covers_pages = pageless.iter().all(|row| covers_page(volume, *row, patch));
-    let keeps_pages = !pageless.iter().all(|row| replaces_page(volume, *row, patch));
+    let is_replaced = |&row| replaces_page(volume, row, patch, engine.index().needless((id, row)));
+    let keeps_pages = !pageless.iter().all(is_replaced);
     let mut taken = Cow::Borrowed(patch);
     if keeps_pages {
         let (gaps, spoken) = (volume.replica().flaws.gaps(extent), spoken_for(patch));

@@ -1,0 +1,98 @@
+//! Clones that share a base.
+
+use baton_core::store::Vote;
+use baton_core::store::prelude::*;
+use baton_proto::peer::Content;
+use baton_proto::{AsOf, Base, BaseId, Blocks, ReplicaId, SnapshotId, VolumeId};
+use baton_store::DriveState;
+
+use crate::damage::{FIRST, SECOND, VOLUME, eager_to_fold, find_page, pass_a_checkpoint};
+use crate::memory_disk::MemoryDisk;
+use crate::rig::{Rig, block, owned_state, payload, spec};
+
+const SOURCE: VolumeId = VolumeId(9);
+
+fn add_clone(rig: &mut Rig, clone: VolumeId) {
+    let as_of = AsOf::Detached { highest: Default::default(), last_change: 5 };
+    let (base, state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes: 0 }, owned_state(0));
+    let state = state.clone().cloned_from(SOURCE, SnapshotId(1), 6, state.placement);
+    let state = state.sharing(Some(base));
+    let mut founding = state.clone();
+    founding.applied = Default::default();
+    rig.store.install(clone, Vote::default(), founding, &[0].into());
+    rig.store.install(clone, Vote::default(), state, &Default::default());
+}
+
+fn fill(rig: &mut Rig, clone: VolumeId) {
+    let content =
+        |at: u64| if at < 32 { Content::Data(payload(10 + at, 1)) } else { Content::Zeros };
+    rig.store.fill(u64::MAX, clone, 0, (0..256).map(content).collect());
+    rig.wait_until("the fill", |store| store.unfilled_extents(clone) == 0);
+}
+
+/// Its only clone has overwritten `FIRST`.
+fn with_needless_blocks() -> Rig {
+    let mut rig = eager_to_fold();
+    rig.rest(1);
+    add_clone(&mut rig, VOLUME);
+    fill(&mut rig, VOLUME);
+    rig.write(VOLUME, FIRST, 70);
+    pass_a_checkpoint(&mut rig);
+    rig
+}
+
+fn assert_intact(rig: &mut Rig) {
+    let both = rig.read(VOLUME, Blocks { first: 0, count: 8 }).unwrap();
+    assert!(both.data == [payload(70, 4).data, payload(14, 4).data].concat());
+    assert!(rig.store.is_sound(VOLUME));
+}
+
+#[test]
+fn a_bases_unreadable_page_is_replaced_though_no_peer_has_a_block_that_nobody_needs() {
+    let (rig, mut peer) = (with_needless_blocks(), with_needless_blocks());
+    let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
+    assert!(rig.read(VOLUME, SECOND).is_err());
+    let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    patch.blocks[0].content = Content::Damaged;
+    rig.merge(VOLUME, patch);
+    assert_intact(&mut rig);
+
+    add_clone(&mut rig, VolumeId(2));
+    assert_eq!(rig.store.flaw(VolumeId(2), 0).unwrap().damaged, [0]);
+    assert!(rig.read(VolumeId(2), FIRST).is_err());
+}
+
+#[test]
+fn an_unreadable_block_that_no_clone_needs_holds_up_no_drain() {
+    let mut rig = with_needless_blocks();
+    let copies = rig.drive().find(&block(10));
+    rig.drive().spoil(&copies, &[]);
+    rig.disks.push(MemoryDisk::new(2));
+    rig.pool.add(spec(1, rig.disks[1].clone())).unwrap();
+    rig.pool.set_draining("0", true).unwrap();
+    rig.rest(20);
+    assert_eq!(rig.pool.status().drives[0].state, DriveState::Drained);
+    assert_intact(&mut rig);
+}
+
+#[test]
+fn a_remnant_keeps_its_base_and_is_unfilled_for_as_long_as_that_is() {
+    let (mut rig, remnant) = (Rig::tiny(), VOLUME.slots().next().unwrap());
+    add_clone(&mut rig, VOLUME);
+    rig.store.rename(VOLUME, remnant);
+    rig.flush();
+    let mut rig = rig.lose_power();
+    assert_eq!(rig.store.outline(remnant).unfilled_extents, 1);
+
+    add_clone(&mut rig, VolumeId(2));
+    fill(&mut rig, VolumeId(2));
+    rig.store.remove(VolumeId(2), ReplicaId(3));
+    rig.flush();
+    let mut rig = rig.lose_power();
+    assert_eq!(rig.store.volumes(), [remnant]);
+    assert!(
+        rig.store.outline(remnant).is_whole() && rig.read(remnant, FIRST) == Ok(payload(10, 4))
+    );
+    rig.store.remove(remnant, ReplicaId(0));
+    assert_eq!(rig.store.bases().count(), 0);
+}
