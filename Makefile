@@ -12,7 +12,7 @@ else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
 $(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
 endif
 
-.PHONY: help build package demo quick test test-openstack check lint deny setup samples seal-samples rehearse compare scale
+.PHONY: help build package profile demo quick test test-openstack check lint deny setup samples seal-samples rehearse compare scale
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -21,10 +21,17 @@ build: ## Build target/release/baton
 	@scripts/setup.sh build
 	cargo build --release --locked
 
-package: ## Build the Debian package under target/, from a profile-guided build
+package: ## Build the Debian package under target/, guided by a profile of its own
 	@scripts/setup.sh package
-	scripts/guided-build $(TARGET)/guided
-	deploy/debian/build $(TARGET)/guided/baton $(TARGET)
+	rm -rf $(TARGET)/guided
+	scripts/train $(TARGET)/guided $(TARGET)/guided/baton.profdata
+	BATON_PROFILE=$(abspath $(TARGET))/guided/baton.profdata RUSTC_WRAPPER=$(CURDIR)/scripts/guided-rustc \
+		cargo build --release --locked --target-dir $(TARGET)/guided
+	deploy/debian/build $(TARGET)/guided/release/baton $(TARGET)
+
+profile: ## Record anew the profile that guides release builds
+	@scripts/setup.sh package
+	scripts/train $(TARGET) .cargo/release.profdata
 
 demo: build ## Drain a small fleet under load, through a zombie host and a node crash
 	@scripts/setup.sh demo

@@ -61,7 +61,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [One huge page](one-huge-page.md) for an agent, and stacks of freed blocks for every thread.
 - [Prefetching](prefetching.md) what a message needs of its volume.
 - [Few, full threads](few-full-threads.md): shards share a thread while their load is light.
-- [A profile-guided build](guided-build.md): what the package gains.
+- [Spaced turns](spaced-turns.md): a busy shard leaves gaps between its looks at the network.
+- [A profile-guided build](guided-build.md): what it gains, and how every release build gets it.
 - [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
