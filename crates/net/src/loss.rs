@@ -14,8 +14,11 @@ use crate::socket::USUAL_TIMEOUT;
 const SEGMENTS_WEIGHED: f32 = 60.0;
 /// Loss is steady from when this many of them were lost, until it is down to one.
 const LOSSES_MIN: f32 = 3.0;
+/// A second repeat gets its chance, and so does an answer on a path that has suddenly become long.
+/// A new connection would cost three round trips, and all that was on its way.
+const PATIENCE: Duration = USUAL_TIMEOUT.saturating_mul(3);
 /// Under steady loss, several in a row are no sign of a glitch.
-const PATIENCE: Duration = Duration::from_secs(3);
+const STEADY_PATIENCE: Duration = Duration::from_secs(3);
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(5);
 /// With a round trip this long, a window that each loss cuts takes seconds to grow back.
 const FAR: Duration = Duration::from_millis(100);
@@ -41,11 +44,7 @@ impl Loss {
 
     /// How much longer to wait for an answer, once TCP has timed out.
     pub fn patience(&self) -> Duration {
-        match (self.is_steady, self.was_ever_steady) {
-            (true, _) => PATIENCE,
-            (false, true) => USUAL_TIMEOUT,
-            (false, false) => Duration::ZERO,
-        }
+        if self.is_steady { STEADY_PATIENCE } else { PATIENCE }
     }
 
     /// What a short timeout repeats in vain must not keep a node sick once its link is mended.
