@@ -42,6 +42,8 @@ struct FromMembers {
     want: Want,
     /// An answer from a replica that has applied less than this proves nothing.
     applied: Index,
+    /// See [`held_up_to`].
+    held_up_to: Option<Index>,
     /// One of them has a copy that its drive fails to read.
     has_met_unread: bool,
     /// The source of the last answer has more versions, from this one on.
@@ -251,8 +253,10 @@ impl ExtentFetch {
         it.want.from = more.map_or(0, |(_, version)| version);
         if more.is_none() {
             it.given_up.clear();
-            if want != it.want {
-                *it = FromMembers { want, applied: applied(env.cx, volume), ..Default::default() };
+            if want != it.want || it.held_up_to > Some(applied(env.cx, volume)) {
+                let (applied, held_up_to) =
+                    (applied(env.cx, volume), held_up_to(env.cx, volume, &want));
+                *it = FromMembers { want, applied, held_up_to, ..Default::default() };
             }
         }
         let all = sources::members(env, volume);
@@ -263,7 +267,7 @@ impl ExtentFetch {
         let is_awaited = is_awaited || role.holds_up_volume;
         it.round.note_asked(env.cx.now, next, is_awaited);
         let view = View::Versions(Members { asker: role.id, source });
-        let step = Step::Get { want: it.want.clone(), is_awaited };
+        let step = Step::Get { want: it.question(), is_awaited };
         env.send(shard, Fetch { volume, view, step });
         None
     }
@@ -288,7 +292,7 @@ impl ExtentFetch {
     fn merge(&mut self, env: &mut Env, source: Source, patch: Patch) {
         let (volume, is_awaited, it) = (self.volume, self.is_awaited(), &mut self.members);
         let cx = &mut *env.cx;
-        if it.want != patch.want || it.round.deadline().is_none() {
+        if it.question() != patch.want || it.round.deadline().is_none() {
             return;
         }
         let was_asked = it.round.awaited().any(|awaited| awaited == source);
@@ -300,7 +304,7 @@ impl ExtentFetch {
         // Until we have applied the same snapshots as its source, we can't tell which versions to keep.
         let is_ahead = patch.snapshots_changed_at > applied(cx, volume)
             && !Bug::PatchReachesFrozenLayer.is_planted();
-        if self.lacks_room || is_ahead {
+        if self.lacks_room || is_ahead || it.held_up_to > Some(applied(cx, volume)) {
             return;
         }
         it.more = patch.more_from.map(|version| (source, version));
@@ -448,6 +452,14 @@ impl ExtentFetch {
 }
 
 impl FromMembers {
+    /// A source sends every version past the last gap. An empty gap at the end spares it those that
+    /// the log has brought since, which under heavy writes would grow faster than they are repaired.
+    fn question(&self) -> Want {
+        let mut want = self.want.clone();
+        want.gaps.extend(self.held_up_to.map(|last| last + 1..last + 1));
+        want
+    }
+
     /// Whether this is the source's last patch, and it has none of the blocks that we found damaged.
     /// If it has one that we still lack afterwards, our disk is failing, and the block is not lost.
     fn is_last_word(&mut self, patch: &Patch) -> bool {
@@ -471,4 +483,15 @@ fn applied(cx: &Context, volume: VolumeId) -> Index {
 fn is_clone_of_remnant(cx: &Context, volume: VolumeId) -> bool {
     let origin = cx.store.state(volume).and_then(|state| state.snapshots.origin());
     origin.and_then(|it| it.source.as_ref()).is_some_and(|(_, at)| at.remnant().is_some())
+}
+
+/// The last of the entries that have been applied since the extent's gaps, if the copy surely has all
+/// that those wrote, and they are in the same layer as the gaps.
+fn held_up_to(cx: &Context, volume: VolumeId, want: &Want) -> Option<Index> {
+    let (state, last_gap) = (cx.store.state(volume)?, want.gaps.last()?);
+    let is_plain = want.damaged.is_empty()
+        && !cx.store.has_unread(volume, want.extent)
+        && state.snapshots.origin().is_none()
+        && state.snapshots.changed_at() < last_gap.start;
+    Some(state.applied.index).filter(|&applied| is_plain && applied >= last_gap.end)
 }
