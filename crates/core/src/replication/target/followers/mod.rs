@@ -176,6 +176,8 @@ impl Followers {
     fn try_two_copies(&mut self, cx: &mut Context, group: &mut Group) -> Option<()> {
         let ([a, b], last) =
             (<&mut [_; 2]>::try_from(&mut self.all[..]).ok()?, group.log().last().index);
+        // A copy that waits keeps its log in memory, and further writes may be waiting for that.
+        cx.budget().can_spare_log().then_some(())?;
         let own_time = cx.scheduler().promptness(PathId::OWN_DRIVE)?;
         let (a_time, b_time) = (a.promptness(cx)?, b.promptness(cx)?);
         (self.sent_up_to + 1..=last).all(|index| group.log().is_write(index)).then_some(())?;
