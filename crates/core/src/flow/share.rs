@@ -32,7 +32,7 @@ const WAIT_MIN: Duration = Duration::from_micros(100);
 /// A volume is light if the heaviest has this many times its cost.
 const LIGHTER: u32 = 4;
 /// With less, turns would be too empty to be worth their fixed cost.
-const SHARE_MIN: f32 = 8.0;
+const SHARE_MIN: f32 = 16.0;
 /// A share that has grown to this is lifted.
 const SHARE_MAX: f32 = 256.0;
 
