@@ -40,9 +40,14 @@ pub struct Judge {
 
 impl Judge {
     /// Takes in that the shard's latency and its peers' have been these for the `span` just past.
-    pub fn weigh(&mut self, span: Duration, own: Latency, peers: Duration) {
+    /// Most peers have lately been as slow as `common`.
+    pub fn weigh(&mut self, span: Duration, own: Latency, peers: Duration, common: Duration) {
         if is_far_slower(own.total(), peers) {
-            self.evidence = (self.evidence + span).min(2 * LASTING);
+            // A trouble that goes round would be at the next target soon. So it must last for as long as
+            // the peers' is remembered, unless requests can't wait for that.
+            let goes_round = !is_far_slower(own.total(), common) && own.total() < LASTING;
+            let weight = if goes_round { LASTING.div_duration_f32(RECENT) } else { 1.0 };
+            self.evidence = (self.evidence + span.mul_f64(weight.into())).min(2 * LASTING);
             self.causes = self.worst.map_or(own, |_| self.causes + own);
             let diagnosis = diagnose(self.causes.worst_symptom(), own, peers);
             let worse = self.worst.filter(|worst| worst.latency_us > diagnosis.latency_us);

@@ -7,7 +7,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP};
 
 use super::PeerSample;
 use super::judge::is_far_slower;
-use crate::tuning::{ANSWER_TIME, LASTING, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, LASTING, RECENT, STUCK_AFTER};
 
 /// What a lost segment costs when no other follows it: Linux's least retransmission timeout.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
@@ -27,6 +27,9 @@ pub struct LinkMonitor {
     lasting_round_trip: Duration,
     /// How long ago the peer last sent us data, if that was lately.
     unloaded_for: Option<Duration>,
+    /// The worst latency that the peer has advertised in this half of [`RECENT`], and in the last.
+    worst_latency: [Duration; 2],
+    half_age: Duration,
 }
 
 impl LinkMonitor {
@@ -53,6 +56,15 @@ impl LinkMonitor {
         }
     }
 
+    pub fn handle_latency(&mut self, latency: Duration) {
+        self.worst_latency[0] = self.worst_latency[0].max(latency);
+    }
+
+    /// The worst that the peer has lately advertised.
+    pub fn worst_latency(&self) -> Duration {
+        self.worst_latency[0].max(self.worst_latency[1])
+    }
+
     pub fn handle_data(&mut self) {
         self.unloaded_for = Some(Duration::ZERO);
     }
@@ -71,6 +83,11 @@ impl LinkMonitor {
     pub fn tick(&mut self) {
         self.unloaded_for =
             self.unloaded_for.map(|it| it + HEARTBEAT_INTERVAL).filter(|it| *it < LASTING);
+        self.half_age += HEARTBEAT_INTERVAL;
+        if self.half_age >= RECENT / 2 {
+            self.worst_latency = [Duration::ZERO, self.worst_latency[0]];
+            self.half_age = Duration::ZERO;
+        }
         self.recent.fade(kept_for(HICCUP));
         self.lasting.fade(kept_for(STUCK_AFTER));
         self.lasting_round_trip = self.lasting_round_trip.mul_f32(kept_for(STUCK_AFTER))

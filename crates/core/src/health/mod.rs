@@ -2,7 +2,7 @@
 //!
 //! Loss, distance, a narrow link, a slow drive and a starved CPU all make a request wait. So each is
 //! measured as a time, and the sum is the shard's latency. A shard is sick while its latency is
-//! several times its peers'. Trouble that everyone has therefore condemns nobody.
+//! several times its peers'. Trouble that everyone has, at once or by turns, therefore condemns nobody.
 //!
 //! ```text
 //!  link   round trips and retransmissions ──┐
@@ -20,10 +20,11 @@ mod judge;
 mod link;
 mod load;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_proto::health::{Symptom, Verdict};
-use baton_proto::limits::HICCUP;
+use baton_proto::limits::{HICCUP, REPLICAS};
 use baton_proto::{NodeId, Time};
 
 pub use self::cpu::CpuMonitor;
@@ -166,7 +167,8 @@ impl Monitor {
             let typical = typical_latency(peers.iter()).map_or(fresh, |all| all.max(fresh));
             // One long pause or silence is no pattern.
             let span = std::mem::take(&mut self.unjudged);
-            self.judge.weigh(span.min(HICCUP), latency.without(own_queue), typical);
+            let own = latency.without(own_queue);
+            self.judge.weigh(span.min(HICCUP), own, typical, common_latency(peers));
             let is_slow = is_far_slower(latency.total(), typical);
             self.load.weigh(span, is_slow, self.judge.has_evidence());
         }
@@ -222,6 +224,17 @@ fn typical_latency<'a>(peers: impl Iterator<Item = &'a PeerSample<'a>>) -> Optio
     let mut latencies: Vec<_> = peers.map(|peer| peer.latency.max(peer.best_links)).collect();
     latencies.sort_unstable();
     latencies.get(latencies.len() / 2).copied()
+}
+
+/// The worst that more than half of the peers have each had at some time lately. Fewer than three
+/// nodes show no pattern, since each may take a bad link to this shard for its own.
+fn common_latency(peers: &[PeerSample]) -> Duration {
+    if BTreeSet::from_iter(peers.iter().map(|peer| peer.node)).len() < REPLICAS {
+        return Duration::ZERO;
+    }
+    let mut worst: Vec<_> = peers.iter().map(|peer| peer.link.worst_latency()).collect();
+    worst.sort_unstable();
+    worst.into_iter().nth_back(peers.len() / 2).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -506,6 +506,8 @@ impl Election {
 
     fn stand(&mut self, cx: &mut Context, group: &mut Group) {
         self.candidate = None;
+        // The target has had its time to be heard, and gets no more if a voter is lost and found.
+        self.met_at = Some(Time(0));
         self.back_off(cx);
         self.hold_still(cx, group);
         self.cause = match self.followed {
