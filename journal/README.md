@@ -53,6 +53,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
 - [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
+- [Turns](turns.md): one rule for volumes that credit keeps waiting, and what is left of the others.
+- [Catching up under load](catching-up-under-load.md): why repair never ended near capacity.
 - [Sharing a shard's CPU](cpu-shares.md): a window for greedy volumes, set by their shards.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
@@ -116,6 +118,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The independent check](independent-check.md), and [each promise as the outside check last found it](promises-checked.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
+- [A starved fleet](starved-fleet.md): the 98-node failure in the simulator, and its three causes.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.

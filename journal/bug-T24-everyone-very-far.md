@@ -1,6 +1,6 @@
 # T24: requests wait for over 10 s when every round trip jumps to 820 ms
 
-It is open, and its cause is traced only in part.
+It is [fixed](turns.md). The rest of this entry is from before that.
 
 ## How it showed
 

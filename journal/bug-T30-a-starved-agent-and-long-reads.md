@@ -1,4 +1,6 @@
-# T30: an agent with 2% of a CPU kept long reads waiting for over 10 s (open in part)
+# T30: an agent with 2% of a CPU kept long reads waiting for over 10 s
+
+The rest is [fixed](turns.md) too, with `an_agent_that_seldom_runs_serves_a_queue_of_long_reads_in_time`.
 
 ## How it showed
 

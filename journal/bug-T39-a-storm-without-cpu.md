@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, with no test yet.
+The moves of targets have [a test and a fix](starved-fleet.md), in the simulator. The stall is open, with no test. At 71a097d4 the storm passed on a quiet machine, with stalls of up to 3.8 s.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # T8: drives that carry a quarter of the load starve some disks
 
-Fixed in part, and still a known bug. The half that was about a host's CPU is [with T5](bug-T5-a-hosts-narrow-link.md).
+Fixed in part, and still a known bug where bare drives need over 7 s. [Turns](turns.md) have replaced the fix below. The half that was about a host's CPU is [with T5](bug-T5-a-hosts-narrow-link.md).
 
 ## How it showed
 

@@ -52,7 +52,21 @@ The floor is the calm drain's 1.7 ms. A write meets about five turns, and each s
   That gave 14.2 and 16.1 s, so the order was at most part of the cause. The tables' runs were before this change.
 - Moving a busy shard's targets had cured its overload in the simulator. That is now left to the balancer.
 - A shard that was stopped for 2 s catches up in 7 s at three quarters of the capacity. At nine tenths the other two are overloaded, repair gets its sixteenth,
-  and half of the volumes were still degraded after 16 s. That is not mended.
+  and half of the volumes were still degraded after 16 s. That is [mended](catching-up-under-load.md).
 - **One estimator has not replaced the rules for T5 to T8, T17, T24, T26 and T30.** Only the host's and the credit's averages are now
   [one type](../crates/core/src/flow/estimate.rs). Health keeps its own, and no constant has gone.
 - Granting overdue writes at least 1 MiB a second took T38 from about 20 s to 15, which is no cure. It was left out too.
+
+## The least share
+
+The 35,500 IOPS did not come back. `neighbours/overload.toml` on eight quiet cores, in turns:
+
+| | Thousands of IOPS | Light users' p99, ms |
+| --- | --- | --- |
+| No shares | 68.4, 67.0 | 133, 113 |
+| A share of 8 or more, and four requests of any size | 61.8, 58.3 | 36, 37 |
+| The same, with those four held to the share too | 60.8, 60.3 | 29, 39 |
+| That, from 90% busy | 56.3 | 48 |
+| **That from 75%, with 16 or more** | 67.8 | 49 |
+
+So the four requests were not the cause: with 8, turns are too empty. They are held to the share all the same, since they cost up to 68.

@@ -1104,3 +1104,10 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The store's wide model, `everything.rs` | It waited for all layers to sink before it repaired anything. Since L53 a row waits for the repair of a rotten block. So 13 of 850 runs beyond CI's were stuck, some of them before any change. | Where it has harmed a drive, it repairs during that wait. The limit is the same. Five still fail (118, 122, 226, 364 and 390), all on nodes too full for the model to repair. | Not yet reviewed. |
+
+## Credit
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `overdue_writes_get_larger_shares_of_a_busy_drive_and_not_of_a_link` | Its rule [has gone](turns.md). | `a_turn_comes_in_proportion_to_the_queue_whatever_the_rate_has_been` tests the rule in its place. The scenarios are unchanged. | Not yet reviewed |
+| `a_drive_is_late_from_its_second_commit…` | It asked that a first commit of 300 ms shows nothing, which was T38. | That commit passes for late. One of 200 ms does not, and a new test shows how the presumption ends. | Not yet reviewed |

@@ -25,6 +25,10 @@ pub const FETCH_TIME: Duration = Duration::from_secs(2);
 /// What has waited this long is given up on. An entry or a read loses its claim on the shard's memory,
 /// and a follower is no longer current.
 pub const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// The longest that promise P4 lets a request wait.
+pub const STALL_MAX: Duration = Duration::from_secs(10);
+/// A VM that has had a queue for this long is served ahead of others, and at their cost.
+pub const OVERDUE_AFTER: Duration = STALL_MAX.checked_div(5).expect("five is not zero");
 /// How long an event counts as recent: a shard's sickness, a late heartbeat, or a volume's last request.
 pub const RECENT: Duration = Duration::from_secs(10);
 /// After this, a voter is demoted, and a rebuild no longer waits for the member that it replaces. That

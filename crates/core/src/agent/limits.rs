@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
+use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, IO_BLOCKS_MAX};
+
+use crate::tuning::{LASTING, STALL_MAX, STUCK_AFTER};
 
 const MIB: u64 = 1 << 20;
 
@@ -24,17 +26,17 @@ pub const FLIGHTS_MIN: usize = 4;
 /// How many requests a VM is taken to keep waiting on one disk, at most.
 pub const VM_QUEUE_DEPTH: usize = 32;
 /// The longest that such a queue is made to wait for other disks' sake, however slow they are.
-pub const PACED_WAIT_MAX: Duration = Duration::from_secs(5);
+pub const PACED_WAIT_MAX: Duration = STALL_MAX.checked_div(2).expect("two is not zero");
 /// Nor does it wait longer than this many times the queue that pings meet on the host's link.
 pub const PACED_WAIT_IN_QUEUES: u32 = 16;
 /// The longest that a stall is waited out on a slow link, before a detour is taken after all.
-pub const DETOUR_WAIT_MAX: Duration = Duration::from_secs(7);
+pub const DETOUR_WAIT_MAX: Duration = STALL_MAX.saturating_sub(STUCK_AFTER);
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.
-pub const REFILL_TIME: Duration = Duration::from_millis(150);
+pub const REFILL_TIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 /// A read that takes longer is in no queue that sending less would shorten. It waits for the
 /// replica that has its block, and the rest of the disk need not.
-pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
+pub const READ_QUEUES_FOR: Duration = STUCK_AFTER.saturating_add(LASTING);
 
 /// How often a read whose data fails its checksums is tried.
 pub const READ_TRIES_MAX: u8 = 3;

@@ -1,27 +1,26 @@
-//! Shares out a host's link or CPU by requests, while there is too little for the host's VMs.
+//! Shares out a host's link by requests, while there is too little for the host's VMs.
 //!
 //! TCP shares a link by connection, and a disk's credit follows the rate that it has had. Neither
 //! evens out the waits in the VMs' queues, each of which holds so many requests, whatever their size.
-//! So once some VM's queue has stood for long, and many paths are slow or the agent's own turns come
-//! late, no disk starts requests more than twice as often as the slowest has them answered. That
-//! leaves the link to the slow ones, which may send a whole queue whatever their credit.
+//! So once some VM's queue has stood for long, and many paths are slow, no disk starts requests more
+//! than twice as often as the slowest has them answered. That leaves the link to the slow ones, which
+//! may send a whole queue whatever their credit.
 //!
-//! The pace is no slower than the link's own queue and the agent's own lateness call for.
+//! The pace is no slower than the difference between the connections' queues calls for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_proto::Time;
-use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
+use baton_proto::limits::SILENCE;
 
 use super::limits::{DETOUR_WAIT_MAX, PACED_WAIT_IN_QUEUES, PACED_WAIT_MAX, VM_QUEUE_DEPTH};
 use super::paths::Paths;
-use crate::tuning::{FETCH_TIME, STUCK_AFTER};
+use crate::tuning::{FETCH_TIME, OVERDUE_AFTER, STUCK_AFTER};
 
 /// The agent's verdict on its own link and CPU.
 #[derive(Default)]
 pub struct Shortage {
-    weighed_at: Time,
     /// Until then the agent counts as starved of CPU.
     starved_until: Time,
     /// How late the turn was that showed it.
@@ -38,23 +37,23 @@ impl Shortage {
         }
     }
 
-    /// `waits` has the age of each VM's queue.
+    /// How late the agent's own turns have lately come.
+    pub fn lateness(&self, now: Time) -> Duration {
+        if now < self.starved_until { self.lateness } else { Duration::ZERO }
+    }
+
+    /// Called once in a heartbeat's interval. `waits` has the age of each VM's queue.
     pub fn weigh(&mut self, now: Time, paths: &Paths, waits: impl Iterator<Item = Duration>) {
-        if now - self.weighed_at < HEARTBEAT_INTERVAL {
-            return;
-        }
-        self.weighed_at = now;
         let is_link_slow = paths.are_many_slow(now);
         self.patience = match is_link_slow {
             true => (2 * paths.longest_mended(now)).clamp(FETCH_TIME, DETOUR_WAIT_MAX),
             false => Duration::ZERO,
         };
-        let is_short = is_link_slow || now < self.starved_until;
-        let longest = is_short.then(|| waits.max()).flatten().filter(|&wait| wait >= FETCH_TIME);
+        let longest = is_link_slow.then(|| waits.max()).flatten();
         // The slowest may be waiting for its own drives, and then gains nothing from the others' delay.
-        let lateness = if now < self.starved_until { self.lateness } else { Duration::ZERO };
-        let most = (PACED_WAIT_IN_QUEUES * paths.shared_queue(now) + lateness).min(PACED_WAIT_MAX);
-        self.interval = longest.map(|wait| (wait / 2).min(most) / VM_QUEUE_DEPTH as u32);
+        let most = || (PACED_WAIT_IN_QUEUES * paths.uneven_queue(now)).min(PACED_WAIT_MAX);
+        let interval = |wait: Duration| (wait / 2).min(most()) / VM_QUEUE_DEPTH as u32;
+        self.interval = longest.filter(|&wait| wait >= OVERDUE_AFTER).map(interval);
     }
 
     /// How long a stall must last before a detour is taken. On a slow link each path stalls now and

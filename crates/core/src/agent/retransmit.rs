@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use baton_proto::limits::HICCUP;
 use baton_proto::{
     Answer, Epoch, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request,
 };
@@ -22,7 +23,7 @@ use rand::RngExt;
 use super::Context;
 use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES, VM_QUEUE_DEPTH};
 use super::route::{Leg, Route};
-use crate::flow::{Allowance, Credit, FarEnd, Memory, PATIENCE_MAX, cost};
+use crate::flow::{Allowance, Credit, FarEnd, LARGE_BYTES, Memory, PATIENCE_MAX, cost};
 use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
@@ -70,6 +71,10 @@ pub struct RetransmitQueue<T> {
     round_began_at: Time,
     /// When it last had a final answer, or was last empty.
     moved_at: Time,
+    /// When it had last sent a turn's worth, and what has been posted since.
+    turn: (Time, usize),
+    /// When the request that was last answered had been sent.
+    answered_from: Time,
 }
 
 impl<T> RetransmitQueue<T> {
@@ -95,13 +100,25 @@ impl<T> RetransmitQueue<T> {
             oldest: (0, cx.now),
             round_began_at: cx.now,
             moved_at: cx.now,
+            turn: (cx.now, 0),
+            answered_from: Time(0),
         }
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        self.flights.len() < FLIGHTS_MIN
-            || ((self.held_bytes > 0 || self.allowance.has_room(self.flight_cost))
-                && (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes())
+        (self.held_bytes > 0 || self.allowance.has_room(self.flight_cost))
+            && (self.flights.len() < FLIGHTS_MIN
+                || (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes())
+            || self.has_turn(now)
+    }
+
+    /// Whether one more request may go whatever the credit, so that the VM's queue keeps moving.
+    /// A turn is one large request, or a few small ones.
+    pub fn has_turn(&self, now: Time) -> bool {
+        self.credit.allows_turn(FLIGHTS_MIN as u32, now - self.turn.0, self.waited)
+            && self.flight_bytes < Memory::DEFAULT.volume_bytes()
+            && self.turn.1 < LARGE_BYTES
+            && !self.is_stuck(now)
     }
 
     /// So many more requests are waiting for room.
@@ -151,6 +168,7 @@ impl<T> RetransmitQueue<T> {
 
     pub fn post(&mut self, op: Op, errand: T) {
         self.flight_bytes += weight(&op);
+        self.turn.1 += weight(&op);
         self.flight_cost += cost(weight(&op));
         let (number, sent_at) = (self.next_number, Time(0));
         self.flights.push_back(Flight {
@@ -215,11 +233,15 @@ impl<T> RetransmitQueue<T> {
         }
         self.route.note_progress();
         self.moved_at = now;
-        let late = Duration::from_millis(reply.late_ms.into());
-        self.credit.set_far_end(now, FarEnd { late, flush: late, link: cx.paths.ping_trip(from) });
+        // While the agent itself is stopped, answers wait in no queue that sending less would shorten.
+        let stopped = cx.shortage.lateness(now);
+        let late = Duration::from_millis(reply.late_ms.into()) + stopped;
+        let link = cx.paths.ping_trip(from).saturating_sub(stopped);
+        self.credit.set_far_end(now, FarEnd { late, flush: late, link });
         self.time(cx, from, reply, &self.flights[position]);
         self.allowance.set_share(reply.share.0, self.credit.distance());
         let flight = self.remove(position);
+        self.answered_from = flight.first_sent_at;
         // The answer to a resend may be the answer to any copy, and so times nothing.
         if !flight.is_resent {
             self.credit.acknowledge(now, flight.sent_at, weight(&flight.op));
@@ -260,7 +282,9 @@ impl<T> RetransmitQueue<T> {
         (self.held_bytes, self.waited) = (0, Duration::ZERO);
         for flight in self.flights.iter().take_while(|flight| flight.number < self.unsent) {
             let waited = now - flight.sent_at;
-            if flight.is_record() || waited < READ_QUEUES_FOR {
+            // What was sent well after it has been answered, so it stands in no queue.
+            let is_overtaken = self.answered_from - flight.sent_at >= HICCUP;
+            if flight.is_record() || (waited < READ_QUEUES_FOR && !is_overtaken) {
                 self.waited = waited;
                 break;
             }
@@ -300,6 +324,9 @@ impl<T> RetransmitQueue<T> {
             self.send(cx, leg, number, op);
         }
         (self.unsent, self.never_sent) = (self.next_number, self.next_number);
+        if self.turn.1 >= LARGE_BYTES {
+            self.turn = (cx.now, 0);
+        }
     }
 
     fn send(&self, cx: &mut Context, leg: Leg, number: u64, op: Op) {

@@ -264,7 +264,9 @@ impl Get {
             let (scheduler, bytes) =
                 (env.cx.scheduler_mut(), data_blocks(&patch).max(1) * BLOCK_BYTES);
             let path = scheduler.path_to(asker);
-            scheduler.handle_gathered(path, volume, self.want.extent, bytes);
+            // A replica that is being built lacks the log from its first entry on.
+            let is_catch_up = self.want.gaps.first().is_some_and(|gap| gap.start > 1);
+            scheduler.handle_gathered(path, (volume, self.want.extent), bytes, is_catch_up);
         }
         env.send(asker, Fetch { volume, view, step: Step::Got(patch) });
     }

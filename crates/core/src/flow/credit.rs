@@ -7,26 +7,32 @@
 //!
 //! The base falls with any shorter round trip. It must not rise merely because none has been short
 //! lately: a standing queue would pass for distance, and grow. It rises only when holding back has
-//! shortened no round trip, and most are near the shortest, as those in a queue seldom are.
+//! shortened no round trip, and most are near the shortest, as those in a queue seldom are. Beyond
+//! [`SILENCE`] it is believed only if they are all alike.
+//!
+//! Credit follows the rate that a sender has had, and so would keep a slow one slow. Therefore a volume
+//! that has waited long also gets *turns*, which follow only the queue that all senders see.
 
 use std::time::Duration;
 
 use baton_proto::Time;
-use baton_proto::limits::{HICCUP, SILENCE};
+use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::Health;
 
 use super::estimate::Estimate;
-use crate::tuning::{LASTING, STUCK_AFTER};
+use crate::tuning::{FETCH_TIME, JITTER, LASTING, STUCK_AFTER};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
 /// A standing queue longer than this is more than jitter. Background work makes way for it.
-pub const QUEUED: Duration = Duration::from_millis(20);
+pub const QUEUED: Duration = JITTER.saturating_mul(4);
 /// The patience of a request that is due.
-pub const PATIENCE: Duration = Duration::from_millis(50);
+pub const PATIENCE: Duration = HEARTBEAT_INTERVAL;
 /// The patience of one that is long overdue. Heartbeats and votes wait in the same queue.
-pub const PATIENCE_MAX: Duration = Duration::from_millis(150);
+pub const PATIENCE_MAX: Duration = PATIENCE.saturating_mul(3);
 
+/// So many round trips that are all alike are no accident.
+const STEADY_COUNT: u32 = 4;
 /// How fast the credit for late drives grows, since ten seconds are few of their round trips.
 const LATE_GROWTH: f32 = 3.0;
 
@@ -165,7 +171,7 @@ impl Credit {
     }
 
     /// The longest that late drives account for: two commits, each with all the data that it may have.
-    pub fn late_round_trip(&self) -> Duration {
+    fn late_round_trip(&self) -> Duration {
         (2 * self.far_end.late + LASTING).min(6 * self.far_end.late).min(STUCK_AFTER)
     }
 
@@ -174,19 +180,21 @@ impl Credit {
         self.burst_bytes / 32
     }
 
-    /// What is granted on top while writes of so many bytes wait, one for each volume. Senders that are
-    /// all as patient as can be then share a bottleneck by their volumes, and not by connection.
+    /// Whether a volume that has waited for its turn for as long as `overdue` may have it, whatever is
+    /// in flight. The oldest of that has `waited`.
     ///
-    /// That evens out only slowly what senders have once had. So where the queue is at the drive, and
-    /// holds up no heartbeat, the shares also grow steeply with how long the first write is `overdue`.
-    pub fn shares_bytes(&self, now: Time, waiting_bytes: usize, overdue: Duration) -> usize {
-        let shares = (waiting_bytes / 4).min(self.burst_bytes);
-        if now < self.link_full_until {
-            return shares;
-        }
-        let urged = (waiting_bytes / 4) as f32 * overdue.div_duration_f32(2 * PATIENCE).powi(2);
-        let most = self.estimate.bytes_in((2 * self.far_end.flush).min(LASTING));
-        shares.max(most.min(urged as usize))
+    /// It may have so many `turns` in each round trip. All senders meet the same queue at a bottleneck,
+    /// so all their volumes come to wait equally long, whatever rates they have had until then.
+    pub fn allows_turn(&self, turns: u32, overdue: Duration, waited: Duration) -> bool {
+        // On a full link the base may itself be a queue, so only a drive's part of it is left out.
+        let flushes = 2 * self.distance().min(self.far_end.flush);
+        overdue >= PATIENCE_MAX && waited <= flushes + turns * overdue
+    }
+
+    /// After this long, what is unanswered is more likely to be lost than queued.
+    pub fn timeout(&self) -> Duration {
+        let FarEnd { late, flush, link } = self.far_end;
+        (LASTING + 2 * late.max(flush) + link).min(STUCK_AFTER)
     }
 
     /// Whether a queue has been met so lately that background work must make way.
@@ -259,15 +267,19 @@ impl Credit {
     fn measure_base(&mut self, now: Time, took: Duration) {
         if now - self.spell.began > LASTING {
             let Spell { shortest, total, count, refused, .. } = self.spell;
-            let is_steady = count > 0 && total / count <= shortest * 5 / 2;
-            if is_steady && refused.is_some_and(|patience| self.is_late(shortest, patience)) {
-                self.base = Some(shortest);
+            let spread = total.checked_div(count).map(|mean| mean - shortest);
+            let is_steady = |within| spread.is_some_and(|spread| spread <= within);
+            if refused.is_some_and(|patience| self.is_late(shortest, patience))
+                && is_steady((shortest / 2).saturating_mul(3))
+            {
+                let are_alike = is_steady(QUEUED) && count >= STEADY_COUNT;
+                self.base = Some(shortest.min(if are_alike { FETCH_TIME } else { SILENCE }));
             }
             self.spell = Spell::new(now);
         }
         self.spell.shortest = self.spell.shortest.min(took);
         (self.spell.total, self.spell.count) = (self.spell.total + took, self.spell.count + 1);
-        self.base = Some(self.base.unwrap_or(took).min(took).min(SILENCE));
+        self.base = Some(self.base.unwrap_or(SILENCE).min(took));
     }
 }
 
@@ -382,17 +394,26 @@ mod tests {
     }
 
     #[test]
-    fn overdue_writes_get_larger_shares_of_a_busy_drive_and_not_of_a_link() {
-        let mut link = Link::new(2, ms(1), &[PATIENCE]);
-        link.run(ms(5000));
-        let (now, credit) = (link.now, &mut link.senders[0].credit);
-        let mut shares = |flush, link, overdue| {
-            credit.set_far_end(now, FarEnd { late: ms(0), flush: ms(flush), link: ms(link) });
-            credit.shares_bytes(now, 400_000, ms(overdue))
+    fn a_turn_comes_in_proportion_to_the_queue_whatever_the_rate_has_been() {
+        let credit = Credit::new(1 << 20);
+        let first_turn =
+            |queue| (0..).find(|&overdue| credit.allows_turn(2, ms(overdue), ms(queue)));
+        assert_eq!([0, 600, 2000].map(first_turn), [150, 300, 1000].map(Some));
+    }
+
+    #[test]
+    fn a_very_long_route_is_believed_only_if_its_round_trips_are_all_alike() {
+        let believed = |jitter| {
+            let mut credit = Credit::new(1 << 20);
+            credit.acknowledge(Time(1000), Time(0), PIECE);
+            for turn in 5..20 {
+                let sent_at = Time(0) + ms(200 * turn);
+                credit.acknowledge(sent_at + ms(820 + turn % 2 * jitter), sent_at, PIECE);
+                credit.note_refusal(PATIENCE);
+            }
+            credit.distance()
         };
-        assert_eq!([50, 200].map(|overdue| shares(400, 1, overdue)), [100_000, 400_000]);
-        assert!(shares(5000, 1, 5000) < 2_200_000, "it is over a second's worth");
-        assert_eq!([shares(1, 1, 5000), shares(400, 200, 5000)], [100_000; 2]);
+        assert_eq!([10, 100].map(believed), [ms(820), SILENCE]);
     }
 
     #[test]

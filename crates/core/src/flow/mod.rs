@@ -30,7 +30,7 @@ pub use self::credit::{Credit, FarEnd, PATIENCE_MAX, QUEUED};
 pub use self::deferred_copies::{DeferredCopies, Hedge};
 pub use self::estimate::Estimate;
 pub use self::limit::RateLimit;
-pub use self::queue::{Class, Demand};
+pub use self::queue::{Class, Demand, LARGE_BYTES};
 pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};
 pub use self::share::{Allowance, REQUEST_COST_BYTES, Sharing, cost};

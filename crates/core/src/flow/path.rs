@@ -12,7 +12,10 @@ use baton_proto::{Time, VolumeId};
 use super::credit::{Credit, FarEnd};
 use super::deferred_copies::Promptness;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
-use crate::tuning::LASTING;
+
+/// How many turns a volume has in each round trip of a path that is full. With two, a drive has its
+/// next commit waiting as one ends. More would only lengthen the queue that heartbeats stand in.
+const TURNS: u32 = 2;
 
 /// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.
 pub type Key = (VolumeId, u64);
@@ -131,12 +134,12 @@ impl Path {
     }
 
     /// A patch's size is known only once it has been read.
-    pub fn resize_patch(&mut self, key: Key, bytes: usize) {
+    pub fn resize_patch(&mut self, key: Key, bytes: usize, is_catch_up: bool) {
         let patches = &mut self.pipe.patches;
         if let Some(at) = patches.position(key) {
             let estimate = std::mem::replace(&mut patches.sent[at].2, bytes);
             patches.bytes = patches.bytes - estimate + bytes;
-            self.queue.charge(Class::Repair, bytes);
+            self.queue.note_patch(bytes, is_catch_up);
         }
     }
 
@@ -184,7 +187,7 @@ impl Path {
     pub fn give_up_on_silence(&mut self, now: Time) {
         let Pipe { credit, writes, patches, .. } = &mut self.pipe;
         for in_flight in [writes, patches] {
-            while in_flight.waited(now) > LASTING.max(credit.late_round_trip()) {
+            while in_flight.waited(now) > credit.timeout() {
                 in_flight.remove(0);
                 credit.give_up();
             }
@@ -218,8 +221,8 @@ impl Pipe {
             {
                 true
             }
-            Claim::Due { waiting_bytes, overdue, .. } => {
-                self.writes.bytes < credit + self.credit.shares_bytes(now, waiting_bytes, overdue)
+            Claim::Due { overdue, .. } => {
+                self.writes.bytes < credit || self.credit.allows_turn(TURNS, overdue, waited)
             }
             Claim::Early(_) => self.writes.bytes < credit,
             Claim::Leftover(_) => {
@@ -264,6 +267,7 @@ impl InFlight {
 mod tests {
     use super::*;
     use crate::flow::credit::PATIENCE_MIN;
+    use crate::tuning::LASTING;
 
     const BURST: usize = 1 << 20;
 

@@ -17,21 +17,24 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use baton_proto::limits::EXTENT_BYTES;
 use baton_proto::{Time, VolumeId};
 
 use super::credit::{PATIENCE, PATIENCE_MAX, QUEUED};
 use super::share::REQUEST_COST_BYTES;
+use crate::tuning::OVERDUE_AFTER;
 
 /// A request of this size is large.
 pub const LARGE_BYTES: usize = 32 * 1024;
-/// A volume's large writes are due this far apart,
-const LARGE_INTERVAL: Duration = Duration::from_millis(200);
-/// until its VM has had a queue for this long. They are then due sixteen times as often.
-const OVERDUE_AFTER: Duration = Duration::from_millis(2000);
+/// A volume's large writes are due this far apart, and sixteen times as often once its VM is overdue.
+const LARGE_INTERVAL: Duration = PATIENCE.saturating_mul(4);
 /// How much of its share a volume may save up, to go ahead with.
 const SAVED_BYTES_MAX: u64 = 4 * REQUEST_COST_BYTES as u64;
 /// Each background class is sure of one byte for every so many that the classes above it send.
-const BACKGROUND_SHARE: isize = 16;
+const BACKGROUND_SHARE: usize = 16;
+/// The same for a replica's missed writes, so that under any load it catches up in about twice the
+/// time that it was away. A rebuild may take hours, and gets no more than other background work.
+const CATCH_UP_SHARE: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -114,22 +117,21 @@ struct Urgency {
 
 impl Urgency {
     /// A write's patience grows toward [`QUEUED`] until it is due, and then from [`PATIENCE`] on.
-    fn claim(self, now: Time, waiting_bytes: usize) -> Claim {
+    fn claim(self, now: Time) -> Claim {
         if now < self.due {
             let progress = (now - self.since).div_duration_f32(LARGE_INTERVAL);
             return Claim::Early(QUEUED.mul_f32(progress / 2.0));
         }
         let overdue = now - self.due;
-        Claim::Due { patience: (PATIENCE + overdue / 2).min(PATIENCE_MAX), waiting_bytes, overdue }
+        Claim::Due { patience: (PATIENCE + overdue / 2).min(PATIENCE_MAX), overdue }
     }
 }
 
 /// What a path would have to grant, for the queue to move.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Claim {
-    /// Credit at this patience, for the first of writes that cost this much in all. It has been due
-    /// for as long as `overdue`.
-    Due { patience: Duration, waiting_bytes: usize, overdue: Duration },
+    /// Credit at this patience, for a write that has been due for as long as `overdue`.
+    Due { patience: Duration, overdue: Duration },
     /// Credit at this much more than the least patience, for a write that is not yet due.
     Early(Duration),
     /// The same, of capacity that nobody else wants.
@@ -159,10 +161,10 @@ pub struct Queue {
     fair_order: BTreeMap<(u64, Ticket), Time>,
     /// The cost that a volume would have been served by now, had it always been waiting.
     served: u64,
-    /// What those cost in all.
-    waiting_bytes: usize,
     /// Third copies, and repairs.
     background: [Background; 2],
+    /// What the last patch was charged.
+    patch_bytes: Option<usize>,
     tickets: u64,
     ignores_size: bool,
 }
@@ -172,13 +174,12 @@ struct Waiter {
     covered_at: u64,
     since: Time,
     volume: VolumeId,
-    cost_bytes: usize,
 }
 
 #[derive(Default)]
 struct Background {
     waiting: VecDeque<(Ticket, VolumeId)>,
-    /// Its share of what those have sent while it waited, less its own last turn.
+    /// Its share of what those have sent while it waited, less what it has sent since.
     owed_bytes: isize,
 }
 
@@ -217,7 +218,7 @@ impl Queue {
         let may_pass = match demand.class {
             Class::Write => {
                 self.first().is_none_or(|first| urgency.due < first.due)
-                    && grants(urgency.claim(now, self.waiting_bytes))
+                    && grants(urgency.claim(now))
             }
             class => self.is_empty() && grants(Claim::leftover(class)),
         };
@@ -227,14 +228,11 @@ impl Queue {
             match demand.class {
                 Class::Write => {
                     let (Urgency { due, since }, volume) = (urgency, demand.volume);
-                    let cost_bytes = demand.bytes + REQUEST_COST_BYTES;
-                    self.waiting_bytes += cost_bytes;
                     let covered_at = self.covered_at(place, demand.bytes);
                     if self.ignores_size {
                         self.fair_order.insert((covered_at, ticket), due);
                     }
-                    self.writes
-                        .insert((due, ticket), Waiter { covered_at, since, volume, cost_bytes });
+                    self.writes.insert((due, ticket), Waiter { covered_at, since, volume });
                 }
                 class => self.of(class).waiting.push_back((ticket, demand.volume)),
             }
@@ -253,10 +251,9 @@ impl Queue {
         Some(match (waiting.clone().find(|(_, it)| it.owed_bytes > 0), first) {
             (Some((class, _)), _) => (
                 class,
-                Urgency { due: first.map_or(now, |it| it.due.min(now)), since: now }
-                    .claim(now, self.waiting_bytes),
+                Urgency { due: first.map_or(now, |it| it.due.min(now)), since: now }.claim(now),
             ),
-            (None, Some(first)) => (Class::Write, first.claim(now, self.waiting_bytes)),
+            (None, Some(first)) => (Class::Write, first.claim(now)),
             (None, None) => waiting.next().map(|(class, _)| (class, Claim::leftover(class)))?,
         })
     }
@@ -279,13 +276,22 @@ impl Queue {
         self.charge(demand.class, bytes);
     }
 
-    pub fn charge(&mut self, class: Class, bytes: usize) {
+    /// A patch's size is known only once it has been read, and the next must not wait for that. So each
+    /// is charged what the last has cost.
+    pub fn note_patch(&mut self, bytes: usize, is_catch_up: bool) {
+        let share = if is_catch_up { CATCH_UP_SHARE } else { BACKGROUND_SHARE };
+        self.patch_bytes = Some(bytes * share / BACKGROUND_SHARE);
+    }
+
+    fn charge(&mut self, class: Class, bytes: usize) {
+        let bytes = self.patch_bytes.filter(|_| class == Class::Repair).unwrap_or(bytes);
         if class != Class::Write {
-            self.of(class).owed_bytes = -(bytes as isize);
+            let owed_bytes = &mut self.of(class).owed_bytes;
+            *owed_bytes = (*owed_bytes).clamp(0, EXTENT_BYTES as isize) - bytes as isize;
         }
         let lower = self.background[class as usize..].iter_mut();
         for class in lower.filter(|class| !class.waiting.is_empty()) {
-            class.owed_bytes += bytes as isize / BACKGROUND_SHARE;
+            class.owed_bytes += (bytes / BACKGROUND_SHARE) as isize;
         }
     }
 
@@ -309,7 +315,6 @@ impl Queue {
         let (due, ticket) = fairest.filter(|_| is_shared).unwrap_or(earliest);
         let waiter = self.writes.remove(&(due, ticket)).expect("it is waiting");
         self.fair_order.remove(&(waiter.covered_at, ticket));
-        self.waiting_bytes -= waiter.cost_bytes;
         Some((ticket, waiter.volume))
     }
 

@@ -237,8 +237,16 @@ impl Scheduler {
         self.free_credit(id, |path, _| path.forget_writes(volume));
     }
 
-    pub fn handle_gathered(&mut self, id: PathId, volume: VolumeId, extent: Extent, bytes: usize) {
-        self.free_credit(id, |path, _| path.resize_patch((volume, extent.into()), bytes));
+    /// A patch has been read. One that `is_catch_up` brings writes that a replica has missed.
+    pub fn handle_gathered(
+        &mut self,
+        id: PathId,
+        (volume, extent): (VolumeId, Extent),
+        bytes: usize,
+        is_catch_up: bool,
+    ) {
+        let key = (volume, extent.into());
+        self.free_credit(id, |path, _| path.resize_patch(key, bytes, is_catch_up));
     }
 
     pub fn handle_patched(&mut self, id: PathId, volume: VolumeId, extent: Extent) {

@@ -11,7 +11,7 @@ use crate::identity::Witness;
 use crate::peers::Heard;
 use crate::replication::Replica;
 use crate::store::Store;
-use crate::tuning::on_the_heartbeat;
+use crate::tuning::{ANSWER_TIME, on_the_heartbeat};
 
 impl<S: Store + 'static> Shard<S> {
     /// Gives the disk a new identity, because it has lost some of what it once held. Its replicas
@@ -40,9 +40,11 @@ impl<S: Store + 'static> Shard<S> {
                 self.with_each(Replica::handle_voucher);
             }
             // Their pings are stuck behind their own writes. If they took us for lost, they would
-            // send all of those again through a relay.
+            // send all of those again through a relay. A pong also says that the host's own link is not
+            // why they are late, which we know only if ours is slow.
+            let is_link_slow = self.cx.peers.monitor().best_links() >= ANSWER_TIME;
             for party in std::mem::take(&mut self.kept_waiting) {
-                self.cx().send(party, Message::Pong);
+                self.cx().send(party, if is_link_slow { Message::Pong } else { Message::Ping });
             }
             for shard in self.cx.peers.shards() {
                 self.heartbeat(shard);

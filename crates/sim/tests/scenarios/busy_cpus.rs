@@ -174,6 +174,12 @@ fn a_shard_that_was_stopped_catches_up_near_capacity() -> Verdict {
     catch_up_after_a_stop(&[Class { vms: 90, writes_per_s: SMALL_WRITES_PER_S * 3 / 4, ..LIGHT }])
 }
 
+/// The other two are then overloaded, so repair gets nothing that is left over.
+#[test]
+fn a_shard_that_was_stopped_catches_up_at_nine_tenths_of_the_capacity() -> Verdict {
+    catch_up_after_a_stop(&[Class { vms: 90, writes_per_s: SMALL_WRITES_PER_S * 9 / 10, ..LIGHT }])
+}
+
 #[test]
 fn a_shard_that_was_stopped_catches_up_beside_greedy_vms() -> Verdict {
     catch_up_after_a_stop(&[

@@ -100,7 +100,6 @@ fn the_longest_write_ends_in_time_on_drives_that_are_late_by_up_to_900_ms() -> V
 /// A store tells that its drives are late from two commits of unlike sizes.
 #[test]
 fn the_longest_write_ends_in_time_on_late_drives_though_no_small_write_comes_first() {
-    baton_known_bug::known_bug!("T38" fails with "a write waited for");
     let mut faults = late_by(900, None);
     faults.extend((3..6).map(|host| Fault::Lag { from: host, to: 1, by: ms(3) }));
     waits(LONGEST, 1, &faults, &[]).expect("no promise but P4 is broken").assert_in_time();

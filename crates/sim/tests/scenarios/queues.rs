@@ -176,6 +176,18 @@ fn no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_quarter_of_the_
     Ok(())
 }
 
+/// Bare drives that served the same writes in order would keep none waiting for over 7 s.
+#[test]
+fn no_queue_is_starved_when_a_node_dies_among_disks_that_need_seven_seconds() -> Verdict {
+    let mut fleet = Fleet::new(1, &DRAIN, in_three_racks)?;
+    limit_disks(&mut fleet.world, 9_500_000);
+    fleet.write_for(ms(4000))?;
+    fleet.world.inflict(Fault::Kill(0), FOREVER);
+    fleet.write_for(ms(20_000))?;
+    fleet.assert_waits(P4_WAIT_MAX);
+    Ok(())
+}
+
 /// Bare drives that served the same writes in order would keep none waiting for over 8.3 s.
 #[test]
 fn no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_third_of_the_load() -> Verdict {

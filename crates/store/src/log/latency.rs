@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_proto::Time;
+use baton_proto::limits::HICCUP;
 
 /// Writers have credit enough for a drive that is quicker than this.
 const LATE: Duration = Duration::from_millis(50);
@@ -49,7 +50,19 @@ impl Latency {
 
     /// The drives' latency, if it is long and they have bandwidth to spare. Otherwise zero.
     pub fn get(&self, now: Time) -> Duration {
-        if now - self.ended_at <= MEMORY { self.fixed } else { Duration::ZERO }
+        match now - self.ended_at <= MEMORY {
+            true => self.fixed.max(self.presumed().unwrap_or_default()),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Drives that have suddenly become very slow pass for late while their commits are too alike to tell.
+    /// Writers that held back would send no larger one.
+    fn presumed(&self) -> Option<Duration> {
+        let (&last, commits) = (self.commits.back()?, || self.commits.iter());
+        let is_open =
+            commits().len() < COMMITS && commits().all(|&it| fixed_part(it, last).is_none());
+        commits().map(|&(took, _)| took).min().filter(|&least| is_open && least >= HICCUP)
     }
 
     /// Whether the latency is a fair part of what a commit took.
@@ -95,9 +108,16 @@ mod tests {
     }
 
     #[test]
-    fn a_drive_is_late_from_its_second_commit_until_it_is_quick_or_has_long_been_busy() {
+    fn a_drive_that_is_suddenly_very_slow_passes_for_late_only_until_it_can_tell() {
+        assert_eq!(verdicts(&[(300, 1800), (900, 5400)]), [300, 0]);
+        assert_eq!(verdicts(&[(700, 4096); 5]), [700, 700, 700, 0, 0]);
+    }
+
+    #[test]
+    fn a_drive_is_late_by_its_second_commit_until_it_is_quick_or_has_long_been_busy() {
         let late = [(300, 256), (300, 768), (500, 8000)];
-        assert_eq!(verdicts(&[&late[..], &[(2, 4)]].concat()), [0, 300, 300, 0]);
+        assert_eq!(verdicts(&[&late[..], &[(2, 4)]].concat()), [300, 300, 300, 0]);
+        assert_eq!(verdicts(&[(200, 256), (200, 768)]), [0, 200]);
         assert_eq!(verdicts(&[&late[..], &[(2000, 4000); 4]].concat())[5..], [300, 0]);
     }
 }

@@ -38,14 +38,6 @@ fn nodes_that_are_all_suddenly_far_apart_find_each_other_again_and_move_no_targe
 
 #[test]
 fn requests_end_in_time_when_all_nodes_are_suddenly_very_far_apart() {
-    baton_known_bug::known_bug!("T24" may fail with "a request stalled for");
     outrank_other_work();
-    let run = Outcome::of("sick/everyone-very-far", &[]);
-    let violations = run.report["violations"].as_array().unwrap();
-    let (stalls, others): (Vec<_>, Vec<_>) =
-        violations.iter().partition(|it| it["what"].to_string().contains("stalled for"));
-    assert!(others.is_empty(), "{others:?}");
-    assert_eq!(run.get("errors"), 0.0);
-    assert!(stalls.is_empty(), "{}", stalls[0]);
-    run.assert_clean();
+    Outcome::clean("sick/everyone-very-far");
 }

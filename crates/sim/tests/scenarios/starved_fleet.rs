@@ -1,0 +1,168 @@
+//! A fleet of virtual machines on a poor network. Each has spells in which half of its CPU is taken,
+//! all lose packets, and one host is given more than it can carry. Everything slows down, and no more.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_proto::Time;
+use baton_sim::{Fault, Kind, Verb};
+use baton_store::Config;
+
+use super::*;
+
+const NODES: usize = 10;
+const RACKS: usize = 5;
+const HOSTS: usize = 4;
+const VOLUMES: usize = 120;
+const DEPTH: usize = 32;
+const WRITES_PER_S: f64 = 2000.0;
+const P4_WAIT_MAX: Duration = ms(10_000);
+
+/// One volume's writes, as its VM has them.
+#[derive(Default)]
+struct Queue {
+    /// The chance of another in each millisecond, in millionths.
+    chance: u64,
+    unanswered: usize,
+    /// When the first `DEPTH` of those were sent, and how many of them the agent has taken.
+    sent: VecDeque<Time>,
+    taken: usize,
+}
+
+struct Fleet {
+    world: World,
+    dice: Dice,
+    queues: BTreeMap<VolumeId, Queue>,
+    /// When each starved machine's next spell begins.
+    spells: BTreeMap<Pid, Time>,
+    longest_wait: Duration,
+    taken_bytes: u64,
+}
+
+impl Fleet {
+    fn new(seed: u64) -> Verdict<Self> {
+        println!("seed {seed}");
+        let mut dice = Dice::new(seed);
+        let mut place = |vm: usize| {
+            let racks = [0, 1 + dice.index(2), 3 + dice.index(2)];
+            racks.map(|rack| (vm + rack) % RACKS + RACKS * dice.index(NODES / RACKS))
+        };
+        let vms = (0..VOLUMES).map(|vm| vec![place(vm)]).collect();
+        let shape = Shape { nodes: NODES, racks: RACKS, hosts: HOSTS, vms, ..shape() };
+        let mut world =
+            World::with_store(dice.fork(), &shape, &Config::default(), Trace::default())?;
+        world.wait_until_attached()?;
+        world.run_for(ms(1500))?;
+        world.take_traffic();
+        let weight = |rank: usize| (rank as f64 + 1.0).powf(-0.8);
+        let total: f64 = (0..VOLUMES).map(weight).sum();
+        let chances = (0..).map(|rank| (1000.0 * WRITES_PER_S * weight(rank) / total) as u64);
+        let queues = chances.map(|chance| Queue { chance, ..Queue::default() });
+        let queues = world.volumes().into_iter().zip(queues).collect();
+        let (spells, longest_wait, taken_bytes) = Default::default();
+        Ok(Self { world, dice, queues, spells, longest_wait, taken_bytes })
+    }
+
+    fn spoil_links(&mut self, from: Pid, lag: Duration, percent: u64) {
+        for to in (0..NODES + HOSTS).filter(|&to| to != from) {
+            self.world.inflict(Fault::Lag { from, to, by: lag }, FOREVER);
+            self.world.inflict(Fault::Loss { from, to, percent }, FOREVER);
+        }
+    }
+
+    /// From now on each machine is starved for a few seconds at a time, and for a third of the time.
+    fn starve_all(&mut self) {
+        let now = self.world.now();
+        let first = |machine| (machine, now + self.dice.span(ms(0), ms(1000)));
+        self.spells = (0..NODES + HOSTS).map(first).collect();
+    }
+
+    fn write_for(&mut self, span: Duration) -> Verdict {
+        let Self { world, dice, queues, spells, longest_wait, taken_bytes } = self;
+        for _ in 0..span.as_millis() {
+            let now = world.now();
+            for (&machine, at) in spells.iter_mut().filter(|(_, at)| **at <= now) {
+                let lasts = ms(500 + dice.below(2500));
+                world.inflict(Fault::Starve(machine, ms(20 + dice.below(280))), lasts);
+                *at = now + lasts + ms(1000 + dice.below(5000));
+            }
+            for (volume, _) in world.take_latencies() {
+                let queue = queues.get_mut(&volume).expect("each volume has a queue");
+                queue.sent.pop_front();
+                (queue.unanswered, queue.taken) = (queue.unanswered - 1, queue.taken - 1);
+            }
+            for (&volume, queue) in &mut *queues {
+                queue.unanswered += usize::from(dice.below(1_000_000) < queue.chance);
+                queue.sent.resize(queue.unanswered.min(DEPTH), now);
+                if queue.taken < queue.sent.len() && world.accepts(volume) {
+                    let (first, kib) = (dice.below(16) * 128, dice.pick(&[4, 4, 4, 4, 16, 16, 64]));
+                    world.request(Verb::Write, volume, first..first + 2 * kib);
+                    (queue.taken, *taken_bytes) = (queue.taken + 1, *taken_bytes + 1024 * kib);
+                }
+                let waited = queue.sent.front().map_or(Duration::ZERO, |&sent| now - sent);
+                *longest_wait = waited.max(*longest_wait);
+            }
+            world.run_for(ms(1))?;
+        }
+        Ok(())
+    }
+
+    /// Only the targets on the `lost` nodes have changed, each once, and no write has waited too long.
+    #[track_caller]
+    fn assert_only_slowed(&mut self, lost: &[Pid]) {
+        let world = &mut self.world;
+        let needless = |volume| {
+            let targets = world.targets(volume);
+            targets.windows(2).filter(|change| !lost.contains(&change[0])).count()
+        };
+        let needless: usize = world.volumes().into_iter().map(needless).sum();
+        let copies =
+            world.take_traffic().data_bytes(Kind::Request) as f64 / self.taken_bytes as f64;
+        let (longest, answered) = (self.longest_wait, world.answered());
+        println!(
+            "{answered} answers, within {longest:?}; {needless} needless changes of target; \
+             each byte was sent {copies:.2} times"
+        );
+        assert!(longest <= P4_WAIT_MAX, "a write waited for {longest:?}");
+        assert_eq!(needless, 0, "targets left nodes that were no worse off than the rest");
+    }
+}
+
+#[test]
+fn nodes_that_are_all_starved_by_turns_keep_their_targets() -> Verdict {
+    (0..3).try_for_each(|seed| {
+        let mut fleet = Fleet::new(seed)?;
+        fleet.starve_all();
+        fleet.write_for(ms(20_000))?;
+        fleet.assert_only_slowed(&[]);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_starved_and_lossy_fleet_that_loses_a_rack_moves_only_that_racks_targets() -> Verdict {
+    (0..3).try_for_each(|seed| {
+        let mut fleet = Fleet::new(seed)?;
+        (0..NODES + HOSTS).for_each(|machine| fleet.spoil_links(machine, ms(8), 4));
+        fleet.spoil_links(NODES, ms(200), 4);
+        fleet.world.inflict(Fault::Uplink { from: NODES, bytes_per_s: 5_000_000 }, FOREVER);
+        fleet.starve_all();
+        fleet.write_for(ms(10_000))?;
+        let (rack, rest): (Vec<_>, Vec<_>) =
+            fleet.world.everyone().into_iter().partition(|&it| it < NODES && it % RACKS == 0);
+        fleet.world.partition(&rack, &rest, FOREVER);
+        fleet.write_for(ms(15_000))?;
+        fleet.assert_only_slowed(&rack);
+        Ok(())
+    })
+}
+
+/// A write then takes 1.2 s at best, and the busy disks have full queues.
+#[test]
+fn nodes_that_are_suddenly_820_ms_apart_keep_every_queue_moving() -> Verdict {
+    let mut fleet = Fleet::new(0)?;
+    fleet.write_for(ms(1000))?;
+    (0..NODES).for_each(|node| fleet.spoil_links(node, ms(410), 0));
+    fleet.write_for(ms(14_000))?;
+    fleet.assert_only_slowed(&[]);
+    Ok(())
+}
