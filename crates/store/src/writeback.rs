@@ -271,9 +271,14 @@ impl WriteBack {
         jobs: &mut Jobs,
     ) -> bool {
         let Batch { survivors, left_blocks, next, writes, .. } = batch;
-        for unit in survivors[*next..].chunk_by_mut(Survivor::shares_unit) {
-            *next += unit.len();
-            let key = unit[0].key;
+        while let Some(unit) = survivors[*next..].chunk_by(Survivor::shares_unit).next() {
+            let (key, count) = (unit[0].key, unit.len());
+            if survivors[..*next].last().is_none_or(|last| last.key != key) {
+                let extents = survivors[*next..].chunk_by(|a, b| a.key == b.key);
+                engine.index().prefetch(extents.skip(1).map(|extent| extent[0].key));
+            }
+            let unit = &mut survivors[*next..][..count];
+            *next += count;
             let has_moved = |it: &&Survivor| {
                 it.is_written
                     && it
@@ -306,6 +311,9 @@ impl WriteBack {
             if segment == batch.segments.end {
                 return true;
             }
+            engine
+                .index()
+                .prefetch((batch.next + 1..).map_while(|at| engine.referrer(segment, at)));
             match engine.referrer(segment, batch.next) {
                 Some(key) if has_block_in(segment, key, engine) => {
                     engine.note_segment_stuck(segment);
@@ -424,6 +432,7 @@ impl Batch {
         while !self.awaits_homes(engine)
             && let Some(key) = self.keys.next()
         {
+            engine.index().prefetch(self.keys.as_slice().iter().copied());
             let first = self.survivors.len();
             let deltas = find_survivors(key, &addresses, engine, &mut self.survivors);
             let found = &mut self.survivors[first..];

@@ -166,6 +166,20 @@ impl Map {
         }
     }
 
+    /// What [`Self::prefetch_extent`] would wait for.
+    pub fn prefetch_chunk(&self, row: RowId) {
+        self.chunks.get(&split(row).0).inspect(|chunk| prefetch::<Chunk>(chunk));
+    }
+
+    /// Prefetches the row, and all of its deltas.
+    pub fn prefetch_extent(&self, row: RowId) {
+        let (first, within) = split(row);
+        if let Some(chunk) = self.chunks.get(&first) {
+            chunk.rows.prefetch(within);
+            chunk.deltas.get(chunk.span(within)).into_iter().for_each(prefetch);
+        }
+    }
+
     /// The extent's rows in these layers, highest first, each with the blocks that it holds. The
     /// bottom layer holds them all, with or without a row.
     pub fn stack(

@@ -19,7 +19,7 @@ use std::sync::Arc;
 pub use bases::is_base;
 use baton_core::store::DELETED_TOMBSTONE;
 use baton_proto::planted::Bug;
-use baton_proto::{Base, Outcome, ReplicaId, VolumeId};
+use baton_proto::{Base, Outcome, ReplicaId, VolumeId, prefetch};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, Sinking};
 pub use flaws::difference;
@@ -114,6 +114,14 @@ impl Index {
 
     pub fn extent(&self, (volume, extent): ExtentKey) -> Option<ExtentRef<'_>> {
         Some(self.get(volume)?.map().extent(extent))
+    }
+
+    /// For a pass over extents that looks at these next. Each call takes each a pointer further.
+    pub fn prefetch(&self, next: impl Iterator<Item = ExtentKey>) {
+        let steps = [Map::prefetch_extent, Map::prefetch_chunk, |map: &Map, _| prefetch(map)];
+        for (step, (id, row)) in steps.into_iter().zip(next) {
+            self.get(id).inspect(|volume| step(volume.map(), row));
+        }
     }
 
     /// Every extent that has a row, from this one on.
