@@ -150,7 +150,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L48](bug-L48-a-use-under-an-earlier-grant.md), [L49](bug-L49-zeros-passed-for-blank.md), [L50](bug-L50-wrong-reads-of-the-log.md),
   [L51](bug-L51-garbled-reads-cut-a-log.md), [L66](bug-L66-a-label-that-comes-and-goes.md), [L67](bug-L67-zeros-and-then-errors.md), [L68](bug-L68-errors-beside-right-labels.md), [L69](bug-L69-a-hold-that-came-too-late.md), [L52](bug-L52-a-page-that-seems-rotten.md), [L70](bug-L70-a-page-with-the-sums-of-damaged-blocks.md), [L53](bug-L53-sinking-freed-damaged-homes.md),
   [L54](bug-L54-a-fill-ended-on-wrong-reads.md), [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md), [L56](bug-L56-one-lender-ended-a-fill.md),
-  [L57](bug-L57-a-word-waives-a-slow-node.md), [L58](bug-L58-the-witness-is-away-for-the-rebuild.md), [L59](bug-L59-two-histories-with-one-number.md).
+  [L57](bug-L57-a-word-waives-a-slow-node.md), [L58](bug-L58-the-witness-is-away-for-the-rebuild.md), [L59](bug-L59-two-histories-with-one-number.md), [L71](bug-L71-hearsay-hid-an-old-disk.md).
 - **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),

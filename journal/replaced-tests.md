@@ -1088,7 +1088,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The simulator's judge of failure domains | It excused any demotion, and so missed H87. | Both survivors must have missed the member, by their own clocks or the true one (seed 3011380), or it must have agreed to be built anew. Where a run demotes with no wait, 100 ms count, as they now do for a mute peer. | Not yet reviewed |
+| The simulator's judge of failure domains | It excused any demotion, and so missed H87. | Both survivors must have missed the member, by their own clocks or the true one (seed 3011380), or it must have agreed to be built anew. Where a run demotes with no wait, 100 ms count, as they now do for a mute peer, and so does a survivor's own restart (seed 3032206). | Not yet reviewed |
 | Its operator, after an expulsion (seed 3029904) | It gave `trust-disks` once, before a rebooted heir had learnt of its vote and begun to wait. | It gives that again if the shards name such a wait. | Not yet reviewed |
 | Its wait for repair (seed 3003526) | It waited for an old disk to be found out, though the catalog that was its only witness had been lost. | If no peer knows of a later mark, that disk is then judged like any that nobody can tell. No loss is excused. | Not yet reviewed |
 

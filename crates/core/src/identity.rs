@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::peer::Remembered;
 use baton_proto::planted::Bug;
-use baton_proto::{BootId, DiskId, Mark, Position, VolumeId};
+use baton_proto::{BootId, DiskId, Mark, Position, Time, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -31,6 +31,8 @@ const RUNS_KEPT: usize = 64;
 /// A shard that keeps restarting unheard forgets runs from the middle of the list. A mark from one
 /// of those is not borne, which errs on the safe side.
 const RUNS_MAX: usize = 1024;
+/// How many marks of one disk are kept beside the highest. The oldest is always among them.
+const UNSHOWN_MAX: usize = 8;
 
 /// How far a shard has flushed. Its driver keeps the latest where that outlives the process, and not
 /// the machine's boot, before it sends anything.
@@ -87,6 +89,10 @@ pub struct Identity {
     /// What each replica that a salvage froze had last to tell those in doubt. On the disk these
     /// follow the notes, if there are any.
     final_answers: BTreeMap<VolumeId, Remembered>,
+    /// Marks that a peer's word has outranked. An old disk may have got that higher mark from a witness
+    /// that knew no better, so it must still be shown these. On the disk they come last.
+    unshown: BTreeMap<DiskId, Vec<Mark>>,
+    unshown_since: Time,
     pub boot: BootId,
     /// Nobody hears of this run or identity before it is durable here.
     durable_at: Position,
@@ -113,7 +119,9 @@ impl Identity {
         bookmark: Option<Bookmark>,
     ) -> Self {
         let (found, rest) = postcard::take_from_bytes::<Notes>(store.notes()).ok().unzip();
-        let final_answers = rest.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
+        let (final_answers, rest) =
+            rest.and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
+        let unshown = postcard::from_bytes(rest).unwrap_or_default();
         let fresh = found.is_none();
         let mut notes = found.unwrap_or(Notes { disk: spare, ..Notes::default() });
         notes.begin_run(boot, store.flushed());
@@ -132,6 +140,8 @@ impl Identity {
         let mut identity = Self {
             notes,
             final_answers,
+            unshown,
+            unshown_since: Time(0),
             boot,
             durable_at: Position(0),
             fresh,
@@ -163,6 +173,9 @@ impl Identity {
     pub fn save(&mut self, store: &mut dyn Store) -> Position {
         self.is_unsaved = false;
         let bytes = match self.final_answers.is_empty() {
+            _ if !self.unshown.is_empty() && store.version() >= Version::UNSHOWN_MARKS => {
+                postcard::to_stdvec(&(&self.notes, &self.final_answers, &self.unshown))
+            }
             true => postcard::to_stdvec(&self.notes),
             false => postcard::to_stdvec(&(&self.notes, &self.final_answers)),
         };
@@ -298,6 +311,34 @@ impl Identity {
         if mark.height() > highest.height() {
             self.runs_durable_at.take_if(|_| highest.boot != mark.boot);
             *highest = mark;
+        }
+    }
+
+    /// Takes in a mark that a third shard has passed on.
+    pub fn hear_of(&mut self, now: Time, disk: DiskId, mark: Mark) {
+        let outranked = self
+            .testimony(disk)
+            .filter(|held| held.boot != mark.boot && held.run <= mark.run)
+            .map(|held| if mark.height() > held.height() { held } else { mark });
+        if let Some(outranked) = outranked {
+            let unshown = self.unshown.entry(disk).or_default();
+            if !unshown.contains(&outranked) {
+                unshown.truncate(UNSHOWN_MAX - 1);
+                unshown.push(outranked);
+                (self.unshown_since, self.runs_durable_at) = (now, None);
+            }
+        }
+        self.witness(disk, mark);
+    }
+
+    pub fn unshown(&self, disk: DiskId) -> Vec<Mark> {
+        self.unshown.get(&disk).cloned().unwrap_or_default()
+    }
+
+    /// The disk has kept its identity after our heartbeat of that time.
+    pub fn note_shown(&mut self, disk: DiskId, sent: Time) {
+        if sent > self.unshown_since {
+            self.unshown.remove(&disk);
         }
     }
 

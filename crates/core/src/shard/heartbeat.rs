@@ -93,6 +93,14 @@ impl<S: Store + 'static> Shard<S> {
             needed: peer.is_needed(),
             share: Since(cx.sharing.share()),
         };
+        // An echo has room for one mark. The peer reads them all before anything else of ours.
+        if let Some(echo) = &heartbeat.echo {
+            for mark in cx.identity.unshown(echo.disk) {
+                let (echo, segments) =
+                    (Some(Echo { mark: Some(mark), ..*echo }), Default::default());
+                cx.send_peer(to, PeerMessage::Heartbeat(Heartbeat { echo, segments, ..heartbeat }));
+            }
+        }
         cx.send_peer(to, PeerMessage::Heartbeat(heartbeat));
     }
 
@@ -104,6 +112,9 @@ impl<S: Store + 'static> Shard<S> {
         }
         let echo =
             heartbeat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
+        if let Some(echo) = echo.filter(|_| heartbeat.mark.is_some()) {
+            cx.identity.note_shown(heartbeat.disk, echo.sent);
+        }
         let life = cx.peers.life(from);
         let wants_echo = cx.peers.hear(cx.now, from, heartbeat, echo);
         if life.is_some() && life != cx.peers.life(from) {

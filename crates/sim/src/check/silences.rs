@@ -77,6 +77,9 @@ impl Silences {
                     Some(last) if last.boots != answer.boots && is_hasty => true,
                     _ => self.is_silent((now, local), from, to),
                 };
+                if is_hasty {
+                    self.answers.retain(|key, it| key.0 != to || it.boots[0] == echo.boot);
+                }
                 self.answers.insert((to, from), answer);
                 was_silent
             }
