@@ -1088,26 +1088,32 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The simulator's judge of failure domains | It excused any demotion, and so missed H87. | Both survivors must have missed the member, by their own clocks or the true one (seed 3011380), or it must have agreed to be built anew. Where a run demotes with no wait, 100 ms count, as they now do for a mute peer, and so does a survivor's own restart (seed 3032206). | Not yet reviewed |
-| Its operator, after an expulsion (seed 3029904) | It gave `trust-disks` once, before a rebooted heir had learnt of its vote and begun to wait. | It gives that again if the shards name such a wait. | Not yet reviewed |
-| Its wait for repair (seed 3003526) | It waited for an old disk to be found out, though the catalog that was its only witness had been lost. | If no peer knows of a later mark, that disk is then judged like any that nobody can tell. No loss is excused. | Not yet reviewed |
+| The simulator's judge of failure domains | It excused any demotion, and so missed H87. | Both survivors must have missed the member, by their own clocks or the true one (seed 3011380), or it must have agreed to be built anew. Where a run demotes with no wait, 100 ms count, as they now do for a mute peer, and so does a survivor's own restart (seed 3032206). | Model-reviewed: stricter. One earlier absence still excuses any later demotion of that voter. |
+| Its operator, after an expulsion (seed 3029904) | It gave `trust-disks` once, before a rebooted heir had learnt of its vote and begun to wait. | It gives that again if the shards name such a wait. | Model-reviewed: **looser in time only.** The second word adds one more wait, and only where the shards name it. No loss is excused. |
+| Its wait for repair (seed 3003526) | It waited for an old disk to be found out, though the catalog that was its only witness had been lost. | If no peer knows of a later mark, that disk is then judged like any that nobody can tell. No loss is excused. | Model-reviewed: as strict, wherever a witness is left. |
 
 ## Clones that share a base
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `clones_that_race_through_three_controllers…`, `a_node_that_is_paused_while_sparse_clones…` | Each clone of one snapshot was to need its own room. | Each is a clone of a snapshot of its own. No assertion has changed, and the first also sees that a sibling needs no room. | Awaited |
-| `a_remnant_of_a_clone_keeps_the_snapshot…` | The replica that is built beside the remnant now fills that too, so the pin rightly ends. | Its clone takes a full copy, as version 18's do. No assertion has changed. | Awaited |
+| `clones_that_race_through_three_controllers…`, `a_node_that_is_paused_while_sparse_clones…` | Each clone of one snapshot was to need its own room. | Each is a clone of a snapshot of its own. No assertion has changed, and the first also sees that a sibling needs no room. | Model-reviewed: as strict. |
+| `a_remnant_of_a_clone_keeps_the_snapshot…` | The replica that is built beside the remnant now fills that too, so the pin rightly ends. | Its clone takes a full copy, as version 18's do. No assertion has changed. | Model-reviewed: as strict for full copies, but **narrower.** For a shared base, only a store's test shows that the remnant counts as unfilled. |
 
 ## Sinking that waits for a repair
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The store's wide model, `everything.rs` | It waited for all layers to sink before it repaired anything. Since L53 a row waits for the repair of a rotten block. So 13 of 850 runs beyond CI's were stuck, some of them before any change. | Where it has harmed a drive, it repairs during that wait. The limit is the same. Five still fail (118, 122, 226, 364 and 390), all on nodes too full for the model to repair. | Not yet reviewed. |
+| The store's wide model, `everything.rs` | It waited for all layers to sink before it repaired anything. Since L53 a row waits for the repair of a rotten block. So 13 of 850 runs beyond CI's were stuck, some of them before any change. | Where it has harmed a drive, it repairs during that wait. The limit is the same. Five still fail (118, 122, 226, 364 and 390), all on nodes too full for the model to repair. | Model-reviewed: **looser** in runs with a harmed drive, where it no longer sees a row that waits needlessly for repair. Data is judged as before. |
 
 ## Credit
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `overdue_writes_get_larger_shares_of_a_busy_drive_and_not_of_a_link` | Its rule [has gone](turns.md). | `a_turn_comes_in_proportion_to_the_queue_whatever_the_rate_has_been` tests the rule in its place. The scenarios are unchanged. | Not yet reviewed |
-| `a_drive_is_late_from_its_second_commit…` | It asked that a first commit of 300 ms shows nothing, which was T38. | That commit passes for late. One of 200 ms does not, and a new test shows how the presumption ends. | Not yet reviewed |
+| `overdue_writes_get_larger_shares_of_a_busy_drive_and_not_of_a_link` | Its rule [has gone](turns.md). | `a_turn_comes_in_proportion_to_the_queue_whatever_the_rate_has_been` tests the rule in its place. The scenarios are unchanged. | Model-reviewed: as strict, for the new rule. |
+| `a_drive_is_late_from_its_second_commit…` | It asked that a first commit of 300 ms shows nothing, which was T38. | That commit passes for late. One of 200 ms does not, and a new test shows how the presumption ends. | Model-reviewed: as strict. One expected value has changed, and cases were added. |
+
+## Archives
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `an_archive_is_refused_by_name…` | Files that end in `.gz` or `.xz` are [now unpacked](foreign-images.md). | It tries `.tgz` and `.txz` in their place. | Model-reviewed: as strict. Other tests compare what is imported from the two. |
