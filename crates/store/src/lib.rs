@@ -44,6 +44,7 @@ mod io;
 mod jobs;
 mod layout;
 mod log;
+mod long_reads;
 mod prezero;
 mod probe;
 mod recovery;
