@@ -44,7 +44,6 @@ mod io;
 mod jobs;
 mod layout;
 mod log;
-mod long_reads;
 mod prezero;
 mod probe;
 mod recovery;

@@ -24,7 +24,6 @@ use crate::index::{Change, FOOTPRINT_BYTES_MAX, Loss, Volume, is_base, within};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
-use crate::long_reads::LongReads;
 use crate::prezero::Prezero;
 use crate::probe::Probes;
 use crate::rotation::Rotation;
@@ -48,7 +47,6 @@ const ROOM_POLL: Duration = Duration::from_millis(5);
 pub struct ShardStore<Q: Queue> {
     engine: Engine<Q>,
     jobs: Jobs,
-    long_reads: LongReads,
     write_back: WriteBack,
     fold: Fold,
     checkpointer: Checkpointer,
@@ -87,7 +85,6 @@ impl<Q: Queue> ShardStore<Q> {
         scrub.look_for_unverified();
         Self {
             jobs: Jobs::default(),
-            long_reads: LongReads::default(),
             write_back: WriteBack::default(),
             fold: Fold::default(),
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
@@ -147,27 +144,7 @@ impl<Q: Queue> ShardStore<Q> {
         [volume].into_iter().chain(base)
     }
 
-    fn begin_read(
-        &mut self,
-        ticket: Ticket,
-        volume: VolumeId,
-        snapshot: Option<SnapshotId>,
-        blocks: Blocks,
-    ) {
-        assert!(blocks.in_one_extent(), "a read lies within one extent");
-        let (key, task) = (key(volume, blocks.extent()), Task::Read(ticket, snapshot, blocks));
-        // A patch that is kept for this read might be gone by a later turn.
-        let read = match self.jobs.keeps_any() {
-            true => Some((key, task)),
-            false => self.long_reads.admit(key, task, blocks.count),
-        };
-        if let Some((key, task)) = read {
-            self.jobs.start(&mut self.engine, key, task);
-        }
-    }
-
     fn forget(&mut self, volume: VolumeId) {
-        self.long_reads.forget(volume);
         self.jobs.forget(volume);
         self.fold.abandon_volume(volume);
     }
@@ -437,7 +414,12 @@ impl<Q: Queue> Logs for ShardStore<Q> {
 
 impl<Q: Queue> Reads for ShardStore<Q> {
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks) {
-        self.begin_read(ticket, volume, None, blocks);
+        assert!(blocks.in_one_extent(), "a read lies within one extent");
+        self.jobs.start(
+            &mut self.engine,
+            key(volume, blocks.extent()),
+            Task::Read(ticket, None, blocks),
+        );
     }
 
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks> {
@@ -450,7 +432,9 @@ impl<Q: Queue> Reads for ShardStore<Q> {
     }
 
     fn read_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, blocks: Blocks) {
-        self.begin_read(ticket, volume, Some(id), blocks);
+        assert!(blocks.in_one_extent(), "a read lies within one extent");
+        let task = Task::Read(ticket, Some(id), blocks);
+        self.jobs.start(&mut self.engine, key(volume, blocks.extent()), task);
     }
 
     fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks> {
@@ -636,10 +620,6 @@ impl<Q: Queue> Turns for ShardStore<Q> {
 
     fn submit(&mut self, now: Time) {
         self.engine.io_mut().set_time(now);
-        while let Some((key, task)) = self.long_reads.pop() {
-            self.jobs.start(&mut self.engine, key, task);
-        }
-        self.long_reads.end_turn();
         let is_due = now >= self.upkeep_at.min(self.kept_up_at + UPKEEP_INTERVAL);
         if !is_due && self.engine.is_calm() {
             self.engine.commit(now);
@@ -653,8 +633,7 @@ impl<Q: Queue> Turns for ShardStore<Q> {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        let is_due = self.jobs.has_events() || !self.long_reads.is_empty();
-        Some(if is_due { Time(0) } else { self.wake_at })
+        Some(if self.jobs.has_events() { Time(0) } else { self.wake_at })
     }
 }
 

@@ -64,10 +64,6 @@ impl Kept {
         self.0.push_back(Held { key, since: uptime, bytes, patch: Arc::new(patch) });
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn expire(&mut self, uptime: Duration) {
         while self.0.pop_front_if(|it| uptime - it.since >= LIFE).is_some() {}
     }

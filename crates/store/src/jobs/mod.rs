@@ -233,10 +233,6 @@ impl Jobs {
         jobs.filter(|job| matches!(job.task, Task::Merge(..))).count() as u64
     }
 
-    pub fn keeps_any(&self) -> bool {
-        !self.kept.is_empty()
-    }
-
     /// For reads alone, in place of a merge.
     pub fn keep(&mut self, volume: VolumeId, patch: Patch) {
         self.kept.add(volume, patch, self.uptime);
