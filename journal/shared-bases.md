@@ -51,6 +51,10 @@ From `compare/clones.py`: six nodes in memory and an image of 64 MiB. Nodes, hos
 | A bystander's write p99 while all 1,000 read, over the calm one | 1.2 at 0.5 GiB/s in all; 6 at 1 GiB/s; 10 at 2; 18 and 41 unlimited | 2: **missed** |
 
 The storm reads local drives alone. What it runs out of is CPU: each reader is within its [share](cpu-shares.md), and one turn serves them all.
+Beginning only 256 KiB of long reads in a turn (24020ed3, since removed) took that p99 from 42 to 22 ms, and the storm from 2.4 to 1.7 GiB/s, in one run each.
+That machine could not tell long turns from its own want of cores, so try it again on a quiet one.
+
+Plain volumes took 335, 346 and 334 µs of CPU for a request at 888f33a9, and 346, 343 and 333 at its parent, run side by side.
 
 ## What it costs
 
