@@ -27,6 +27,19 @@ Sending the blocks that are likely to survive straight to the cold log would dir
 
 In memory the cost is probably fresh memory, which a virtual machine is slow to give: the run of 767 ms was the first to use over 35 GB.
 
+On an emulated drive it pays. These are one shard's part of the drain without its bursts, on 68 MiB/s, which is 1.65 times what guests write. Each is one run of about 15 s, on eight cores of a busy machine.
+
+| | Written; put off; read back | Write p50; p99, ms |
+| --- | --- | --- |
+| Bare, by a simulation of the drive's queue with only the writes | 1 | 0.3; 7.2 |
+| Copying | 1.42; 0.18; 0 | 5.0; 21 |
+| Adopting | 1.14; 0.22; 0 | 2.4; 14 |
+| Adopting, with 0.4 of the data, once the cold log has its full length | 1.19; 0.01; 0.06 | 2.4; 15.5 |
+| The same, with write-back's writes cut from 256 to 32 KiB (not kept) | 1.19; 0.01; 0.06 | 2.3; 15.2 |
+
+So the work that is put off levels off, and the p99 is 2.0 to 2.2 times the bare one, against a goal of 2. d2047c4 had 96 ms in [a like run](long-log.md).
+Credit holds a few of the quiet volumes' writes for 150 ms there. A least patience of 20 ms cut that to 21, and raised the p99 of all from 14.3 to 16.7.
+
 ## Decision
 
 Segments are adopted unless a drive prefers overwrites, which a folder does. A block device does not, and nor does an [emulated drive](emulated-drives.md), which stands for one.

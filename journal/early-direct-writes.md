@@ -21,13 +21,16 @@ And on many drives, all stood idle until the busiest had ended its part.
 Commits still end in order. So **a small write still waits for a direct write that came before it,** but only for what is left of that once its own frame is written.
 The bytes under way to each drive are bounded as one commit's were. Replay already checked every frame that no later one attests, however many.
 
-| One run each | Before | After |
+| Each figure is one run | Before | After |
 | --- | --- | --- |
+| Eight streams of 1 MiB writes, one at a time, on twelve emulated drives of 20 MiB/s, in turns for 5 s: MiB/s of 240 | 188, 187, 186 | 217, 218, 218 |
+| The same with 32 in flight on each | 211, 211 | 223, 223 |
 | The peak in memory, 32 cores: write p50 and p99, ms | 1.22, 4.2 | 1.24, 3.9 |
 | The nodes' CPU for a request, µs | 190 | 191 |
 | A shard's part of the drain on one emulated drive of 68 MiB/s, on a busy machine: write p99, ms | 14 | 15 |
 
-So it neither gains nor costs in memory, or on one drive that serves in order.
+So it gains on many drives, and shows nothing in memory, or on one drive that serves in order.
+The streams' "before" is 71a097d4, which lacks some changes elsewhere too. It did not reproduce the 109 MiB/s [measured earlier](every-drive.md).
 
 ## What went wrong
 

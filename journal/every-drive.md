@@ -48,5 +48,5 @@ A block device gets [discards](../crates/store/src/space/discards.rs) for slabs 
 
 ## Left
 
-- Few streams don't fill slow drives. The likely cause is that a large write may queue for only 2 ms, and one takes 12 ms on this rig.
+- Few streams didn't fill slow drives, until [direct writes started early](early-direct-writes.md).
 - An emptied node with four drives of 100 MiB/s was rebuilt at about 110 MiB/s beside a quarter of the drain. That is a third of what was spare, and the write p99 went from 7 to 16 ms.
