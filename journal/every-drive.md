@@ -29,7 +29,7 @@ With drives of 500 IOPS, twelve served 15,883 small reads a second, and one 1,49
 
 After 3 GiB of 16 KiB writes, the busiest drive had moved 1.2 times the mean, against 6.0 for d2047c4. That was on twelve folders of one real disk, which others were using.
 The write p99 was 139, 26 and 33 ms, against 23, 480 and 17: too noisy to rule out a loss. A log's first stay on each folder does write to fresh space.
-`large-full.toml` passed with no violation, on a machine too busy for its latencies to compare.
+`large-full.toml` passed with no violation, on a machine too busy for its latencies to compare. In a later run on as busy a one, the median second's write p99 was 29 ms in the first minute and in the last.
 
 ## Decision
 

@@ -68,6 +68,8 @@ so that the four hold a fifth of the space. The old index opened the same stores
 | Replayed, MiB | 455 | 894 | 172 GiB |
 | A restart's CPU, s | 1.39 to 1.53 | 2.70 to 2.89 | 580 |
 
+Later, 1 TB in order on eight shards kept to that slope: 216 to 223 MiB in three restarts of 0.6 to 0.7 s, which replayed 643 MiB for 2.3 to 2.6 s of CPU. Its peak under writes was 708 MiB.
+
 So 100 TB would restart in about 12 s on 16 cores, or 36 s with such snapshots, against an aim of 10. **With such snapshots on every volume it does not fit in 32 GiB.** What is left to try:
 
 - The budget of deltas is two for each row, frozen or not. By the data it would be about 6 GiB less there.
