@@ -70,3 +70,6 @@ The 35,500 IOPS did not come back. `neighbours/overload.toml` on eight quiet cor
 | **That from 75%, with 16 or more** | 67.8 | 49 |
 
 So the four requests were not the cause: with 8, turns are too empty. They are held to the share all the same, since they cost up to 68.
+
+Three pairs beside a full CI had 23.9, 29.3 and 29.5 at 71a097d4, and 39.8, 35.3 and 75.2 at ae9fe772, which has other speed work too. Those mostly show the machine's load.
+`noisy.toml` and `peak-wide.toml` have not been timed with 16 and 75%.

@@ -18,7 +18,7 @@ All lose 4% of their packets, one host has a link that is 200 ms long and too sm
 | A congested shard sent pongs unasked. A host took them for answers, found its own link quick, and did not pace its disks | It sends pings, unless its own link is slow | Longest wait: 7.1, 7.5, 11.6, 10.5, 7.3 s | 5.7, 8.1, 6.8, 7.7, 7.1 s, with the next |
 | Two survivors that lost each other in an election waited another 2.6 s for the old target | A replica that has stood once does not | The last failover ended 4.5 to 8 s after the cut | 4 to 4.5 s |
 
-Five more runs, with the final timing, had 7.0 to 9.7 s. Pacing closer to the slowest disk, at 0.7 of its wait in place of a half, gave 7.5 to 8.6 s, and was left out.
+Five more runs, with other timing, had 7.0 to 9.7 s. Pacing closer to the slowest disk, at 0.7 of its wait in place of a half, gave 7.5 to 8.6 s, and was left out.
 
 ## Decision
 

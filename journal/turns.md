@@ -46,7 +46,8 @@ Only reasoned about: to send any request that has waited 3 s. That bounds its wa
 | A base over 400 ms is believed if a second's round trips lie within 20 ms | T24, on real processes: the longest stall, with the wait in the VM | 13.6 | 13.3, 12.8 |
 | A connection that has timed out [gets 600 ms more](../crates/net/src/loss.rs); with [true pings](starved-fleet.md) | The same: violations of P4 | 65, 48 | 0, 0 |
 
-In T24's last runs the busiest disk's requests waited up to 2.5 s. TCP had room throughout: its windows were ten times what was in flight.
+In a traced run of T24, the busiest disk's requests waited up to 2.5 s. Two runs of the final code broke no promise either. Their stall was still 13 s with the wait behind the VM's queue of 32,
+since that disk is offered five times what 32 requests carry in round trips of 1.2 s. TCP had room: its windows were far larger than what was in flight.
 
 | In `flow`, `health`, `agent` and `tuning.rs` | Before | After |
 | --- | --- | --- |
@@ -61,4 +62,5 @@ In T24's last runs the busiest disk's requests waited up to 2.5 s. TCP had room 
 - A glitch of 0.7 to 1 s may now last up to 0.3 s longer, since TCP is waited for. That was not measured.
 - Any steady round trip was believed at first. A lone sender's own queue is perfectly steady, and grew to 3.5 s. It must now have held back first.
 - **T6 stays,** at 14 s for 128 MiB where a bare drive needs 0.5. A volume's 15 MiB in flight is the limit, and more needs memory for each VM's whole queue.
+- **T17 stays,** and was not timed again. It is a matter of CPU alone.
 - **T26 stays.** A transfer and a failover take about thirteen flushes together. To ask for votes during the candidate's own flush would save two to four, and its worse cases take 16 to 18.
