@@ -107,6 +107,9 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
+- [Who is busy](top.md): agents meter each disk, and are asked only when someone looks.
+- [The capacity report](capacity-report.md): each loss is booked on the other nodes ahead of time.
+- [Draining a rack](rack-drains.md): a node at a time, with a window in each node's row.
 
 ## Evidence
 

@@ -309,6 +309,36 @@ tests:
               advice: "`baton status` says on which nodes. Free that much, or add drives or nodes."
       - { alertname: BatonCopiesWaitForRoom, eval_time: 20m }
 
+  - name: no room to rebuild a node
+    interval: 1m
+    input_series:
+      - series: baton_control_node_loss_room_needed_bytes{job="baton-control", instance="c1"}
+        values: 0x5 2147483648x40
+    alert_rule_test:
+      - { alertname: BatonNoRoomToRebuildNode, eval_time: 20m }
+      - alertname: BatonNoRoomToRebuildNode
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "If a node were lost, its rebuild would lack 2GiB of room."
+              advice: "`baton capacity` says which. Free that much on the others, or add drives or nodes."
+
+  - name: no room to rebuild a rack
+    interval: 1m
+    input_series:
+      - series: baton_control_rack_loss_room_needed_bytes{job="baton-control", instance="c1"}
+        values: 0x5 2147483648x40
+    alert_rule_test:
+      - { alertname: BatonNoRoomToRebuildRack, eval_time: 20m }
+      - alertname: BatonNoRoomToRebuildRack
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "If a rack were lost, its rebuild would lack 2GiB of room."
+              advice: "`baton capacity` says which. Free that much on the others, or add drives or nodes."
+
   - name: backups that are overdue
     interval: 1m
     input_series:

@@ -113,6 +113,22 @@ groups:
           summary: "Rebuilds, moves or fills wait for {{ $value | humanize1024 }}B of room."
           advice: "`baton status` says on which nodes. Free that much, or add drives or nodes."
 
+      - alert: BatonNoRoomToRebuildNode
+        expr: max(baton_control_node_loss_room_needed_bytes) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "If a node were lost, its rebuild would lack {{ $value | humanize1024 }}B of room."
+          advice: "`baton capacity` says which. Free that much on the others, or add drives or nodes."
+
+      - alert: BatonNoRoomToRebuildRack
+        expr: max(baton_control_rack_loss_room_needed_bytes) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "If a rack were lost, its rebuild would lack {{ $value | humanize1024 }}B of room."
+          advice: "`baton capacity` says which. Free that much on the others, or add drives or nodes."
+
       - alert: BatonNodeSick
         expr: max by (instance) (baton_node_sick) > 0
         for: 1m

@@ -415,6 +415,23 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/drain", name)).await
     }
 
+    pub async fn drain_rack(
+        &self,
+        name: &str,
+        drain: crate::RackDrain,
+    ) -> Result<crate::Rack, Error> {
+        self.post(&path!("racks/{}/drain", name), &drain).await
+    }
+
+    pub async fn undrain_rack(&self, name: &str) -> Result<crate::Rack, Error> {
+        self.call(Method::POST, &path!("racks/{}/undrain", name)).await
+    }
+
+    pub async fn can_stop(&self, node: &str, with: &[String]) -> Result<crate::CanStop, Error> {
+        let query = crate::StoppedWith { with: Some(with.join(",")) };
+        self.answer(Method::GET, &path!("nodes/{}/can-stop", node), &|it| it.query(&query)).await
+    }
+
     /// Fails unless the node is still draining, and may be.
     pub async fn check_drain(&self, name: &str) -> Result<Node, Error> {
         self.post(&path!("nodes/{}/drain", name), &crate::DrainOptions { if_draining: true }).await
@@ -542,6 +559,18 @@ impl Client {
 
     pub async fn status(&self) -> Result<Status, Error> {
         self.call(Method::GET, "status").await
+    }
+
+    pub async fn top(&self, query: &crate::TopQuery) -> Result<crate::Top, Error> {
+        self.answer(Method::GET, "top", &|it| it.query(query)).await
+    }
+
+    pub async fn waits(&self, attachment: &str) -> Result<crate::VmWaits, Error> {
+        self.call(Method::GET, &path!("attachments/{}/waits", attachment)).await
+    }
+
+    pub async fn capacity(&self) -> Result<crate::Capacity, Error> {
+        self.call(Method::GET, "capacity").await
     }
 
     /// One page of a collection: `client.page::<Volume>(&Paging::default())`.

@@ -2,27 +2,33 @@
 
 mod attachment;
 mod backup;
+mod capacity;
 mod catalog;
 mod client;
 mod cluster;
 mod error;
 mod keys;
+mod maintenance;
 mod meant;
 mod snapshot;
 mod token;
+mod top;
 mod version;
 mod volume;
 
 pub use attachment::*;
 pub use backup::*;
+pub use capacity::*;
 pub use catalog::*;
 pub use client::*;
 pub use cluster::*;
 pub use error::*;
 pub use keys::*;
+pub use maintenance::*;
 pub use meant::*;
 pub use snapshot::*;
 pub use token::*;
+pub use top::*;
 pub use version::*;
 pub use volume::*;
 

@@ -5,6 +5,7 @@ mod attachment;
 mod backup;
 mod backups;
 mod bench;
+mod capacity;
 mod catalog;
 mod cert;
 mod chain;
@@ -22,6 +23,7 @@ mod logging;
 mod migration;
 mod node;
 mod output;
+mod rack;
 mod remote;
 mod role;
 mod size;
@@ -29,6 +31,7 @@ mod snapshot;
 mod status;
 mod sums;
 mod tool;
+mod top;
 mod unpack;
 mod up;
 mod upgrade;
@@ -78,6 +81,13 @@ enum Command {
     /// Say what is wrong with the cluster, and what to do about it
     #[command(after_help = status::EXAMPLES)]
     Status(Remote),
+    /// Show the busiest volumes, VMs, hosts or nodes, live
+    Top(top::Top),
+    /// Say where a VM's requests wait
+    Why(top::Why),
+    /// Show how full each node and rack is, and whether its loss could be repaired
+    #[command(after_help = capacity::EXAMPLES)]
+    Capacity(Remote),
     /// Create, inspect and change volumes
     Volume(volume::Volumes),
     /// Take and export snapshots of volumes and of whole VMs
@@ -92,6 +102,8 @@ enum Command {
     Migration(migration::Migrations),
     /// Run, inspect, drain and remove storage nodes
     Node(node::Nodes),
+    /// Drain and undrain all the nodes of a rack
+    Rack(rack::Racks),
     /// Run and inspect host agents
     Host(host::Hosts),
     /// Run a fleet of scripted VMs through a workload, and check every answer
@@ -148,6 +160,9 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Invite(invite) => invite.run(),
         Command::Join(join) => join.run(),
         Command::Status(remote) => remote.call(status::show),
+        Command::Top(top) => top.run(),
+        Command::Why(why) => why.run(),
+        Command::Capacity(remote) => remote.call(capacity::show),
         Command::Volume(volumes) => volumes.run(),
         Command::Snapshot(snapshots) => snapshots.run(),
         Command::Backup(backups) => backups.run(),
@@ -155,6 +170,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Attachment(attachments) => attachments.run(),
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),
+        Command::Rack(racks) => racks.run(),
         Command::Host(hosts) => hosts.run(),
         Command::Bench(bench) => bench.run(),
         Command::BenchWorker(worker) => worker.run(),

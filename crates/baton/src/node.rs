@@ -19,6 +19,7 @@ const EXAMPLES: &str = "\
 Examples:
   baton node run --config /etc/baton/node.toml
   baton node list
+  baton node can-stop n1 n4
   baton node drain n4      # then restart it, and
   baton node undrain n4
   baton node remove n4     # then switch it off for good
@@ -51,6 +52,11 @@ enum ClusterVerb {
     /// Show one node
     #[command(alias = "get")]
     Show { name: String },
+    /// Say whether every volume could do without all of these nodes now: exit code 0 if so, and 4 if not
+    CanStop {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
     /// Move a node's targets away, so that it can be restarted with no stall
     ///
     /// This is refused if a volume would lose its majority. The node stays drained, across
@@ -120,33 +126,66 @@ impl ClusterVerb {
             Self::Expel { name, accept_data_loss } => {
                 expel(api, out, &name, accept_data_loss).await
             }
+            Self::CanStop { names } => {
+                check_stop(api, &names).await?;
+                out.done(format!("{} can be stopped now", names.join(", ")))
+            }
             Self::Drain { name, timeout } => {
-                let node = api.drain_node(&name).await?;
-                let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
-                let left = async |node: &Node| match node.targets {
-                    0 if node.mode == NodeMode::Removed => Ok(None),
-                    // A target that had lost its majority was not counted, and may have it again.
-                    0 => Ok(Some(check_again(api, &name).await?.targets).filter(|it| *it > 0)),
-                    left => Ok(Some(left)),
-                };
-                wait.watch(api, out, node, left).await
+                out.one(await_drain(api, out, api.drain_node(&name).await?, timeout).await?)
             }
             Self::Undrain { name, timeout } => {
-                let node = api.undrain_node(&name).await?;
-                let wait = Wait { doing: "catching up", unit: "volumes", timeout_s: Some(timeout) };
-                let from_id = Cell::new(0);
-                let left = async |node: &Node| catch_up_left(api, node, &from_id).await;
-                wait.watch(api, out, node, left).await
+                out.one(await_catch_up(api, out, api.undrain_node(&name).await?, timeout).await?)
             }
             Self::Remove { name, timeout } => {
                 let node = api.remove_node(&name).await?;
                 let wait = Wait { doing: "removing", unit: "replicas", timeout_s: timeout };
                 let is_removed = |node: &Node| node.mode == NodeMode::Removed;
                 let left = async |node: &Node| Ok((!is_removed(node)).then_some(node.replicas));
-                wait.watch(api, out, node, left).await
+                out.one(wait.watch(api, out, node, left).await?)
             }
         }
     }
+}
+
+/// Fails unless these nodes can all be stopped at once.
+pub async fn check_stop(api: &Client, names: &[String]) -> Result<(), Error> {
+    for name in names {
+        let answer = api.can_stop(name, names).await?;
+        if !answer.can_stop {
+            let (names, why) = (names.join(", "), answer.reason.unwrap_or_default());
+            return Err(Error::Conflict(format!("without {names}, {why}")));
+        }
+    }
+    Ok(())
+}
+
+pub async fn await_drain(
+    api: &Client,
+    out: Output,
+    node: Node,
+    timeout_s: u64,
+) -> Result<Node, Error> {
+    let name = node.name.clone();
+    let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout_s) };
+    let left = async |node: &Node| match node.targets {
+        0 if node.mode == NodeMode::Removed => Ok(None),
+        // A target that had lost its majority was not counted, and may have it again.
+        0 => Ok(Some(check_again(api, &name).await?.targets).filter(|it| *it > 0)),
+        left => Ok(Some(left)),
+    };
+    wait.watch(api, out, node, left).await
+}
+
+pub async fn await_catch_up(
+    api: &Client,
+    out: Output,
+    node: Node,
+    timeout_s: u64,
+) -> Result<Node, Error> {
+    let wait = Wait { doing: "catching up", unit: "volumes", timeout_s: Some(timeout_s) };
+    let from_id = Cell::new(0);
+    let left = async |node: &Node| catch_up_left(api, node, &from_id).await;
+    wait.watch(api, out, node, left).await
 }
 
 /// Only its new target can tell whether a volume's other replicas reach each other. It may take a
@@ -296,7 +335,7 @@ impl Wait {
         out: Output,
         mut node: Node,
         left: impl AsyncFn(&Node) -> Result<Option<u64>, Error>,
-    ) -> Result<(), Error> {
+    ) -> Result<Node, Error> {
         let Self { doing, unit, timeout_s } = self;
         let (name, mode, began) = (node.name.clone(), node.mode, Instant::now());
         let bar = out.progress(format!("{doing} {name}"), 0, &format!("{{pos}} of {{len}} {unit}"));
@@ -323,7 +362,7 @@ impl Wait {
             node = api.node(&name).await?;
         }
         bar.finish_and_clear();
-        out.one(node)
+        Ok(node)
     }
 }
 

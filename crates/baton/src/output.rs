@@ -80,7 +80,7 @@ pub fn fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String
     columns(fields.into_iter().map(|(name, value)| vec![name.to_owned(), value]))
 }
 
-fn columns(rows: impl Iterator<Item = Vec<String>>) -> String {
+pub fn columns(rows: impl Iterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
     table.load_style(comfy_table::presets::NOTHING).add_rows(rows);
     for column in table.column_iter_mut() {

@@ -27,6 +27,7 @@ use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
 use crate::nodes::modes::NodeModes;
+use crate::nodes::racks::Racks;
 use crate::nodes::stakes::Stakes;
 use crate::nodes::views::NodeViews;
 use crate::numbers::Numbers;
@@ -66,6 +67,7 @@ use crate::upkeep::unheld::Unheld;
 use crate::upkeep::v18::Absentees;
 use crate::upkeep::votes::Votes;
 use crate::upkeep::write_offs::Approvals;
+use crate::usage::Usage;
 use crate::volumes::changes::VolumeChanges;
 use crate::volumes::creation::Creations;
 use crate::volumes::deletion::VolumeDeletions;
@@ -140,6 +142,7 @@ impl Controller {
         let certificates = Certificates::new(&name, &catalog, &fleet, &registrar, &keys);
         let node_modes =
             NodeModes::new(&catalog, &targets, &fleet, &registrar, &stakes, &drives, &node_views);
+        let racks = Racks::new(&catalog, &fleet, &registrar, &versions, &node_views, &node_modes);
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
         let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);
         let holds = Holds::new(&catalog, &deletions);
@@ -343,6 +346,7 @@ impl Controller {
             &takeovers,
             &admissions,
         );
+        let usage = Usage::new(&catalog, &links, &fleet, &versions, &hosts, &drives);
 
         let calls = Arc::new(Calls {
             attachments,
@@ -359,16 +363,19 @@ impl Controller {
             migrations,
             node_modes,
             node_views,
+            racks,
             rebuilder,
             registrar: registrar.clone(),
             remnant_exports,
             replaced,
+            room,
             salvages,
             schedules,
             snapshot_exports,
             snapshots,
             standbys: Standbys::new(&catalog, &versions),
             status,
+            usage,
             versions: versions.clone(),
             volume_changes,
             volume_deletions,

@@ -43,6 +43,8 @@ pub enum Failure {
     NoSuchCall,
     #[error("there is no {0} named {1}: check the name against GET /v1/{0}s")]
     Unknown(&'static str, String),
+    #[error("no node is in rack {0}: check the name against GET /v1/nodes")]
+    NoSuchRack(String),
     #[error("there is no authority {0}: GET /v1/authority gives the number")]
     NoSuchAuthority(u32),
     #[error("node {0} has no drive {1}: check the path against GET /v1/nodes/{0}/drives")]
@@ -137,6 +139,8 @@ pub enum Failure {
         "schedules and standbys need the upgrade to be finalised: run `baton upgrade finalise`"
     )]
     BackupsUnfinalised,
+    #[error("{0} needs the upgrade to be finalised: run `baton upgrade finalise`")]
+    Unfinalised(&'static str),
     #[error("the backup of {0} is not due, or another worker has it: take another job")]
     BackupNotDue(String),
     #[error(
@@ -393,9 +397,8 @@ impl Failure {
             | LossNotAccepted(_) => Code::Malformed,
             Unauthorized | Uninvited(_) => Code::Unauthorized,
             ReadOnly => Code::Forbidden,
-            NoSuchCall | NoSuchAuthority(_) | Unknown(..) | NoDrive(..) | NotIn(..) => {
-                Code::NotFound
-            }
+            NoSuchCall | NoSuchRack(_) | NoSuchAuthority(_) | Unknown(..) | NoDrive(..)
+            | NotIn(..) => Code::NotFound,
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
             | Unreplaced(_) => Code::Conflict,
@@ -408,7 +411,7 @@ impl Failure {
             SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) => Code::Unavailable,
             SourceSilent(..) => Code::Unavailable,
-            BackupsUnfinalised | BackupNotDue(_) => Code::Conflict,
+            BackupsUnfinalised | Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,

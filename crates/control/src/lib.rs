@@ -48,6 +48,7 @@ mod snapshots;
 mod status;
 mod tls;
 mod upkeep;
+mod usage;
 mod volumes;
 
 pub use config::*;

@@ -31,6 +31,8 @@ pub struct Metrics {
     pub shards_audited: Gauge,
     pub volumes_waiting_for_room: Gauge,
     pub room_needed_bytes: Gauge,
+    pub node_loss_room_needed_bytes: Gauge,
+    pub rack_loss_room_needed_bytes: Gauge,
     pub machines: Gauge,
     pub catalog_up: Gauge,
     pub catalog_old: Gauge,
@@ -84,6 +86,14 @@ impl Metrics {
                 "On the leader: volumes with a rebuild, a move or a fill that does not fit",
             ),
             room_needed_bytes: gauge("room_needed_bytes", "The room that would end their wait"),
+            node_loss_room_needed_bytes: gauge(
+                "node_loss_room_needed_bytes",
+                "On the leader: the most room that the rebuild of any one node would lack",
+            ),
+            rack_loss_room_needed_bytes: gauge(
+                "rack_loss_room_needed_bytes",
+                "On the leader: the most room that the rebuild of any one rack would lack",
+            ),
             machines: gauge("machines", "Nodes and hosts that are connected to this controller"),
             catalog_up: gauge("catalog_up", "1 if the catalog answers"),
             catalog_old: gauge("catalog_old", "1 if it is empty or old, and must be rebuilt"),

@@ -120,6 +120,10 @@ impl Exports {
                 callers.insert(0, caller);
                 return callers.truncate(WAITING_PER_GENERATION_MAX);
             }
+            Command::Usage(of) => Ok(Done::Usage(frontend.read_meters(now).usage(agent, of))),
+            Command::Waits { attachment } => {
+                Ok(Done::Waits(frontend.read_meters(now).waits(agent, &attachment)))
+            }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
             Command::HeldExports => {
                 let held = |export: Export| HeldExport {

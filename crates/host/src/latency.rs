@@ -21,8 +21,7 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new() -> Self {
-        let empty = Histogram::new_with_max(u32::MAX.into(), DIGITS).expect("the bounds are valid");
-        Self { reads: empty.clone(), writes: empty, due: NEVER }
+        Self { reads: histogram(), writes: histogram(), due: NEVER }
     }
 
     pub fn record(&mut self, now: Time, command: Command, latency: Duration) {
@@ -59,7 +58,11 @@ impl Recorder {
     }
 }
 
-fn take(histogram: &mut Histogram<u32>) -> Vec<(u32, u32)> {
+pub fn histogram() -> Histogram<u32> {
+    Histogram::new_with_max(u32::MAX.into(), DIGITS).expect("the bounds are valid")
+}
+
+pub fn take(histogram: &mut Histogram<u32>) -> Vec<(u32, u32)> {
     let steps = histogram.iter_recorded();
     let counts = steps.map(|it| (it.value_iterated_to() as u32, it.count_at_value())).collect();
     histogram.reset();

@@ -20,6 +20,7 @@ pub mod nbd;
 mod server;
 mod slots;
 mod sockets;
+mod usage;
 
 use std::io;
 use std::net::SocketAddr;

@@ -578,6 +578,10 @@ pub enum Command {
     GrowthByClone { volume: VolumeId, copy: ReplicaId, snapshot: crate::SnapshotId },
     /// To a shard that reports an [`AwaitedVoter`]: an operator has given up these members for good.
     Expelled(Vec<(VolumeId, ReplicaId)>),
+    /// To a host: what its VMs' disks have done lately. Idle ones are left out.
+    Usage(crate::usage::Grouping),
+    /// To a host: what it knows of where this VM's requests wait.
+    Waits { attachment: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -618,6 +622,8 @@ pub enum Done {
     LastErased(ReplicaId),
     /// In bytes, for each replica.
     Growth(u64),
+    Usage(Vec<crate::usage::Usage>),
+    Waits(Vec<crate::usage::DiskWaits>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -29,6 +29,7 @@ mod snapshots;
 mod state;
 mod time;
 mod trims;
+pub mod usage;
 pub mod v18;
 mod version;
 

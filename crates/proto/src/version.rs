@@ -46,6 +46,8 @@ impl Version {
     pub const UNSHOWN_MARKS: Self = Self(19);
     /// The clones of one snapshot share its blocks on each shard.
     pub const SHARED_BASES: Self = Self(19);
+    /// Hosts can be asked what their VMs do, and a drain can have a window.
+    pub const FLEET_TOOLS: Self = Self(19);
 }
 
 thread_local! {

@@ -654,6 +654,9 @@ pub struct Node {
     /// As in [`NodeEntry`].
     #[serde(default)]
     pub has_lost_disk: baton_proto::Since<19, bool>,
+    /// It is drained, and until then its absence starts no rebuild.
+    #[serde(default)]
+    pub window_ends_ms: baton_proto::Since<19, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -683,6 +686,7 @@ impl Node {
             // Only the lost catalog knew whether it was.
             was_drained: site.mode == admin::NodeMode::Removing,
             has_lost_disk: baton_proto::Since(entry.has_lost_disk),
+            window_ends_ms: baton_proto::Since(0),
         }
     }
 
@@ -708,6 +712,13 @@ impl Node {
 
     pub fn is_staying(&self) -> bool {
         matches!(self.mode, NodeMode::Active | NodeMode::Draining)
+    }
+
+    pub fn window_left_s(&self) -> u64 {
+        match self.mode {
+            NodeMode::Draining => self.window_ends_ms.0.saturating_sub(now_ms()).div_ceil(1000),
+            _ => 0,
+        }
     }
 
     /// The shards that may be given replicas come first, and are this many.

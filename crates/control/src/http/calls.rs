@@ -21,8 +21,10 @@ use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
 use crate::nodes::modes::NodeModes;
+use crate::nodes::racks::Racks;
 use crate::nodes::views::NodeViews;
 use crate::recovery::Rebuilder;
+use crate::room::Room;
 use crate::salvage::Salvages;
 use crate::salvage::exports::RemnantExports;
 use crate::salvage::replaced::Replaced;
@@ -30,6 +32,7 @@ use crate::snapshots::Snapshots;
 use crate::snapshots::exports::SnapshotExports;
 use crate::status::Status;
 use crate::upkeep::votes::Votes;
+use crate::usage::Usage;
 use crate::volumes::changes::VolumeChanges;
 use crate::volumes::creation::Creations;
 use crate::volumes::deletion::VolumeDeletions;
@@ -52,16 +55,19 @@ pub struct Calls {
     pub migrations: Arc<Migrations>,
     pub node_modes: Arc<NodeModes>,
     pub node_views: Arc<NodeViews>,
+    pub racks: Arc<Racks>,
     pub rebuilder: Arc<Rebuilder>,
     pub registrar: Arc<Registrar>,
     pub remnant_exports: Arc<RemnantExports>,
     pub replaced: Arc<Replaced>,
+    pub room: Arc<Room>,
     pub salvages: Arc<Salvages>,
     pub schedules: Arc<Schedules>,
     pub snapshot_exports: Arc<SnapshotExports>,
     pub snapshots: Arc<Snapshots>,
     pub standbys: Arc<Standbys>,
     pub status: Arc<Status>,
+    pub usage: Arc<Usage>,
     pub versions: Arc<Versions>,
     pub volume_changes: Arc<VolumeChanges>,
     pub volume_deletions: Arc<VolumeDeletions>,

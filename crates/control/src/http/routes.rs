@@ -73,6 +73,9 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(node))
             .routes(routes!(drain_node))
             .routes(routes!(undrain_node))
+            .routes(routes!(can_stop))
+            .routes(routes!(drain_rack))
+            .routes(routes!(undrain_rack))
             .routes(routes!(catch_up))
             .routes(routes!(remove_node))
             .routes(routes!(expel_lost))
@@ -99,6 +102,9 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(rebuild_catalog))
             .routes(routes!(distrust_catalog))
             .routes(routes!(status))
+            .routes(routes!(top))
+            .routes(routes!(waits))
+            .routes(routes!(capacity))
             .split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", token);
@@ -534,6 +540,35 @@ async fn undrain_node(State(control): Control, Names([name]): Names<1>) -> Resul
     repeat(|| control.node_modes.set(&name, NodeMode::Active)).await.map(Json)
 }
 
+/// Says whether every volume on a node could do without it now, and without these others. It changes nothing.
+#[utoipa::path(get, path = "/v1/nodes/{name}/can-stop",
+    params(("name" = String, Path), StoppedWith), responses((status = OK, body = CanStop)))]
+async fn can_stop(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Filtered(others): Filtered<StoppedWith>,
+) -> Result<Json<CanStop>> {
+    repeat(|| control.racks.can_stop(&name, &others)).await.map(Json)
+}
+
+/// Drains a rack's nodes in turn, unless a volume would lose its majority. A refusal leaves the earlier ones drained.
+#[utoipa::path(post, path = "/v1/racks/{name}/drain", params(("name" = String, Path)),
+    request_body = Option<RackDrain>, responses((status = OK, body = Rack)))]
+async fn drain_rack(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Options(drain): Options<RackDrain>,
+) -> Result<Json<Rack>> {
+    repeat(|| control.racks.drain(&name, drain)).await.map(Json)
+}
+
+/// Ends the drains of a rack's nodes, and their window.
+#[utoipa::path(post, path = "/v1/racks/{name}/undrain", params(("name" = String, Path)),
+    responses((status = OK, body = Rack)))]
+async fn undrain_rack(State(control): Control, Names([name]): Names<1>) -> Result<Json<Rack>> {
+    repeat(|| control.racks.undrain(&name)).await.map(Json)
+}
+
 /// Asks the targets of a node's volumes whether its replicas are current.
 #[utoipa::path(get, path = "/v1/nodes/{name}/catch-up", params(("name" = String, Path), CatchUpFrom),
     responses((status = OK, body = CatchUp)))]
@@ -792,6 +827,26 @@ async fn distrust_catalog(State(control): Control) -> Result<StatusCode> {
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(State(control): Control) -> Result<Json<Status>> {
     repeat(|| control.status.get()).await.map(Json)
+}
+
+/// Lists the busiest volumes, VMs, hosts or nodes.
+#[utoipa::path(get, path = "/v1/top", params(TopQuery), responses((status = OK, body = Top)))]
+async fn top(State(control): Control, Filtered(query): Filtered<TopQuery>) -> Result<Json<Top>> {
+    repeat(|| control.usage.top(query)).await.map(Json)
+}
+
+/// Says where a VM's requests wait.
+#[utoipa::path(get, path = "/v1/attachments/{name}/waits", params(("name" = String, Path)),
+    responses((status = OK, body = VmWaits)))]
+async fn waits(State(control): Control, Names([name]): Names<1>) -> Result<Json<VmWaits>> {
+    repeat(|| control.usage.waits(&name)).await.map(Json)
+}
+
+/// Says how full each node and rack is, and whether its loss could be repaired.
+#[utoipa::path(get, path = "/v1/capacity", responses((status = OK, body = Capacity)))]
+async fn capacity(State(control): Control) -> Result<Json<Capacity>> {
+    control.node_views.await_admissions().await;
+    repeat(|| control.room.capacity()).await.map(Json)
 }
 
 /// Sets a VM's schedule of backups, or the default.

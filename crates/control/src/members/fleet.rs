@@ -342,6 +342,8 @@ impl Inner {
             NodeMode::Draining => Mode::Draining,
             NodeMode::Active => Mode::Active,
         };
+        // Within its window, a node seems to have only just left.
+        let is_excused = mode == Mode::Draining && node.window_left_s() > 0;
         let state = |index| {
             let shard = ShardId { node: id, index };
             let sighting = self.sightings.get(&shard);
@@ -352,7 +354,7 @@ impl Inner {
             }
             ShardState {
                 load: Load { retiring: index >= node.cores(), ..load },
-                away: self.away_for(shard),
+                away: self.away_for(shard).map(|it| if is_excused { Duration::ZERO } else { it }),
                 missing_extents: sighting.map_or(0, |it| it.report.flawed_extents),
                 activity: sighting.map(|it| it.report.activity.clone()).unwrap_or_default(),
             }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 /// A report counts for this long. A busy host sends another before then, and an idle one none.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// An honest agent's histogram has fewer buckets than this.
-const TIMES_MAX: usize = 1024;
+pub const TIMES_MAX: usize = 1024;
 const SUMMED_TIMES_MAX: usize = 64 * TIMES_MAX;
 const DIGITS: u8 = 2;
 /// No request should wait for so long.
@@ -90,7 +90,7 @@ fn sum<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Vec<(u32, u32)> {
     sums.into_iter().take(SUMMED_TIMES_MAX).collect()
 }
 
-fn percentiles<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Option<Percentiles> {
+pub fn percentiles<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Option<Percentiles> {
     let mut all = Histogram::<u64>::new_with_max(u32::MAX.into(), DIGITS).expect("valid bounds");
     counts.for_each(|&(time_us, count)| all.saturating_record_n(time_us.into(), count.into()));
     let [p50_us, p99_us, max_us] = [0.5, 0.99, 1.0].map(|share| all.value_at_quantile(share));

@@ -25,7 +25,7 @@ mod versions;
 mod write_offs;
 
 pub use fleet::{Fleet, Sighting};
-pub use latency::{STALL, Waits};
+pub use latency::{STALL, Waits, percentiles};
 pub use links::Links;
 pub use marks::Marks;
 pub use muster::{Mustered, muster};

@@ -3,6 +3,9 @@
 
 use baton_proto::Message;
 use baton_proto::admin::{AdminMessage, CommandError, Done, HeldExport};
+use baton_proto::usage::{DiskWaits, Subject, Usage};
+
+use super::latency::TIMES_MAX;
 
 use crate::catalog::rows::DISKS_MAX;
 
@@ -41,11 +44,23 @@ fn screen_answer(result: Result<Done, CommandError>) -> Result<Done, CommandErro
     let is_export = |it: &HeldExport| {
         is_path(&it.socket) && is_path(&it.attachment) && it.volumes.len() <= DISKS_MAX
     };
+    let is_usage = |it: &Usage| {
+        let is_named = match &it.subject {
+            Subject::Volume { name, attachment } => is_path(name) && is_path(attachment),
+            Subject::Vm(name) => is_path(name),
+            Subject::Host | Subject::Node(_) => true,
+        };
+        is_named && it.times.reads.len().max(it.times.writes.len()) <= TIMES_MAX
+    };
+    let is_disk = |it: &DiskWaits| is_path(&it.volume) && it.shards.len() <= DISKS_MAX;
     let fits = match &done {
         Done::Ok | Done::Whereabouts(_) => true,
         Done::Generations(all) => all.len() <= EXPORTS_MAX,
         Done::Exported { socket: path } | Done::Device { path } => is_path(path),
         Done::HeldExports(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_export),
+        Done::Usage(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_usage),
+        // A VM that returns to a host is exported there twice for a while.
+        Done::Waits(all) => all.len() <= 2 * DISKS_MAX && all.iter().all(is_disk),
         _ => false,
     };
     if fits { Ok(done) } else { Err(CommandError::Failed("its answer is malformed".into())) }

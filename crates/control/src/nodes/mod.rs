@@ -4,5 +4,6 @@ pub mod catch_up;
 pub mod doubts;
 pub mod drives;
 pub mod modes;
+pub mod racks;
 pub mod stakes;
 pub mod views;

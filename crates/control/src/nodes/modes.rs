@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode};
 use baton_plan::drain::{self, Fitness};
-use baton_proto::ShardId;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
+use baton_proto::{NodeId, ShardId, Since};
 use futures_util::future::try_join_all;
 
 use crate::catalog::Catalog;
@@ -82,6 +82,7 @@ impl NodeModes {
         }
         node.was_drained = (node.mode, mode) == (NodeMode::Draining, NodeMode::Removing);
         node.mode = mode;
+        node.window_ends_ms = Since(0);
         node.needed_by.clear();
         transaction.put(&node);
         self.registrar.commit(transaction).await?;
@@ -91,14 +92,25 @@ impl NodeModes {
         Ok(self.node_views.show(node).await)
     }
 
-    /// Every volume on the node must have a majority elsewhere that is current, and here to stay.
     async fn check_spare(&self, node: &Node, roster: &Roster) -> Result<()> {
+        self.check_spare_with(node, &BTreeSet::new(), roster).await
+    }
+
+    /// Every volume on the node must have a majority elsewhere that is current, and here to stay
+    /// though the `others` stop too.
+    pub async fn check_spare_with(
+        &self,
+        node: &Node,
+        others: &BTreeSet<NodeId>,
+        roster: &Roster,
+    ) -> Result<()> {
         let fitness = |shard: ShardId| {
             let node = roster.nodes.get(&shard.node);
             let health = self.fleet.sighting(shard).map(|it| it.report.health);
             let mut drives = node.into_iter().flat_map(|it| self.drives.reported(it));
             Fitness {
-                may_stop: node.is_some_and(|it| it.mode == NodeMode::Draining || it.was_drained),
+                may_stop: others.contains(&shard.node)
+                    || node.is_some_and(|it| it.mode == NodeMode::Draining || it.was_drained),
                 commits: drives.all(|it| it.state != api::DriveState::Failing)
                     && health.is_none_or(|it| u64::from(it.flush_us) <= STUCK_FLUSH_US),
                 has_room: health.is_none_or(|it| it.space == Space::Ample),

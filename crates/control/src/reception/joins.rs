@@ -183,6 +183,7 @@ impl NodeJoins {
             mode: known.map_or(NodeMode::Active, |node| node.mode),
             shards,
             has_lost_disk: Since(has_lost_disk),
+            window_ends_ms: Since(known.map_or(0, |node| node.window_ends_ms.0)),
             was_drained: known.is_some_and(|node| node.was_drained),
             needed_by: known.map(|node| node.needed_by.clone()).unwrap_or_default(),
         }

@@ -4,6 +4,7 @@
 //! promise the same room twice, through however many controllers, and a controller's restart forgets
 //! nothing.
 
+mod capacity;
 mod v18;
 mod waits;
 

@@ -18,7 +18,7 @@ const LISTED_MAX: usize = 50;
 const NAMED_MAX: usize = 8;
 /// For each step. Status must answer even if the catalog or a volume does not.
 const PATIENCE: Duration = Duration::from_millis(500);
-const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
+pub const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Waits {
     pub volumes: api::Sample,

@@ -123,7 +123,9 @@ impl NodeProblems {
             ),
             false => ("has been down", "Start it."),
         };
-        let advice = match self.upkeep.grace_s.checked_sub(away_s) {
+        let window_s = Some(node.window_left_s()).filter(|&it| it > 0);
+        let left_s = self.upkeep.grace_s.checked_sub(away_s).max(window_s);
+        let advice = match left_s {
             Some(left_s) if node.mode != NodeMode::Removing => format!(
                 "{remedy} Otherwise its replicas are rebuilt elsewhere in {left_s} s, \
                  or at once after `baton node remove {name}`."
@@ -134,7 +136,7 @@ impl NodeProblems {
                 node.rack
             ),
         };
-        let is_due = away_s > self.upkeep.grace_s || node.mode == NodeMode::Removing;
+        let is_due = left_s.is_none() || node.mode == NodeMode::Removing;
         let advice = if is_starting && is_due { format!("{remedy} {advice}") } else { advice };
         warning(format!("node {name} in rack {} {state} for {away_s} s", node.rack), advice)
     }

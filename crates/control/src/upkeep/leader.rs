@@ -57,6 +57,7 @@ impl Leadership {
             self.absentees.run(),
             self.removals.run(),
             self.room.watch(&self.metrics),
+            self.room.watch_capacity(&self.metrics),
             self.drains.run(),
             self.approvals.run(),
             self.votes.run(),

@@ -38,6 +38,13 @@ pub struct Flight<T> {
 }
 
 impl<T> Flight<T> {
+    /// Since it was first sent, if it has been.
+    pub fn age_us(&self, now: Time) -> Option<u64> {
+        (self.first_sent_at != Time(0)).then(|| now.0.saturating_sub(self.first_sent_at.0))
+    }
+}
+
+impl<T> Flight<T> {
     fn is_record(&self) -> bool {
         matches!(self.op, Op::Commit(_))
     }

@@ -28,6 +28,7 @@ use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
 use crate::sockets::Sockets;
+use crate::usage::{Meters, Reading};
 
 /// One read takes a batch of small requests. It must hold any of the handshake's options.
 const READ_BYTES: usize = 64 * 1024;
@@ -86,6 +87,7 @@ pub struct Frontend {
     sockets: Sockets,
     metrics: Metrics,
     pub latencies: Recorder,
+    meters: Meters,
     /// If so, a connection that this process has made is a block device's.
     pub has_devices: bool,
     doors: BTreeMap<Generation, Door>,
@@ -109,6 +111,7 @@ impl Frontend {
             sockets,
             metrics,
             latencies: Recorder::new(),
+            meters: Meters::default(),
             has_devices: false,
             doors: BTreeMap::new(),
             clients: FxHashMap::default(),
@@ -319,6 +322,11 @@ impl Frontend {
         report
     }
 
+    pub fn read_meters(&self, now: Time) -> Reading {
+        let pending = self.requests.pending.values();
+        self.meters.read(now, pending.map(|it| (it.key, it.request.command, it.received_at)))
+    }
+
     pub fn send(&mut self) {
         self.with_output.sort_unstable();
         self.with_output.dedup();
@@ -422,6 +430,7 @@ impl Frontend {
         self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);
         if pending.is_from_vm {
             self.latencies.record(now, pending.request.command, latency);
+            self.meters.record(now, pending.key, &pending.request, latency);
         }
         if let Some(client) = self.clients.get_mut(&pending.client) {
             client.reply(&pending.request, result);
@@ -484,6 +493,7 @@ impl Frontend {
         });
         let is_kept = |key: DiskKey| key.generation != generation || find(key.volume).is_some();
         self.requests.pending.retain(|_, pending| is_kept(pending.key));
+        self.meters.retain(is_kept);
     }
 
     fn next_token(&mut self) -> Token {

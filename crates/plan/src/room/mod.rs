@@ -3,6 +3,7 @@
 //! A node keeps its own account and [enforces it](baton_proto::room), so a decision that rests on a
 //! stale one wastes work at worst. All sizes are as the store counts them, in whole units.
 
+pub mod loss;
 mod queue;
 mod v18;
 
@@ -157,11 +158,21 @@ impl Forecast {
     }
 
     fn roomiest(&mut self, need: &Need) -> Option<&mut (NodeId, RackId, Account)> {
-        let kept = need.shards.iter().filter(|&&shard| shard != need.from);
-        let kept: Vec<_> = kept.map(|it| (it.node, self.racks.get(&it.node))).collect();
-        let apart = self.accounts.iter_mut().filter(|(node, rack, _)| {
-            kept.iter().all(|(other, its_rack)| other != node && *its_rack != Some(rack))
-        });
+        let is_apart = self.apart_from_kept(need);
+        let apart = self.accounts.iter_mut().filter(|(node, rack, _)| is_apart(*node, *rack));
         apart.min_by_key(|(.., it)| (it.lacked_bytes(), std::cmp::Reverse(it.free_bytes())))
+    }
+
+    fn has_place(&self, need: &Need) -> bool {
+        let is_apart = self.apart_from_kept(need);
+        self.accounts.iter().any(|&(node, rack, _)| is_apart(node, rack))
+    }
+
+    fn apart_from_kept(&self, need: &Need) -> impl Fn(NodeId, RackId) -> bool + use<> {
+        let kept = need.shards.iter().filter(|&&shard| shard != need.from);
+        let kept: Vec<_> = kept.map(|it| (it.node, self.racks.get(&it.node).copied())).collect();
+        move |node, rack| {
+            kept.iter().all(|&(other, its_rack)| other != node && its_rack != Some(rack))
+        }
     }
 }

@@ -16,6 +16,9 @@ fn nodes_keep_the_guests_room_from_clones_and_take_overwrites_before_finalising(
         process.stop().unwrap();
         cluster.revive(process.name());
     }
+    api.get("top").refused(409, "finalise");
+    api.get("capacity").refused(409, "finalise");
+    api.post("racks/r1/drain", serde_json::json!({ "window_s": 60 })).refused(409, "finalise");
     let (mut image, mut vm) = (disk(cluster, "image", GIB), disk(cluster, "vm", GIB));
     (0..100 * MIB).step_by(64 << 10).for_each(|at| image.write(at, &[1; 4096]).unwrap());
     api.snapshot("base", &["image"]);

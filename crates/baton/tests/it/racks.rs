@@ -1,0 +1,85 @@
+//! A rack is drained as one, and a script can ask first.
+
+use std::thread;
+use std::time::Duration;
+
+use baton_api::{Node, NodeMode};
+use baton_local::Shape;
+use serde_json::Value;
+
+use crate::control_edges::{kill, status};
+use crate::harness::{GIB, Load, TestCluster, wait_until};
+
+fn drained(cluster: &TestCluster) -> Vec<String> {
+    let nodes = status(&cluster.api).nodes.into_iter();
+    nodes.filter(|it| it.mode == NodeMode::Draining).map(|it| it.name).collect()
+}
+
+fn nodes_of_disk(cluster: &TestCluster) -> Vec<String> {
+    let mut nodes =
+        Vec::from_iter(cluster.api.volume("disk").replicas.into_iter().map(|it| it.node));
+    nodes.sort();
+    nodes
+}
+
+#[test]
+fn a_rack_is_restarted_under_load_and_no_other_may_stop_meanwhile() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let load = Load::start(uri);
+    cluster.api.wait_healthy("disk");
+    cluster.baton("node can-stop n1 n4").ok();
+    cluster.baton("node can-stop n2").ok();
+    cluster.baton("node can-stop n2 n3").failed(4, "disk would lose its majority");
+    cluster.baton("node can-stop n2 n9").failed(3, "n9");
+    cluster.baton("rack drain r9").failed(3, "r9");
+    cluster.baton("rack drain r1 --window 999999").failed(2, "at most");
+
+    let nodes: Vec<Node> =
+        serde_json::from_str(&cluster.baton("rack drain r1 --json").ok()).unwrap();
+    assert_eq!(Vec::from_iter(nodes.iter().map(|it| it.targets)), [0, 0]);
+    cluster.baton("node can-stop n2").failed(4, "majority");
+    cluster.baton("rack drain r2").failed(4, "majority");
+    cluster.api.post("racks/r2/drain", Value::Null).refused(409, "majority");
+    assert_eq!(drained(&cluster), ["n1", "n4"]);
+
+    kill(&cluster, &["n1", "n4"]);
+    load.wait_for_writes(20);
+    cluster.revive("n1");
+    cluster.revive("n4");
+    cluster.baton("rack undrain r1").ok();
+    assert!(drained(&cluster).is_empty());
+    cluster.baton("node can-stop n2").ok();
+    load.stop().assert_on(uri);
+    kill(&cluster, &["n3"]);
+    cluster.baton("node can-stop n2").failed(4, "majority");
+}
+
+#[test]
+fn no_rebuild_begins_until_the_window_has_ended() {
+    let cluster = TestCluster::with(Shape {
+        nodes: 4,
+        racks: 4,
+        repair_grace_s: Some(1),
+        ..Shape::default()
+    });
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.api.wait_healthy("disk");
+    let before = nodes_of_disk(&cluster);
+    let Node { name, rack, .. } = cluster.api.get(&format!("nodes/{}", before[0])).ok();
+    cluster.baton(&format!("rack drain {rack} --window 3600")).ok();
+    // The window outlives a restart of either.
+    kill(&cluster, &[&name, "c1"]);
+    cluster.revive("c1");
+    cluster.revive(&name);
+    kill(&cluster, &[&name]);
+    thread::sleep(Duration::from_secs(6));
+    assert_eq!(nodes_of_disk(&cluster), before);
+    assert!(status(&cluster.api).problems.iter().any(|it| it.advice.contains("elsewhere in 35")));
+
+    cluster.baton(&format!("rack drain {rack} --window 1")).ok();
+    wait_until("it is rebuilt", || {
+        let nodes = nodes_of_disk(&cluster);
+        nodes.len() == 3 && !nodes.contains(&name)
+    });
+}

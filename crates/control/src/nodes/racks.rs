@@ -1,0 +1,111 @@
+//! Draining a whole rack, and asking whether some nodes can be stopped together.
+//!
+//! Both go a node at a time, since one call may be too short to ask all of a rack's volumes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_api::{CanStop, NodeMode, Rack, RackDrain, StoppedWith};
+use baton_proto::{Since, Version};
+
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Node, RosterVersion, now_ms};
+use crate::failure::{Failure, Result, check_name, known};
+use crate::members::{Fleet, Registrar, Versions};
+use crate::nodes::modes::NodeModes;
+use crate::nodes::views::NodeViews;
+use crate::part::part;
+
+/// Volumes have only two replicas for as long as a window lasts.
+const WINDOW_S_MAX: u64 = 24 * 3600;
+
+part! {
+    pub struct Racks {
+        catalog: Catalog,
+        fleet: Arc<Fleet>,
+        registrar: Arc<Registrar>,
+        versions: Arc<Versions>,
+        node_views: Arc<NodeViews>,
+        node_modes: Arc<NodeModes>,
+    }
+}
+
+impl Racks {
+    pub async fn can_stop(&self, name: &str, others: &StoppedWith) -> Result<CanStop> {
+        let node: Node = self.catalog.known("node", name).await?;
+        let (roster, mut together) = (self.registrar.refresh().await?, BTreeSet::new());
+        for other in others.with.iter().flat_map(|it| it.split_terminator(',')) {
+            check_name(other)?;
+            let found = roster.nodes.values().find(|it| it.name == other);
+            together.insert(known(found, "node", other)?.id());
+        }
+        let reason = match self.node_modes.check_spare_with(&node, &together, &roster).await {
+            Err(why @ Failure::WouldLoseMajority { .. }) => Some(why.to_string()),
+            checked => checked.map(|()| None)?,
+        };
+        Ok(CanStop { can_stop: reason.is_none(), reason })
+    }
+
+    pub async fn drain(&self, rack: &str, RackDrain { window_s }: RackDrain) -> Result<Rack> {
+        if window_s > Some(WINDOW_S_MAX) {
+            return Err(Failure::Malformed(format!("a window is at most {WINDOW_S_MAX} s")));
+        }
+        if window_s.is_some() && self.versions.in_force() < Version::FLEET_TOOLS {
+            return Err(Failure::Unfinalised("a drain's window"));
+        }
+        let nodes = self.nodes_in(rack).await?;
+        let together = nodes.iter().map(Node::id).collect();
+        if let Some(node) = nodes.iter().find(|it| !it.is_staying()) {
+            return Err(Failure::BeingRemoved(node.name.clone()));
+        }
+        for Node { name, .. } in &nodes {
+            let mut transaction = self.catalog.transaction();
+            // No other drain may begin between the check and the commit.
+            transaction.get::<RosterVersion>("").await?;
+            let node: Node = known(transaction.get(name).await?, "node", name)?;
+            let roster = self.registrar.refresh().await?;
+            match node.mode {
+                NodeMode::Active => {
+                    self.node_modes.check_spare_with(&node, &together, &roster).await?
+                }
+                NodeMode::Draining if window_s.is_none() => continue,
+                NodeMode::Draining => {}
+                NodeMode::Removing | NodeMode::Removed => {
+                    return Err(Failure::BeingRemoved(node.name));
+                }
+            }
+            let window_ends_ms = Since(window_s.map_or(0, |it| now_ms() + 1000 * it));
+            transaction.put(&Node { mode: NodeMode::Draining, window_ends_ms, ..node });
+            self.registrar.commit(transaction).await?;
+        }
+        self.show(rack).await
+    }
+
+    /// It ends no removal.
+    pub async fn undrain(&self, rack: &str) -> Result<Rack> {
+        for Node { name, .. } in self.nodes_in(rack).await? {
+            let mut transaction = self.catalog.transaction();
+            transaction.get::<RosterVersion>("").await?;
+            let node = transaction.get::<Node>(&name).await?;
+            if let Some(node) = node.filter(|it| it.mode == NodeMode::Draining) {
+                transaction.put(&Node { mode: NodeMode::Active, window_ends_ms: Since(0), ..node });
+                self.registrar.commit(transaction).await?;
+            }
+        }
+        self.show(rack).await
+    }
+
+    async fn show(&self, rack: &str) -> Result<Rack> {
+        self.fleet.await_reports().await;
+        let nodes = self.nodes_in(rack).await?;
+        let nodes = nodes.iter().map(|it| self.node_views.as_reported(it)).collect();
+        Ok(Rack { name: rack.to_owned(), nodes })
+    }
+
+    async fn nodes_in(&self, rack: &str) -> Result<Vec<Node>> {
+        let roster = self.registrar.refresh().await?;
+        let mut nodes = Vec::from_iter(roster.nodes_in_use().filter(|it| it.rack == rack).cloned());
+        nodes.sort_by(|a, b| a.name.cmp(&b.name));
+        if nodes.is_empty() { Err(Failure::NoSuchRack(rack.to_owned())) } else { Ok(nodes) }
+    }
+}

@@ -1,0 +1,127 @@
+//! The capacity report, and the gauges for its alerts.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use baton_api::{Capacity, NodeCapacity, NodeMode, Outlook, RackCapacity, Repairability, SpaceUse};
+use baton_plan::room::Account;
+use baton_plan::room::loss::{self, Holdings, Loss};
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{RackId, Version};
+use tokio::time::sleep;
+
+use super::Room;
+use super::waits::GAUGE_INTERVAL;
+use crate::catalog::rows::{Node, Volume};
+use crate::failure::{Failure, Result};
+use crate::metrics::Metrics;
+
+/// A report reads every volume's row, so the leader rests for this long for each before its next.
+const REST_PER_VOLUME: Duration = Duration::from_millis(10);
+
+impl Room {
+    pub async fn capacity(&self) -> Result<Capacity> {
+        if self.versions.in_force() < Version::RESERVED_ROOM {
+            return Err(Failure::Unfinalised("the capacity report"));
+        }
+        let (volumes, unmeasured_volumes) = self.measured_volumes().await?;
+        let roster = self.fleet.roster();
+        let surveyed = |node: &Node| {
+            // One that is down for maintenance is expected back.
+            let is_there = node.mode == NodeMode::Draining
+                || node.running_shards().all(|shard| self.fleet.is_up(shard));
+            let takes_replicas = is_there && node.is_staying() && !roster.is_revoked(node);
+            (node.clone(), self.account(node.id()).unwrap_or_default(), takes_replicas)
+        };
+        let nodes = roster.nodes_in_use().map(surveyed).collect();
+        let racks = tokio::task::spawn_blocking(move || by_rack(nodes, &volumes));
+        let racks = racks.await.map_err(|_| Failure::TimedOut)?;
+        Ok(Capacity { total: racks.iter().map(|it| it.space).sum(), racks, unmeasured_volumes })
+    }
+
+    /// Keeps the leader's gauges up to date.
+    pub async fn watch_capacity(&self, metrics: &Metrics) {
+        let set = |racks: &[RackCapacity]| {
+            let of_racks = racks.iter().map(|it| it.if_lost.room_needed_bytes);
+            let of_nodes =
+                racks.iter().flat_map(|it| &it.nodes).map(|it| it.if_lost.room_needed_bytes);
+            metrics.node_loss_room_needed_bytes.set(of_nodes.max().unwrap_or(0) as i64);
+            metrics.rack_loss_room_needed_bytes.set(of_racks.max().unwrap_or(0) as i64);
+        };
+        let _step_down = scopeguard::guard((), |()| set(&[]));
+        loop {
+            sleep(GAUGE_INTERVAL).await;
+            if let Ok(capacity) = self.capacity().await {
+                set(&capacity.racks);
+                let targets = self.fleet.sightings().into_iter().map(|(_, it)| it.report.targets);
+                sleep(REST_PER_VOLUME * targets.fold(0, u32::saturating_add)).await;
+            }
+        }
+    }
+
+    /// With how many of them no target has reported.
+    async fn measured_volumes(&self) -> Result<(Vec<loss::Volume>, u64)> {
+        let rows = self.catalog.all::<Volume>("").await?;
+        let sightings = self.fleet.sightings();
+        let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
+        let footprints: HashMap<_, _> = served.map(|it| (it.volume, it.footprint_bytes)).collect();
+        let unmeasured = rows.iter().filter(|it| !footprints.contains_key(&it.id)).count();
+        let mut images = HashMap::new();
+        let measured = |row: Volume| {
+            let (image, next) = (row.from_id.zip(row.from.map(|it| it.volume)), images.len());
+            loss::Volume {
+                shards: row.placement.shards,
+                size_bytes: row.size_blocks * BLOCK_BYTES as u64,
+                footprint_bytes: footprints.get(&row.id).copied().unwrap_or(0),
+                image: image.map(|it| *images.entry(it).or_insert(next)),
+            }
+        };
+        Ok((rows.into_iter().map(measured).collect(), unmeasured as u64))
+    }
+}
+
+/// Each node comes with whether it takes replicas.
+fn by_rack(mut nodes: Vec<(Node, Account, bool)>, volumes: &[loss::Volume]) -> Vec<RackCapacity> {
+    nodes.sort_by(|a, b| a.0.name.cmp(&b.0.name));
+    let planned = |&(ref node, account, takes_replicas): &(Node, Account, bool)| {
+        let rack = RackId::named(&node.rack);
+        (node.id(), loss::Node { rack, shards: node.cores(), account, takes_replicas })
+    };
+    let holdings = Holdings::new(nodes.iter().map(planned), volumes);
+    let mut racks = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
+    for (node, account, _) in nodes {
+        let id = node.id();
+        let space = SpaceUse {
+            capacity_bytes: account.capacity_bytes,
+            provisioned_bytes: holdings.provisioned_bytes(id),
+            used_bytes: account.used_bytes,
+            shared_bytes: holdings.shared_bytes(id),
+            reserved_bytes: account.reserved_bytes,
+            free_for_copies_bytes: account.free_bytes(),
+        };
+        let if_lost = repairability(holdings.loss_of(&[id].into()));
+        let (ids, shown) = racks.entry(node.rack).or_default();
+        ids.insert(id);
+        shown.push(NodeCapacity { name: node.name, space, if_lost });
+    }
+    let rack = |(name, (ids, nodes)): (_, (_, Vec<NodeCapacity>))| RackCapacity {
+        name,
+        space: nodes.iter().map(|it| it.space).sum(),
+        if_lost: repairability(holdings.loss_of(&ids)),
+        nodes,
+    };
+    racks.into_iter().map(rack).collect()
+}
+
+fn repairability(loss: Loss) -> Repairability {
+    Repairability {
+        outlook: match loss {
+            Loss { waiting: 1.., .. } => Outlook::NoRoom,
+            Loss { unplaceable: 1.., .. } => Outlook::NoNode,
+            _ => Outlook::Repairable,
+        },
+        copied_bytes: loss.copied_bytes,
+        room_needed_bytes: loss.lacked_bytes,
+        unrepaired_volumes: loss.waiting + loss.unplaceable,
+    }
+}

@@ -1,0 +1,196 @@
+//! Whether the rest of the cluster has room to rebuild what some nodes hold.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{NodeId, RackId, ShardId};
+
+use super::{Account, Forecast, Need};
+
+pub struct Node {
+    pub rack: RackId,
+    pub shards: u16,
+    pub account: Account,
+    pub takes_replicas: bool,
+}
+
+pub struct Volume {
+    pub shards: [ShardId; REPLICAS],
+    pub size_bytes: u64,
+    /// A clone's counts all of its image.
+    pub footprint_bytes: u64,
+    /// The same for the clones of one image.
+    pub image: Option<usize>,
+}
+
+/// Which volumes each node holds.
+pub struct Holdings<'a> {
+    nodes: BTreeMap<NodeId, (Node, Vec<&'a Volume>)>,
+    /// Each is taken to be as large as its smallest clone.
+    image_bytes: BTreeMap<usize, u64>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Loss {
+    pub copied_bytes: u64,
+    /// Volumes that no room would mend: they lose their majority, or no node is in a rack that they may use.
+    pub unplaceable: u64,
+    /// Volumes that would wait for room.
+    pub waiting: u64,
+    pub lacked_bytes: u64,
+}
+
+impl<'a> Holdings<'a> {
+    pub fn new(nodes: impl IntoIterator<Item = (NodeId, Node)>, volumes: &'a [Volume]) -> Self {
+        let mut nodes = BTreeMap::from_iter(nodes.into_iter().map(|(id, it)| (id, (it, vec![]))));
+        let mut image_bytes = BTreeMap::new();
+        for volume in volumes {
+            for node in BTreeSet::from(volume.shards.map(|it| it.node)) {
+                nodes.entry(node).and_modify(|(_, held)| held.push(volume));
+            }
+            if let Some(image) = volume.image.filter(|_| volume.footprint_bytes > 0) {
+                let least = image_bytes.entry(image).or_insert(u64::MAX);
+                *least = volume.footprint_bytes.min(*least);
+            }
+        }
+        Self { nodes, image_bytes }
+    }
+
+    pub fn provisioned_bytes(&self, node: NodeId) -> u64 {
+        self.nodes[&node].1.iter().map(|it| it.size_bytes).fold(0, u64::saturating_add)
+    }
+
+    /// How much more the node would need if its clones shared nothing.
+    pub fn shared_bytes(&self, node: NodeId) -> u64 {
+        let (Node { account, .. }, held) = &self.nodes[&node];
+        let apart = held.iter().map(|it| it.footprint_bytes).fold(0, u64::saturating_add);
+        // A node that is being filled holds less than its replicas' footprints too, and shares nothing.
+        let mut seen = BTreeSet::new();
+        let repeated = held.iter().filter_map(|it| it.image).filter(|&it| !seen.insert(it));
+        let most = repeated.map(|it| self.bytes_of(it)).fold(0, u64::saturating_add);
+        apart.saturating_sub(account.settled().used_bytes).min(most)
+    }
+
+    pub fn loss_of(&self, lost: &BTreeSet<NodeId>) -> Loss {
+        let (forecast, mut loss) = (self.forecast_without(lost), Loss::default());
+        let takers = forecast.accounts.iter().map(|(id, ..)| usize::from(self.nodes[id].0.shards));
+        let shards_left: usize = takers.sum();
+        let (mut needs, mut clones) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for &node in lost {
+            let mut shared_bytes = self.shared_bytes(node);
+            for &&Volume { shards, footprint_bytes: mut bytes, image, .. } in &self.nodes[&node].1 {
+                let mut gone = shards.into_iter().filter(|it| lost.contains(&it.node));
+                let Some(from) = gone.next().filter(|it| it.node == node) else { continue };
+                if gone.next().is_some() || !forecast.has_place(&Need { from, shards, bytes }) {
+                    loss.unplaceable += 1;
+                    continue;
+                }
+                // At worst, each shard that is left needs a copy of the image.
+                if let Some(image) = image
+                    && *clones.entry(image).and_modify(|it| *it += 1).or_insert(1) > shards_left
+                {
+                    let saved = self.bytes_of(image).min(shared_bytes).min(bytes);
+                    (bytes, shared_bytes) = (bytes - saved, shared_bytes - saved);
+                }
+                loss.copied_bytes = loss.copied_bytes.saturating_add(bytes);
+                needs.push(((), Need { from, shards, bytes }));
+            }
+        }
+        needs.sort_by_key(|(_, need)| Reverse(need.bytes));
+        let shortfall = forecast.shortfall(needs);
+        let lacked_bytes = shortfall.lacked_bytes.into_values().fold(0, u64::saturating_add);
+        Loss { waiting: shortfall.waiting.len() as u64, lacked_bytes, ..loss }
+    }
+
+    fn bytes_of(&self, image: usize) -> u64 {
+        self.image_bytes.get(&image).copied().unwrap_or(0)
+    }
+
+    fn forecast_without(&self, lost: &BTreeSet<NodeId>) -> Forecast {
+        let nodes = || self.nodes.iter().map(|(&id, (node, _))| (id, node));
+        let takers = nodes().filter(|(id, node)| node.takes_replicas && !lost.contains(id));
+        let racks = BTreeSet::from_iter(nodes().map(|(_, node)| node.rack)).len();
+        Forecast::new(
+            takers.map(|(id, node)| (id, node.rack, node.account)).collect(),
+            nodes().filter(|_| racks >= REPLICAS).map(|(id, node)| (id, node.rack)).collect(),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes 0 and 3 share a rack, and each node may fill to 870.
+    fn nodes(used: [u64; 4]) -> impl Iterator<Item = (NodeId, Node)> {
+        (0..).zip(used).map(|(id, used)| {
+            let account = Account::new(1000, used);
+            (NodeId(id), Node { rack: RackId(id % 3), shards: 1, account, takes_replicas: true })
+        })
+    }
+
+    fn volumes(count: usize, footprint_bytes: u64, image: Option<usize>) -> Vec<Volume> {
+        let shards = [0, 1, 2].map(|id| ShardId { node: NodeId(id), index: 0 });
+        (0..count).map(|_| Volume { shards, size_bytes: 500, footprint_bytes, image }).collect()
+    }
+
+    fn loss(used: [u64; 4], volumes: &[Volume], lost: &[u64]) -> Loss {
+        Holdings::new(nodes(used), volumes).loss_of(&lost.iter().copied().map(NodeId).collect())
+    }
+
+    #[test]
+    fn room_counts_only_in_a_rack_that_the_volume_may_use() {
+        let volumes = volumes(3, 100, None);
+        let fits = Loss { copied_bytes: 300, ..Loss::default() };
+        assert_eq!(loss([300, 300, 300, 570], &volumes, &[0]), fits);
+        let short = Loss { waiting: 1, lacked_bytes: 30, ..fits };
+        assert_eq!(loss([300, 300, 300, 600], &volumes, &[0]), short);
+        for lost in [&[1][..], &[0, 3], &[0, 1]] {
+            assert_eq!(
+                loss([300, 300, 300, 0], &volumes, lost),
+                Loss { unplaceable: 3, ..Loss::default() }
+            );
+        }
+    }
+
+    #[test]
+    fn an_image_is_counted_once_for_each_shard_only_if_its_clones_share_it() {
+        let clones = volumes(8, 100, Some(0));
+        assert_eq!(Holdings::new(nodes([100; 4]), &clones).shared_bytes(NodeId(0)), 700);
+        assert_eq!(loss([100, 100, 100, 0], &clones, &[0]).copied_bytes, 300);
+        assert_eq!(loss([800, 800, 800, 0], &clones, &[0]).copied_bytes, 800);
+        assert_eq!(
+            Holdings::new(nodes([100; 4]), &volumes(8, 100, None)).shared_bytes(NodeId(0)),
+            0
+        );
+    }
+
+    #[test]
+    fn one_of_ten_racks_is_repairable_up_to_the_fullness_that_the_guide_gives() {
+        let placed = |nth: u64| {
+            [0, 1, 2].map(|it| ShardId {
+                node: NodeId((nth + it * [1, 3, 7][nth as usize / 100 % 3]) % 100),
+                index: 0,
+            })
+        };
+        let volume =
+            |nth| Volume { shards: placed(nth), size_bytes: 0, footprint_bytes: 100, image: None };
+        let volumes = Vec::from_iter((0..40_000).map(volume));
+        for (percent, fits) in [(77, true), (79, false)] {
+            let account = Account::new(120_000 * 100 / percent, 120_000);
+            let node = |id| {
+                (
+                    NodeId(id),
+                    Node { rack: RackId(id % 10), shards: 1, account, takes_replicas: true },
+                )
+            };
+            let holdings = Holdings::new((0..100).map(node), &volumes);
+            assert!((0..100).all(|id| holdings.loss_of(&[NodeId(id)].into()).waiting == 0));
+            for rack in 0..10 {
+                let lost = (rack..100).step_by(10).map(NodeId).collect();
+                assert_eq!(holdings.loss_of(&lost).waiting == 0, fits, "{percent}%");
+            }
+        }
+    }
+}
