@@ -84,6 +84,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Whole rebuilds](whole-rebuilds.md): every node answers, and a deletion lives in its volume's log.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Blast radius](blast-radius.md): how many VMs two or three nodes take with them, and why a VM's disks go together.
+- [Full rebuilds](full-rebuilds.md): what they get of the spare bandwidth, and what guests pay.
+- [Ten times the volumes, and a year](ten-times-the-volumes.md): what grows with the fleet, and with time.
 - [Small rebuilds](small-rebuilds.md): copies share a slot by their size.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
 - [The account of room](room.md): each node reserves room for its copies, and keeps the rest for guests.

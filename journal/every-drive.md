@@ -49,4 +49,4 @@ A block device gets [discards](../crates/store/src/space/discards.rs) for slabs 
 ## Left
 
 - Few streams didn't fill slow drives, until [direct writes started early](early-direct-writes.md).
-- An emptied node with four drives of 100 MiB/s was rebuilt at about 110 MiB/s beside a quarter of the drain. That is a third of what was spare, and the write p99 went from 7 to 16 ms.
+- An emptied node with four drives of 100 MiB/s was rebuilt at about 110 MiB/s beside a quarter of the drain. That is a third of what was spare, and the write p99 went from 7 to 16 ms. [Later trials](full-rebuilds.md) have more.

@@ -229,15 +229,17 @@ impl Fleet {
             nodes.iter().try_for_each(|it| it.kill())?;
             self.rig
                 .until_status(|it| {
+                    let targets: u64 = it.nodes.iter().map(|it| it.targets).sum();
                     let down = it.nodes.iter().filter(|it| !it.up).count();
-                    (down, it.volumes, it.unavailable.count)
+                    (down, it.volumes.min(targets), it.unavailable.count)
                         == (nodes.len(), self.volumes as u64, 0)
                 })
                 .await
         };
         self.time(&format!("lose {what}, until all are served"), loss).await?;
-        self.repeat(&format!("status without {what}"), async |_| self.rig.api.status().await)
-            .await?;
+        // Only once, or the nodes could be away for long enough to be demoted.
+        let status = async { Ok(self.rig.api.status().await.map(drop)?) };
+        self.time(&format!("status without {what}"), status).await?;
         let back = async {
             nodes.iter().try_for_each(|it| it.start())?;
             self.rig.until_healthy(self.volumes).await
