@@ -19,4 +19,9 @@ A mark that hearsay outranks is kept until its disk has been shown it, in a hear
 
 ## Cost
 
-A second heartbeat, for one round trip. Until a cluster is finalised, a witness that restarts meanwhile still forgets the evidence. Such marks are not themselves passed on. This fix has yet to be reviewed.
+A second heartbeat, for one round trip. Until a cluster is finalised, a witness that restarts meanwhile still forgets the evidence. Such marks are not themselves passed on.
+
+## What went wrong
+
+At first each of those heartbeats could vouch for the disk. One that died after reading only the first could then have replaced the evidence in the next.
+Now only the usual one vouches. A model found that by reading, and no test cuts a connection at that point.

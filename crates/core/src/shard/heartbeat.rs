@@ -13,6 +13,9 @@ use crate::replication::Replica;
 use crate::store::Store;
 use crate::tuning::{ANSWER_TIME, on_the_heartbeat};
 
+/// In place of an echo's time: another heartbeat follows at once, with another mark.
+const MORE_MARKS: baton_proto::Time = baton_proto::Time(0);
+
 impl<S: Store + 'static> Shard<S> {
     /// Gives the disk a new identity, because it has lost some of what it once held. Its replicas
     /// cease to be members, and their data is kept for their successors to start from.
@@ -96,8 +99,10 @@ impl<S: Store + 'static> Shard<S> {
         // An echo has room for one mark. The peer reads them all before anything else of ours.
         if let Some(echo) = &heartbeat.echo {
             for mark in cx.identity.unshown(echo.disk) {
-                let (echo, segments) =
-                    (Some(Echo { mark: Some(mark), ..*echo }), Default::default());
+                let (echo, segments) = (
+                    Some(Echo { mark: Some(mark), sent: MORE_MARKS, ..*echo }),
+                    Default::default(),
+                );
                 cx.send_peer(to, PeerMessage::Heartbeat(Heartbeat { echo, segments, ..heartbeat }));
             }
         }
@@ -120,7 +125,9 @@ impl<S: Store + 'static> Shard<S> {
         if life.is_some() && life != cx.peers.life(from) {
             cx.scheduler_mut().handle_restarted(from);
         }
-        if let Some(echo) = echo {
+        // Only the last vouches for the disk, or our new mark could replace one that we have yet to read.
+        let is_condemned = |it: &Echo| it.mark.is_some_and(|mark| !self.cx.identity.bears(mark));
+        if let Some(echo) = echo.filter(|it| it.sent != MORE_MARKS || is_condemned(it)) {
             self.hear_witness(Witness::Peer(heartbeat.disk), echo.mark);
         }
         if wants_echo {
