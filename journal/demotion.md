@@ -44,7 +44,8 @@ All on a machine that others were using. With a node away for a minute, eight vo
 
 In one run of `storms/rack-demoted.toml` at half its load, all 40,000 replicas were demoted in 20 s, from 30 s after the kill. The median second's write p99 was about 23 ms meanwhile, and 14 ms in the ten seconds before. The worst were 49 and 33 ms.
 
-With 600 agents at the full load, demotions took 21 s. Seconds' p99s were then 9 to 106 ms, and 2 to 121 before, on a machine whose host took much of its CPU away, so that shows nothing.
+With 600 agents at the full load, on a quiet machine, seconds' p99s were 1.9 to 4.1 ms from 30 to 52 s after the kill, and 1.4 to 3.1 in the ten seconds before.
+Two runs whose host took CPU away were far worse: one had two seconds of 306 and 212 ms, and the other 9 to 106 ms. None of the three counted the demotions.
 With a quarter of the nodes, volumes and load, and 60 agents, on cores of their own, the median second had 4.3 ms meanwhile and 4.3 before.
 
 ## What went wrong

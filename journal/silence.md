@@ -52,6 +52,9 @@ The whole of `peak-faults.toml`, in memory on 32 virtual cores, in turns with d2
 Earlier quiet runs gave d2047c4 304 to 314 ms and a p99 of 8.6 to 10.6, and the build before this change 284 to 306 and 3.3 to 3.9. Too few writes meet the silence for it to explain that p99.
 A calm second's p99 was 2.1 ms, and 4.8 and 4.1 while the rack caught up. `storms/everything` changed no target, and `storms/rack-lost` 13,335, once each.
 
+Two quiet runs of a later, profile-guided build (about c91c24da) stalled for 137 and 138 ms, and for 24 and 29 at the kill. Their p99s were 3.1 and 2.9 ms: 2.4 in a calm second, and up to 8.6 and 5.6 in the catch-up.
+`storm.toml` changed no target. With 600 agents, a killed rack still stalled a request for 174 ms, which has not been traced.
+
 ## What went wrong
 
 A node that stops for 120 to 250 ms out of a clear sky now loses its targets, once, and didn't before. One erratic peer takes the gain away from all.
