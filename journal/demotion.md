@@ -57,4 +57,5 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
 - The status and the command said that an expulsion loses no write, even beside a survivor that knew it was damaged (W116). Shards now report that, and the command then needs `--accept-data-loss`. Rot that nobody has found is still a risk.
 - A node that waited for a write-off counted as down, so `expel` revoked it with all its other drives. That write-off waited for a volume which the demoted member had never had.
   The command now writes the drive off, and gives up only what went with it. It needs `--accept-data-loss` unless each survivor is whole, on a node whose drives all work.
+- Seed 3039165 (at about c91c24da) still fails in that same wait, which its shards name. The simulator's operator does not yet expel a node that waits for a write-off.
 - The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.
