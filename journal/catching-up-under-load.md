@@ -27,8 +27,18 @@ Taking a well follower back into the quorum once it was a second behind gained n
 
 - [The asker adds an empty gap](../crates/core/src/blocks/extent.rs) after the last entry that it has applied. Sources already leave out what lies between two gaps, so no format changes.
   It does so only if the extent has no damage, the volume no origin, and no snapshot has changed since the gap began. The store logs what it applies before the patch, so a crash keeps both or no patch.
-- [A catch-up is sure of a half](../crates/core/src/flow/queue.rs) of what writes send on its path. Each patch is charged what the last has cost.
+- [A catch-up is sure of a half](../crates/core/src/flow/queue.rs) of what writes send on its path, while small requests fill the CPU. Each patch is charged what the last has cost.
 
 ## What went wrong
 
-The share was the obvious cause, and alone it changed nothing. While a replica catches up on a path that is full, writes there lose a third of it.
+The share was the obvious cause, and alone it changed nothing.
+
+**At first the half held on every path,** and so writes lost a third of a full link. `link-full` showed it, on real processes, where the link has room for 610 writes a second:
+
+| Missed writes get | Writes a second | Repair, MiB/s |
+| --- | --- | --- |
+| A sixteenth (71a097d4) | 580, 579 | 0.2 |
+| A half | 404, 484, 402 | 1.4 to 2.7 |
+| **A half only while the CPU is short** | 578, 580, 587, 600 | |
+
+So on a link or a drive that stays full, catching up still takes long.

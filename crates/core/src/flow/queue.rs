@@ -32,8 +32,9 @@ const LARGE_INTERVAL: Duration = PATIENCE.saturating_mul(4);
 const SAVED_BYTES_MAX: u64 = 4 * REQUEST_COST_BYTES as u64;
 /// Each background class is sure of one byte for every so many that the classes above it send.
 const BACKGROUND_SHARE: usize = 16;
-/// The same for a replica's missed writes, so that under any load it catches up in about twice the
-/// time that it was away. A rebuild may take hours, and gets no more than other background work.
+/// The same for a replica's missed writes while it is the CPU that is short, of which a patch's bytes
+/// take little. On a full link or drive this would cost the writes a third. A rebuild may take hours,
+/// and gets no more than other background work.
 const CATCH_UP_SHARE: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -279,7 +280,8 @@ impl Queue {
     /// A patch's size is known only once it has been read, and the next must not wait for that. So each
     /// is charged what the last has cost.
     pub fn note_patch(&mut self, bytes: usize, is_catch_up: bool) {
-        let share = if is_catch_up { CATCH_UP_SHARE } else { BACKGROUND_SHARE };
+        let is_favoured = is_catch_up && self.ignores_size;
+        let share = if is_favoured { CATCH_UP_SHARE } else { BACKGROUND_SHARE };
         self.patch_bytes = Some(bytes * share / BACKGROUND_SHARE);
     }
 
@@ -417,6 +419,17 @@ mod tests {
         let shares = turns(&volumes, Duration::from_millis(1), false);
         assert!(shares[1..].iter().all(|turns| (45..=60).contains(turns)), "{shares:?}");
         assert_eq!(turns(&volumes[2..], Duration::from_millis(1), false), [1000]);
+    }
+
+    #[test]
+    fn a_catch_up_has_a_larger_share_only_while_the_cpu_is_short() {
+        let volumes = [Class::Write, Class::Repair].map(|class| (class, SMALL));
+        let percent = |ignores_size, is_catch_up| {
+            let mut queue = Queue { ignores_size, ..Queue::default() };
+            queue.note_patch(SMALL, is_catch_up);
+            turns_in(queue, &volumes, Duration::from_millis(1), false)[1] / 10
+        };
+        assert_eq!([percent(true, true), percent(false, true), percent(true, false)], [33, 5, 5]);
     }
 
     #[test]
