@@ -4,6 +4,14 @@ The release build of 66e93650 had nine minutes of faults on real processes, thir
 That was 91 runs of 74 scenarios, with 1.7 million requests, about 2,200 faults and 2,178 moves. **No judged run lost an acknowledged write, or read wrong data.**
 Six runs were flagged: H80, W113, T9, twice the wait after a reboot, and once ENOSPC on cramped nodes. H80's run hit its time limit, so its data was not judged.
 
+The tables below are of that build. Later ones had shorter passes, none with a lost write or a wrong answer.
+
+| Build | Runs | Requests | Faults | Longest stall with a majority | Flagged |
+| --- | --- | --- | --- | --- | --- |
+| 1f588bc5 | 47 | 1.52 million | 1,326 | 6.9 s | C20 and A8: `expel` revoked a running node that lacked one drive. One error of the check's own |
+| 71a097d4 | 53, 23 of them of many clones | 1.27 million | 1,162 | 6.3 s | The same `expel`. One wrong expectation of the check's, and two of its crashes, are not counted |
+| b66d51c7 | 40, with shared images and adopted segments | 1.37 million | 832 | 6.5 s | None |
+
 ## Method
 
 The check was written from the documents and the binary, and shares no code with Baton. Scripted VMs stamp every block, and record each request and answer.
