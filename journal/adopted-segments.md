@@ -40,6 +40,13 @@ On an emulated drive it pays. These are one shard's part of the drain without it
 So the work that is put off levels off, and the p99 is 2.0 to 2.2 times the bare one, against a goal of 2. d2047c4 had 96 ms in [a like run](long-log.md).
 Credit holds a few of the quiet volumes' writes for 150 ms there. A least patience of 20 ms cut that to 21, and raised the p99 of all from 14.3 to 16.7.
 
+The whole drain then ran once for 180 s on 24 cores, with drives of 150 MiB/s. That is about 1.7 times what guests write to the busiest node, and 1.6 with their reads.
+It wrote 1.23, put off 0.07, and read back 0.10. The write p99 was 6.4 ms, against 3.2 for the simulated bare drive, and did not rise from minute to minute. d2047c4 was not run beside it.
+
+In folders on disk, in turns on those cores, the write p99 was 4.8 and **3,629** ms, against 27 and 6.1 for d2047c4. The bad run began in the slow spell that follows the fill, and the disk stayed slower for most of it.
+`large-full.toml` ran beside all of these on eight other cores, in memory, with no violation. Its median second's write p99 was 5.0 ms in the first minute, 2.0 to 3.0 in the next eight, and **13** in the last.
+That minute fell in the bad run. The machine lost 551 s of CPU to its host, at times that we did not record. That may explain both, and both need running again.
+
 ## Decision
 
 Segments are adopted unless a drive prefers overwrites, which a folder does. A block device does not, and nor does an [emulated drive](emulated-drives.md), which stands for one.
