@@ -14,8 +14,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
-- [Forgotten epochs](bug-L62-too-many-elections.md): a replica that can no longer be checked is set aside.
-- [Zeros that keep their space](bug-W86-zeros-without-holes.md): the agent writes them, and no format changes.
+- [Forgotten epochs](bugs/L62-too-many-elections.md): a replica that can no longer be checked is set aside.
+- [Zeros that keep their space](bugs/W86-zeros-without-holes.md): the agent writes them, and no format changes.
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
 - [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [Shared bases](shared-bases.md): a shard stores an image once for all of its clones, and only the store knows.
@@ -99,8 +99,8 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Sums in backups](backup-sums.md): of what a file's tables hold, in labels that go where the file goes.
 - [True reports](true-reports.md): counts are sets, waits ask the targets, and the page drops what it can't renew.
 - [The roster](roster.md): membership as one signed register on a majority of the nodes, and serials in certificates.
-- [A beginning that was given up](bug-W113-a-beginning-given-up.md): upkeep marks a row before it undoes anything.
-- [An unconfirmed expulsion](bug-W111-an-unconfirmed-expulsion.md): a rebuild may start from a roster that was never confirmed.
+- [A beginning that was given up](bugs/W113-a-beginning-given-up.md): upkeep marks a row before it undoes anything.
+- [An unconfirmed expulsion](bugs/W111-an-unconfirmed-expulsion.md): a rebuild may start from a roster that was never confirmed.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
@@ -137,94 +137,94 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 One file for each: how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The README](../README.md#known-issues) lists those that are open, wholly or in part. [The random runs](random-runs.md) checked the fixes together.
 "The review that made the list" of bugs was of f5624b6. H37 is in H17's file, and no bug has the id H26.
 
-- **Lost data:** [L1](bug-L1-old-disks.md), [L2](bug-L2-diverged-replicas.md), [L3](bug-L3-the-whole-replica-never-took-over.md),
-  [L4](bug-L4-moves-erased-unreadable-copies.md), [L5](bug-L5-clones-lost-unreadable-blocks.md), [L6](bug-L6-rot-in-a-filling-clone.md),
-  [L7](bug-L7-blocks-with-like-sums.md), [L8](bug-L8-late-calls.md), [L9](bug-L9-unfilled-copies-passed-for-whole.md),
-  [L10](bug-L10-repairing-copies-passed-for-whole.md), [L11](bug-L11-unplaced-last-copy.md), [L12](bug-L12-hung-through-a-rebuild.md),
-  [L13](bug-L13-forgotten-epochs.md), [L14](bug-L14-two-salvages.md), [L15](bug-L15-late-salvage-order.md),
-  [L16](bug-L16-overlapping-copies.md), [L17](bug-L17-a-node-gives-up-its-copy.md), [L18](bug-L18-removal-ends-early.md),
-  [L19](bug-L19-cinder-deletes-a-new-volume.md), [L20](bug-L20-disks-swapped-after-a-replacement.md), [L21](bug-L21-volume-copied-onto-itself.md),
-  [L22](bug-L22-copies-trimmed-ahead.md), [L23](bug-L23-deletion-overtakes-salvage.md), [L24](bug-L24-snapshots-after-a-rebuild.md),
-  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L27](bug-L27-a-clone-made-during-a-salvage.md),
-  [L28](bug-L28-an-older-root.md), [L29 to L31, W25](bug-L29-holes-in-the-versions.md), [L32](bug-L32-the-last-writes-of-a-backup.md),
-  [L33](bug-L33-a-guest-runs-twice.md), [L34](bug-L34-names-pass-during-a-backup.md), [L35](bug-L35-a-stale-bookmark.md),
-  [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L38](bug-L38-a-clone-and-a-trusted-disk.md),
-  [L39](bug-L39-no-drive-mounted.md), [L40](bug-L40-a-stale-tombstone.md), [L41](bug-L41-a-returning-disk-was-erased.md),
-  [L42](bug-L42-a-stale-copy-is-resumed.md), [L43](bug-L43-garbled-reads.md), [L44](bug-L44-a-partial-list.md),
-  [L45](bug-L45-undated-tombstones.md), [L46](bug-L46-another-clusters-socket.md), [L47](bug-L47-a-drive-written-off-unseen.md),
-  [L48](bug-L48-a-use-under-an-earlier-grant.md), [L49](bug-L49-zeros-passed-for-blank.md), [L50](bug-L50-wrong-reads-of-the-log.md),
-  [L51](bug-L51-garbled-reads-cut-a-log.md), [L66](bug-L66-a-label-that-comes-and-goes.md), [L67](bug-L67-zeros-and-then-errors.md), [L68](bug-L68-errors-beside-right-labels.md), [L69](bug-L69-a-hold-that-came-too-late.md), [L52](bug-L52-a-page-that-seems-rotten.md), [L70](bug-L70-a-page-with-the-sums-of-damaged-blocks.md), [L53](bug-L53-sinking-freed-damaged-homes.md),
-  [L54](bug-L54-a-fill-ended-on-wrong-reads.md), [L55](bug-L55-a-complete-rebuild-forgets-a-salvage.md), [L56](bug-L56-one-lender-ended-a-fill.md),
-  [L57](bug-L57-a-word-waives-a-slow-node.md), [L58](bug-L58-the-witness-is-away-for-the-rebuild.md), [L59](bug-L59-two-histories-with-one-number.md), [L71](bug-L71-hearsay-hid-an-old-disk.md).
-- **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
-  [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
-  [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
-  [W10](bug-W10-reads-that-needed-room.md), [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md),
-  [W13](bug-W13-a-salvage-beside-a-living-majority.md), [W14](bug-W14-a-snapshot-changed-in-a-salvage.md), [W15](bug-W15-eio-beside-a-good-copy.md),
-  [W16](bug-W16-old-saved-export.md), [W17](bug-W17-rebuild-answers.md), [W18](bug-W18-cinder-takes-a-borrowed-volume.md),
-  [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W21](bug-W21-since-misses-trims.md),
-  [W22](bug-W22-recipes-strand-the-living-guest.md), [W23](bug-W23-stale-source-connection.md), [W24](bug-W24-failed-extension-has-happened.md),
-  [W26 and W28](bug-W26-a-growth-that-half-happened.md), [W27](bug-W27-a-disk-that-left-fences-the-rest.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md),
-  [W30](bug-W30-the-scripts-exit-code.md), [W31](bug-W31-a-drain-that-had-not-ended.md), [W32](bug-W32-status-missed-a-stalled-host.md),
-  [W33](bug-W33-a-salvage-lost-labels.md), [W34](bug-W34-a-recovered-drive-is-written-off.md), [W35](bug-W35-images-that-have-changed.md),
-  [W36](bug-W36-answers-without-exports.md), [W37](bug-W37-old-replicas-refuse-a-snapshot.md), [W38](bug-W38-a-written-off-fill-loses-zeros.md),
-  [W39](bug-W39-a-save-in-one-slot.md), [W40](bug-W40-a-stale-disk-hides-a-move.md), [W41](bug-W41-a-stale-claim-to-be-whole.md),
-  [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md), [W44](bug-W44-a-list-misses-a-switch.md),
-  [W45](bug-W45-a-drain-of-a-node-that-is-being-removed.md), [W46](bug-W46-a-removal-with-nowhere-to-go.md), [W47](bug-W47-a-late-export-undid-limits.md),
-  [W48](bug-W48-a-drain-beside-unfit-replicas.md), [W49](bug-W49-a-sparse-reimage.md), [W50](bug-W50-three-outcomes-of-the-script.md),
-  [W51](bug-W51-eio-from-a-full-device.md), [W52](bug-W52-served-volumes-called-unavailable.md), [W53](bug-W53-a-write-past-the-end.md),
-  [W54 and H40](bug-W54-H40-a-replaced-machine-returns.md), [W55](bug-W55-sockets-that-have-moved.md), [W56](bug-W56-two-removals-in-one-rack.md),
-  [W57](bug-W57-a-recorded-growth-was-lost.md), [W58](bug-W58-a-host-that-has-yet-to-rejoin.md), [W59](bug-W59-a-report-got-an-earlier-epoch.md),
-  [W60](bug-W60-a-removal-forgets-a-drain.md), [W61 and W65](bug-W61-a-full-nodes-reason.md), [W62](bug-W62-a-confirmed-deletion-came-back.md),
-  [W63](bug-W63-lists-that-cannot-look.md), [W64](bug-W64-a-salvage-before-its-save.md), [W66](bug-W66-an-old-key-that-is-not-shut-out.md),
-  [W67](bug-W67-a-rebuild-forgets-a-drain.md), [W68](bug-W68-a-late-check-undoes-an-undrain.md), [W69](bug-W69-a-running-drain-undoes-an-undrain.md),
-  [W70](bug-W70-the-cure-kills-a-guest-in-post-copy.md), [W71](bug-W71-a-guest-that-is-still-arriving.md), [W72](bug-W72-a-successor-answers-for-the-old-machine.md),
-  [W73](bug-W73-no-doubts-without-a-catalog.md), [W74](bug-W74-an-import-leaves-an-empty-volume.md), [W75](bug-W75-a-given-up-call-makes-it-again.md),
-  [W76](bug-W76-a-lone-voter-may-run-on.md), [W77](bug-W77-a-successor-of-a-node-that-is-left.md), [W78](bug-W78-a-good-volume-taken-for-a-leftover.md),
-  [W79](bug-W79-deleting-what-a-rebuild-left-out.md), [W80](bug-W80-a-removal-hides-a-salvage.md).
-- **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
-  [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
-  [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
-  [K10](bug-K10-unbounded-answers-of-hosts.md), [K11](bug-K11-names-with-one-id.md), [K12](bug-K12-forged-marker-in-a-rebuild.md),
-  [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K15](bug-K15-accusations-of-a-revoked-node.md),
-  [K16](bug-K16-revoking-a-namesake.md), [K17](bug-K17-rows-without-data.md), [K18](bug-K18-a-namesake-after-a-rebuild.md),
-  [K19](bug-K19-a-change-with-no-audit-line.md), [K20](bug-K20-a-revocation-that-no-node-had.md), [K21](bug-K21-an-invitation-outlives-its-token.md).
-- **Hangs and crashes:** [H1](bug-H1-a-store-deadlocks-on-space.md), [H2](bug-H2-floors-exceed-the-free-slabs.md), [H3](bug-H3-detours-use-up-the-slabs.md),
-  [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
-  [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
-  [H10](bug-H10-reads-beside-a-full-node.md), [H11](bug-H11-reads-of-filling-clones.md), [H12](bug-H12-a-lost-block-stopped-rebuilds.md),
-  [H13](bug-H13-an-unreadable-sector-in-a-log.md), [H14](bug-H14-a-start-without-a-drained-drive.md), [H15](bug-H15-finalising-waits-for-labels.md),
-  [H16](bug-H16-a-demoted-target-blocked-elections.md), [H17](bug-H17-a-restart-needed-a-controller.md), [H18](bug-H18-replicas-moved-behind-a-host.md),
-  [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md), [H21](bug-H21-states-that-never-end.md),
-  [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md), [H24](bug-H24-lost-exports-and-a-fenced-disk.md),
-  [H25](bug-H25-a-follower-kept-its-log.md), [H25, in part](bug-H25-status-underflow.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md),
-  [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H30](bug-H30-a-founder-that-was-away.md),
-  [H31](bug-H31-rescue-from-a-frozen-host.md), [H32](bug-H32-drives-that-hold-reads.md), [H33](bug-H33-lenders-that-spoil-reads.md),
-  [H34](bug-H34-a-laggard-was-left-out.md), [H35](bug-H35-full-replicas-with-gaps.md), [H36](bug-H36-version-18-changed-in-place.md),
-  [H38](bug-H38-damaged-labels-pass-for-a-version.md), [H39](bug-H39-sinking-waits-for-room.md), [H41](bug-H41-clones-lose-their-source.md),
-  [H42 and H45](bug-H42-disks-that-wait-for-each-other.md), [H43](bug-H43-cinder-leftovers-hold-a-vm.md), [H44](bug-H44-a-drain-of-an-idle-node.md),
-  [H46](bug-H46-a-removal-beside-a-dead-drive.md), [H47](bug-H47-up-after-a-revocation.md), [H48](bug-H48-room-that-is-refused.md),
-  [H49](bug-H49-a-full-node-stays-in-doubt.md), [H50](bug-H50-two-shards-count-on-the-same-slabs.md), [H51](bug-H51-held-writes-outlast-their-switch.md),
-  [H52](bug-H52-a-start-never-looked-again.md), [H53](bug-H53-a-bar-that-keeps-rising.md), [H54](bug-H54-the-rightful-machine-is-locked-out.md),
-  [H55](bug-H55-a-refused-trim-blocked-the-log.md), [H56](bug-H56-a-full-folder-and-the-count-of-shards.md), [H57](bug-H57-rotten-blocks-keep-the-log.md),
-  [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md), [H59](bug-H59-a-shelved-server.md), [H60](bug-H60-a-full-node-and-a-deleted-snapshot.md),
-  [H61](bug-H61-a-rebuild-waits-for-a-witness.md), [H62](bug-H62-a-controller-cannot-join-again.md), [H63](bug-H63-a-full-node-misses-trims.md),
-  [H64](bug-H64-a-loan-of-a-shelved-servers-volume.md), [H65](bug-H65-an-answer-from-a-dying-drive.md), [H66](bug-H66-a-join-removes-a-running-member.md),
-  [H67](bug-H67-rot-makes-a-node-full.md), [H68](bug-H68-a-write-off-during-a-move.md), [H69](bug-H69-a-stale-export-looks-like-a-salvage.md),
-  [H70](bug-H70-an-unshelve-during-an-upload.md), [H71](bug-H71-a-salvaged-revert-on-a-full-node.md), [H73](bug-H73-a-rebuild-that-is-never-enough.md),
-  [H80](bug-H80-a-frozen-member-never-answered.md), [H87](bug-H87-a-stale-agreement.md), [H88](bug-H88-a-rescue-behind-a-flood.md).
-- **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
-  [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
-  [T7](bug-T7-a-majority-that-loses-packets.md), [T8](bug-T8-drives-that-carry-a-quarter.md), [T9](bug-T9-a-switch-waits-for-every-disk.md),
-  [T10 and T11](bug-T10-slow-starts.md), [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md),
-  [T14](bug-T14-paused-at-both-ends.md), [T15](bug-T15-a-failing-drive-on-every-full-node.md), [T16](bug-T16-nearly-full-with-slow-flushes.md),
-  [T17](bug-T17-a-backlog-of-long-writes.md), [T18](bug-T18-everyone-far.md), [T19](bug-T19-a-boot-storm-of-clones.md),
-  [T20](bug-T20-a-clones-target-cut-from-its-source.md), [T21](bug-T21-a-start-read-block-by-block.md), [T22](bug-T22-reads-behind-a-switch.md),
-  [T23](bug-T23-followers-forget-what-is-read.md), [T24](bug-T24-everyone-very-far.md), [T25](bug-T25-pacing-for-a-slow-disk.md),
-  [T26](bug-T26-a-slow-transfer-and-a-second-fault.md), [T27](bug-T27-a-long-queue-is-still-paced.md), [T28](bug-T28-an-abandoned-join-stops-renewals.md),
-  [T29](bug-T29-held-writes-need-a-controller.md), [T30](bug-T30-a-starved-agent-and-long-reads.md), [T31](bug-T31-a-slow-connection-to-libvirt.md),
-  [T32](bug-T32-patches-push-each-other-out.md),
-  [T37](bug-T37-slow-allocation.md), [T33](bug-T33-a-storm-of-resends.md), [T36](bug-T36-a-committed-log-that-never-drains.md), [T40](bug-T40-an-election-that-cannot-end.md).
+- **Lost data:** [L1](bugs/L1-old-disks.md), [L2](bugs/L2-diverged-replicas.md), [L3](bugs/L3-the-whole-replica-never-took-over.md),
+  [L4](bugs/L4-moves-erased-unreadable-copies.md), [L5](bugs/L5-clones-lost-unreadable-blocks.md), [L6](bugs/L6-rot-in-a-filling-clone.md),
+  [L7](bugs/L7-blocks-with-like-sums.md), [L8](bugs/L8-late-calls.md), [L9](bugs/L9-unfilled-copies-passed-for-whole.md),
+  [L10](bugs/L10-repairing-copies-passed-for-whole.md), [L11](bugs/L11-unplaced-last-copy.md), [L12](bugs/L12-hung-through-a-rebuild.md),
+  [L13](bugs/L13-forgotten-epochs.md), [L14](bugs/L14-two-salvages.md), [L15](bugs/L15-late-salvage-order.md),
+  [L16](bugs/L16-overlapping-copies.md), [L17](bugs/L17-a-node-gives-up-its-copy.md), [L18](bugs/L18-removal-ends-early.md),
+  [L19](bugs/L19-cinder-deletes-a-new-volume.md), [L20](bugs/L20-disks-swapped-after-a-replacement.md), [L21](bugs/L21-volume-copied-onto-itself.md),
+  [L22](bugs/L22-copies-trimmed-ahead.md), [L23](bugs/L23-deletion-overtakes-salvage.md), [L24](bugs/L24-snapshots-after-a-rebuild.md),
+  [L25](bugs/L25-folders-never-flushed.md), [L26](bugs/L26-clones-and-undone-salvages.md), [L27](bugs/L27-a-clone-made-during-a-salvage.md),
+  [L28](bugs/L28-an-older-root.md), [L29 to L31, W25](bugs/L29-holes-in-the-versions.md), [L32](bugs/L32-the-last-writes-of-a-backup.md),
+  [L33](bugs/L33-a-guest-runs-twice.md), [L34](bugs/L34-names-pass-during-a-backup.md), [L35](bugs/L35-a-stale-bookmark.md),
+  [L36](bugs/L36-a-rebuild-erased-a-held-volume.md), [L37](bugs/L37-a-rebuild-forgot-a-salvage.md), [L38](bugs/L38-a-clone-and-a-trusted-disk.md),
+  [L39](bugs/L39-no-drive-mounted.md), [L40](bugs/L40-a-stale-tombstone.md), [L41](bugs/L41-a-returning-disk-was-erased.md),
+  [L42](bugs/L42-a-stale-copy-is-resumed.md), [L43](bugs/L43-garbled-reads.md), [L44](bugs/L44-a-partial-list.md),
+  [L45](bugs/L45-undated-tombstones.md), [L46](bugs/L46-another-clusters-socket.md), [L47](bugs/L47-a-drive-written-off-unseen.md),
+  [L48](bugs/L48-a-use-under-an-earlier-grant.md), [L49](bugs/L49-zeros-passed-for-blank.md), [L50](bugs/L50-wrong-reads-of-the-log.md),
+  [L51](bugs/L51-garbled-reads-cut-a-log.md), [L66](bugs/L66-a-label-that-comes-and-goes.md), [L67](bugs/L67-zeros-and-then-errors.md), [L68](bugs/L68-errors-beside-right-labels.md), [L69](bugs/L69-a-hold-that-came-too-late.md), [L52](bugs/L52-a-page-that-seems-rotten.md), [L70](bugs/L70-a-page-with-the-sums-of-damaged-blocks.md), [L53](bugs/L53-sinking-freed-damaged-homes.md),
+  [L54](bugs/L54-a-fill-ended-on-wrong-reads.md), [L55](bugs/L55-a-complete-rebuild-forgets-a-salvage.md), [L56](bugs/L56-one-lender-ended-a-fill.md),
+  [L57](bugs/L57-a-word-waives-a-slow-node.md), [L58](bugs/L58-the-witness-is-away-for-the-rebuild.md), [L59](bugs/L59-two-histories-with-one-number.md), [L71](bugs/L71-hearsay-hid-an-old-disk.md).
+- **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
+  [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
+  [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
+  [W10](bugs/W10-reads-that-needed-room.md), [W11](bugs/W11-a-lone-voters-backup.md), [W12](bugs/W12-old-replicas-fenced-the-owner.md),
+  [W13](bugs/W13-a-salvage-beside-a-living-majority.md), [W14](bugs/W14-a-snapshot-changed-in-a-salvage.md), [W15](bugs/W15-eio-beside-a-good-copy.md),
+  [W16](bugs/W16-old-saved-export.md), [W17](bugs/W17-rebuild-answers.md), [W18](bugs/W18-cinder-takes-a-borrowed-volume.md),
+  [W19](bugs/W19-history-out-of-order.md), [W20](bugs/W20-the-benchmark-passed-errors.md), [W21](bugs/W21-since-misses-trims.md),
+  [W22](bugs/W22-recipes-strand-the-living-guest.md), [W23](bugs/W23-stale-source-connection.md), [W24](bugs/W24-failed-extension-has-happened.md),
+  [W26 and W28](bugs/W26-a-growth-that-half-happened.md), [W27](bugs/W27-a-disk-that-left-fences-the-rest.md), [W29](bugs/W29-an-earlier-version-beside-a-kept-page.md),
+  [W30](bugs/W30-the-scripts-exit-code.md), [W31](bugs/W31-a-drain-that-had-not-ended.md), [W32](bugs/W32-status-missed-a-stalled-host.md),
+  [W33](bugs/W33-a-salvage-lost-labels.md), [W34](bugs/W34-a-recovered-drive-is-written-off.md), [W35](bugs/W35-images-that-have-changed.md),
+  [W36](bugs/W36-answers-without-exports.md), [W37](bugs/W37-old-replicas-refuse-a-snapshot.md), [W38](bugs/W38-a-written-off-fill-loses-zeros.md),
+  [W39](bugs/W39-a-save-in-one-slot.md), [W40](bugs/W40-a-stale-disk-hides-a-move.md), [W41](bugs/W41-a-stale-claim-to-be-whole.md),
+  [W42](bugs/W42-a-host-was-not-told-of-a-salvage.md), [W43](bugs/W43-an-agent-forgets-a-salvage.md), [W44](bugs/W44-a-list-misses-a-switch.md),
+  [W45](bugs/W45-a-drain-of-a-node-that-is-being-removed.md), [W46](bugs/W46-a-removal-with-nowhere-to-go.md), [W47](bugs/W47-a-late-export-undid-limits.md),
+  [W48](bugs/W48-a-drain-beside-unfit-replicas.md), [W49](bugs/W49-a-sparse-reimage.md), [W50](bugs/W50-three-outcomes-of-the-script.md),
+  [W51](bugs/W51-eio-from-a-full-device.md), [W52](bugs/W52-served-volumes-called-unavailable.md), [W53](bugs/W53-a-write-past-the-end.md),
+  [W54 and H40](bugs/W54-H40-a-replaced-machine-returns.md), [W55](bugs/W55-sockets-that-have-moved.md), [W56](bugs/W56-two-removals-in-one-rack.md),
+  [W57](bugs/W57-a-recorded-growth-was-lost.md), [W58](bugs/W58-a-host-that-has-yet-to-rejoin.md), [W59](bugs/W59-a-report-got-an-earlier-epoch.md),
+  [W60](bugs/W60-a-removal-forgets-a-drain.md), [W61 and W65](bugs/W61-a-full-nodes-reason.md), [W62](bugs/W62-a-confirmed-deletion-came-back.md),
+  [W63](bugs/W63-lists-that-cannot-look.md), [W64](bugs/W64-a-salvage-before-its-save.md), [W66](bugs/W66-an-old-key-that-is-not-shut-out.md),
+  [W67](bugs/W67-a-rebuild-forgets-a-drain.md), [W68](bugs/W68-a-late-check-undoes-an-undrain.md), [W69](bugs/W69-a-running-drain-undoes-an-undrain.md),
+  [W70](bugs/W70-the-cure-kills-a-guest-in-post-copy.md), [W71](bugs/W71-a-guest-that-is-still-arriving.md), [W72](bugs/W72-a-successor-answers-for-the-old-machine.md),
+  [W73](bugs/W73-no-doubts-without-a-catalog.md), [W74](bugs/W74-an-import-leaves-an-empty-volume.md), [W75](bugs/W75-a-given-up-call-makes-it-again.md),
+  [W76](bugs/W76-a-lone-voter-may-run-on.md), [W77](bugs/W77-a-successor-of-a-node-that-is-left.md), [W78](bugs/W78-a-good-volume-taken-for-a-leftover.md),
+  [W79](bugs/W79-deleting-what-a-rebuild-left-out.md), [W80](bugs/W80-a-removal-hides-a-salvage.md).
+- **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
+  [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
+  [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
+  [K10](bugs/K10-unbounded-answers-of-hosts.md), [K11](bugs/K11-names-with-one-id.md), [K12](bugs/K12-forged-marker-in-a-rebuild.md),
+  [K13](bugs/K13-another-project-joins-a-vm.md), [K14](bugs/K14-invitations-that-come-back.md), [K15](bugs/K15-accusations-of-a-revoked-node.md),
+  [K16](bugs/K16-revoking-a-namesake.md), [K17](bugs/K17-rows-without-data.md), [K18](bugs/K18-a-namesake-after-a-rebuild.md),
+  [K19](bugs/K19-a-change-with-no-audit-line.md), [K20](bugs/K20-a-revocation-that-no-node-had.md), [K21](bugs/K21-an-invitation-outlives-its-token.md).
+- **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
+  [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
+  [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
+  [H10](bugs/H10-reads-beside-a-full-node.md), [H11](bugs/H11-reads-of-filling-clones.md), [H12](bugs/H12-a-lost-block-stopped-rebuilds.md),
+  [H13](bugs/H13-an-unreadable-sector-in-a-log.md), [H14](bugs/H14-a-start-without-a-drained-drive.md), [H15](bugs/H15-finalising-waits-for-labels.md),
+  [H16](bugs/H16-a-demoted-target-blocked-elections.md), [H17](bugs/H17-a-restart-needed-a-controller.md), [H18](bugs/H18-replicas-moved-behind-a-host.md),
+  [H19](bugs/H19-embedded-catalog-stays-broken.md), [H20](bugs/H20-idle-hosts-forgotten.md), [H21](bugs/H21-states-that-never-end.md),
+  [H22](bugs/H22-leader-cut-off.md), [H23](bugs/H23-log-blocks-a-failover.md), [H24](bugs/H24-lost-exports-and-a-fenced-disk.md),
+  [H25](bugs/H25-a-follower-kept-its-log.md), [H25, in part](bugs/H25-status-underflow.md), [H27](bugs/H27-a-power-cut-that-kills-a-drive.md),
+  [H28](bugs/H28-trims-outgrow-the-leap.md), [H29](bugs/H29-room-taken-from-accepted-writes.md), [H30](bugs/H30-a-founder-that-was-away.md),
+  [H31](bugs/H31-rescue-from-a-frozen-host.md), [H32](bugs/H32-drives-that-hold-reads.md), [H33](bugs/H33-lenders-that-spoil-reads.md),
+  [H34](bugs/H34-a-laggard-was-left-out.md), [H35](bugs/H35-full-replicas-with-gaps.md), [H36](bugs/H36-version-18-changed-in-place.md),
+  [H38](bugs/H38-damaged-labels-pass-for-a-version.md), [H39](bugs/H39-sinking-waits-for-room.md), [H41](bugs/H41-clones-lose-their-source.md),
+  [H42 and H45](bugs/H42-disks-that-wait-for-each-other.md), [H43](bugs/H43-cinder-leftovers-hold-a-vm.md), [H44](bugs/H44-a-drain-of-an-idle-node.md),
+  [H46](bugs/H46-a-removal-beside-a-dead-drive.md), [H47](bugs/H47-up-after-a-revocation.md), [H48](bugs/H48-room-that-is-refused.md),
+  [H49](bugs/H49-a-full-node-stays-in-doubt.md), [H50](bugs/H50-two-shards-count-on-the-same-slabs.md), [H51](bugs/H51-held-writes-outlast-their-switch.md),
+  [H52](bugs/H52-a-start-never-looked-again.md), [H53](bugs/H53-a-bar-that-keeps-rising.md), [H54](bugs/H54-the-rightful-machine-is-locked-out.md),
+  [H55](bugs/H55-a-refused-trim-blocked-the-log.md), [H56](bugs/H56-a-full-folder-and-the-count-of-shards.md), [H57](bugs/H57-rotten-blocks-keep-the-log.md),
+  [H58](bugs/H58-a-shut-out-that-the-catalog-lacks.md), [H59](bugs/H59-a-shelved-server.md), [H60](bugs/H60-a-full-node-and-a-deleted-snapshot.md),
+  [H61](bugs/H61-a-rebuild-waits-for-a-witness.md), [H62](bugs/H62-a-controller-cannot-join-again.md), [H63](bugs/H63-a-full-node-misses-trims.md),
+  [H64](bugs/H64-a-loan-of-a-shelved-servers-volume.md), [H65](bugs/H65-an-answer-from-a-dying-drive.md), [H66](bugs/H66-a-join-removes-a-running-member.md),
+  [H67](bugs/H67-rot-makes-a-node-full.md), [H68](bugs/H68-a-write-off-during-a-move.md), [H69](bugs/H69-a-stale-export-looks-like-a-salvage.md),
+  [H70](bugs/H70-an-unshelve-during-an-upload.md), [H71](bugs/H71-a-salvaged-revert-on-a-full-node.md), [H73](bugs/H73-a-rebuild-that-is-never-enough.md),
+  [H80](bugs/H80-a-frozen-member-never-answered.md), [H87](bugs/H87-a-stale-agreement.md), [H88](bugs/H88-a-rescue-behind-a-flood.md).
+- **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
+  [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
+  [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
+  [T10 and T11](bugs/T10-slow-starts.md), [T12](bugs/T12-a-sick-lender.md), [T13](bugs/T13-a-slow-log.md),
+  [T14](bugs/T14-paused-at-both-ends.md), [T15](bugs/T15-a-failing-drive-on-every-full-node.md), [T16](bugs/T16-nearly-full-with-slow-flushes.md),
+  [T17](bugs/T17-a-backlog-of-long-writes.md), [T18](bugs/T18-everyone-far.md), [T19](bugs/T19-a-boot-storm-of-clones.md),
+  [T20](bugs/T20-a-clones-target-cut-from-its-source.md), [T21](bugs/T21-a-start-read-block-by-block.md), [T22](bugs/T22-reads-behind-a-switch.md),
+  [T23](bugs/T23-followers-forget-what-is-read.md), [T24](bugs/T24-everyone-very-far.md), [T25](bugs/T25-pacing-for-a-slow-disk.md),
+  [T26](bugs/T26-a-slow-transfer-and-a-second-fault.md), [T27](bugs/T27-a-long-queue-is-still-paced.md), [T28](bugs/T28-an-abandoned-join-stops-renewals.md),
+  [T29](bugs/T29-held-writes-need-a-controller.md), [T30](bugs/T30-a-starved-agent-and-long-reads.md), [T31](bugs/T31-a-slow-connection-to-libvirt.md),
+  [T32](bugs/T32-patches-push-each-other-out.md),
+  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T40](bugs/T40-an-election-that-cannot-end.md).
 
 ## Replaced
 

@@ -32,7 +32,7 @@ starts, pauses, or gains or loses a device. An event that suggests a departure p
 - **No call has a timeout.** To hang up on a slow daemon would lose the one event that matters. Questions queue up to a limit, and are asked again.
 - **A domain that seems to be here is not asked about.** libvirt locks a domain while it ends its QEMU, and other guests' questions would wait behind that.
 
-The script for libvirt no longer asks both ends five times a second, with a timeout that doubles ([T31](bug-T31-a-slow-connection-to-libvirt.md)).
+The script for libvirt no longer asks both ends five times a second, with a timeout that doubles ([T31](bugs/T31-a-slow-connection-to-libvirt.md)).
 A loop of five lines is left, for a cluster at version 18.
 
 ### The pause

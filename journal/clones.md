@@ -32,7 +32,7 @@ wait for its extent. The store needed one new set of extents, and the rest is `c
 What it costs:
 
 - Each replica reads the source for itself, so three times in all.
-- Until [T19](bug-T19-a-boot-storm-of-clones.md), the first read of an extent waited for all 1 MiB of it.
+- Until [T19](bugs/T19-a-boot-storm-of-clones.md), the first read of an extent waited for all 1 MiB of it.
 - Loans share repair's class in [the scheduler](scheduler.md), so a wave of clones slows a rebuild on the same link. A loan within one shard is not scheduled,
   but a shard has only two in the background, each flushed before the next.
 - A clone's `Filled` waits for every member, and while one is away the pin stays. A revert's waits only for those in touch, if they are a majority.

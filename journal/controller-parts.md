@@ -7,7 +7,7 @@ Current.
 ## Problem
 
 `Controller` had about 160 methods in 16 files, and 18 public fields. Every background task was given all of it.
-Nothing showed what a piece of code could touch, and no call could be tested without a cluster of processes. So no test reached [W113](bug-W113-a-beginning-given-up.md).
+Nothing showed what a piece of code could touch, and no call could be tested without a cluster of processes. So no test reached [W113](bugs/W113-a-beginning-given-up.md).
 
 ## Options
 

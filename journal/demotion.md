@@ -6,7 +6,7 @@ Current. It needs version 19.
 
 ## Problem
 
-A rebooted replica [waits for both others](bug-L1-old-disks.md). With a hundred nodes one is often away, so an ordinary reboot held their shared VMs until an operator spoke.
+A rebooted replica [waits for both others](bugs/L1-old-disks.md). With a hundred nodes one is often away, so an ordinary reboot held their shared VMs until an operator spoke.
 
 ## Options
 

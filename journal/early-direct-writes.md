@@ -34,4 +34,4 @@ The streams' "before" is 71a097d4, which lacks some changes elsewhere too. It di
 
 ## What went wrong
 
-The model's draws shifted, and showed [H88](bug-H88-a-rescue-behind-a-flood.md). They also showed that a fold kept its pages' space if a volume was removed in the midst of a batch.
+The model's draws shifted, and showed [H88](bugs/H88-a-rescue-behind-a-flood.md). They also showed that a fold kept its pages' space if a volume was removed in the midst of a batch.

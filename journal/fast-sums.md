@@ -4,7 +4,7 @@
 
 ## Problem
 
-Since [L7](bug-L7-blocks-with-like-sums.md), each replica ran keyed BLAKE3 over a block twice on its way to the log: once for the block, and once for its frame or unit.
+Since [L7](bugs/L7-blocks-with-like-sums.md), each replica ran keyed BLAKE3 over a block twice on its way to the log: once for the block, and once for its frame or unit.
 A sum must still tell a block from what was there before, whatever bytes a tenant chooses.
 
 ## Options

@@ -4,7 +4,7 @@
 
 ## Problem
 
-Users arrive with vmdk, vhdx, vhd and vdi, often in `.gz`, `.xz` or `.ova`. `qemu-img` reads them, but opens whatever they name ([K1](bug-K1-import-follows-an-image.md)), and reads zeros where a download was cut short.
+Users arrive with vmdk, vhdx, vhd and vdi, often in `.gz`, `.xz` or `.ova`. `qemu-img` reads them, but opens whatever they name ([K1](bugs/K1-import-follows-an-image.md)), and reads zeros where a download was cut short.
 
 ## Options
 

@@ -35,7 +35,7 @@ or the peer is sick. [In a calm cluster](silence.md) it waits less.
 
 - **The first false verdict came from the store's clock.** It dated a read from the previous turn, which on an idle shard is up to 50 ms earlier. The drives' latency metric had always had that error.
 - **A narrow link was invisible.** With fair queueing, a connection that carries only heartbeats is as quick as ever, and it was the "best third". Links that bring data now go first.
-- **Stale figures condemned a node** when all nodes became distant at once: its peers' last heartbeats dated from before the fault. A comparison now needs one fresh figure. [A fresh heartbeat can carry a stale one too](bug-T18-everyone-far.md).
+- **Stale figures condemned a node** when all nodes became distant at once: its peers' last heartbeats dated from before the fault. A comparison now needs one fresh figure. [A fresh heartbeat can carry a stale one too](bugs/T18-everyone-far.md).
 - **We made a shard that hears nobody advertise 400 ms.** Every shard does at its start, and that blinded its peers for eight seconds.
 - **A dial gave up after 200 ms.** So with all nodes 400 ms apart, connections that TCP had timed out were never made again, and I/O stalled until the fault ended. One overdue connect is now left open beside the later ones.
 - A verdict can't tell a node whose link is narrow from one that is offered too much, if only its own link is full. It is condemned in both cases.
@@ -50,6 +50,6 @@ A later review found these in the simulator. Each now has a test.
 | One volume reads more than any drive can serve | It condemned each node in turn, and took its neighbours along | Only a move can tell that from a slow drive. So it moves once, and stays if the trouble follows |
 | The same | The drive's queue was called "long round trips", from one bad moment | The symptom is what added most over the whole second |
 
-How a volume tells its own load from a fault has [changed since](bug-T2-bursts-move-targets.md).
+How a volume tells its own load from a fault has [changed since](bugs/T2-bursts-move-targets.md).
 - **At 30% of loss, targets once took over 4 s to leave. That is not fixed.** The likely cause is that a shard judges itself. It needs fresh heartbeats to do so, and both followers must then get its
   verdict with an echo, all over the links that are failing. Enough gets through meanwhile that they seldom lose it at the same moment. The followers measure that loss too, so they could judge it themselves.

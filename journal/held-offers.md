@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It replaces the opt-in hold of [L33](bug-L33-a-guest-runs-twice.md), and ends that bug, L61 and [T29](bug-T29-held-writes-need-a-controller.md).
+Current. It replaces the opt-in hold of [L33](bugs/L33-a-guest-runs-twice.md), and ends that bug, L61 and [T29](bugs/T29-held-writes-need-a-controller.md).
 
 ## Problem
 

@@ -2,19 +2,19 @@
 
 ## Status
 
-Current. It replaces the rules of [H27](bug-H27-a-power-cut-that-kills-a-drive.md).
+Current. It replaces the rules of [H27](bugs/H27-a-power-cut-that-kills-a-drive.md).
 
 ## Problem
 
 A write-off had three bars and two ways to meet them, and the controller and the simulator each chose among those by hand. After a power cut, it waited for a new clone's fill, that for the doubt, and that for the write-off (H76).
-Other waits had no name ([H65](bug-H65-an-answer-from-a-dying-drive.md)), or no reason ([H80](bug-H80-a-frozen-member-never-answered.md), [H63](bug-H63-a-full-node-misses-trims.md)).
+Other waits had no name ([H65](bugs/H65-an-answer-from-a-dying-drive.md)), or no reason ([H80](bugs/H80-a-frozen-member-never-answered.md), [H63](bugs/H63-a-full-node-misses-trims.md)).
 
 ## Options
 
 | Option | Verdict |
 | --- | --- |
 | Let replicas in doubt lend and repair | It would break the circle, but a disk that may be old would answer before it has caught up. |
-| Let `trust-disks` pass over a node that can't flush | Lost a write ([L57](bug-L57-a-word-waives-a-slow-node.md)). |
+| Let `trust-disks` pass over a node that can't flush | Lost a write ([L57](bugs/L57-a-word-waives-a-slow-node.md)). |
 | **Ask whether the others could become whole without the copy** | Chosen. |
 | Drop any replica that is full and behind, beside two whole ones | Built first. Its rebuild may not fit, and the volume then hangs when a second node stops, where it gave ENOSPC and served reads. |
 | **Drop it only if its shard could then hold everything** | Chosen. |
@@ -33,7 +33,7 @@ What is left is a wait for what may be the only copy, and `status` names its vol
 **A frozen member's final answer** is now kept though it was in doubt, since answers only hold a replica back, and though its remnant is discarded. A frozen target leaves out what it had not committed in its own epoch (H80).
 
 **A full replica that is behind is dropped by its target,** and not by a controller, whose command could come late. It is demoted jointly, removed, and added again. It agrees if a quarter of it is stale and all would then fit (H63),
-or if its shard commits nothing while its drives are idle ([H28](bug-H28-trims-outgrow-the-leap.md)).
+or if its shard commits nothing while its drives are idle ([H28](bugs/H28-trims-outgrow-the-leap.md)).
 
 ## What went wrong
 

@@ -1,6 +1,6 @@
 # Old and empty disks: others witness them
 
-**Status:** marks still condemn a disk. That they clear one is replaced by [bookmarks and doubt](bug-L1-old-disks.md).
+**Status:** marks still condemn a disk. That they clear one is replaced by [bookmarks and doubt](bugs/L1-old-disks.md).
 
 ## Problem
 

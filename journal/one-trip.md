@@ -14,7 +14,7 @@ The index took 29 GiB of a budget of 32 before any snapshot, and a snapshot's ro
 | Where sums live | Operations for a read | Verdict |
 | --- | --- | --- |
 | In memory | 1 | 91 GiB |
-| Beside the block, in a longer sector | 1 | A lost write leaves a pair that matches ([L7](bug-L7-blocks-with-like-sums.md)). It also needs drives formatted so, or 12% more space |
+| Beside the block, in a longer sector | 1 | A lost write leaves a pair that matches ([L7](bugs/L7-blocks-with-like-sums.md)). It also needs drives formatted so, or 12% more space |
 | The same, with two bits of each block's generation in memory | 1 | 6 GiB more, the same drives, and four lost writes in a row pass |
 | In a seventeenth block of each unit, read in one span with the data | 1, of 22 KiB | Five times the bytes, and each small write must rewrite that block by itself |
 | **In pages, as before, read beside the block** | 2, together | Chosen. The row in memory already says where both are |
@@ -81,4 +81,4 @@ So 100 TB would restart in about 12 s on 16 cores, or 36 s with such snapshots, 
 - A failed prefetch counted as each block's first failure, and the whole run was then read again. So one bad sector made 64 blocks unreadable. The simulator found it.
 - The first timings showed one operation for a cold read. The reads had the fill's seed, and so met only blocks that had deltas.
 - The example skipped zeros that were meant for a unit which had held pages, and the store rightly called that damage.
-- Reading the log once shifted a test's draws, and showed [L66](bug-L66-a-label-that-comes-and-goes.md).
+- Reading the log once shifted a test's draws, and showed [L66](bugs/L66-a-label-that-comes-and-goes.md).

@@ -6,8 +6,8 @@
 
 A replica had four ways to get a block that it lacked: a repair's fetch, a fill's loan, a short read's peek at the origin, and a read's gleaning
 from the members. Remnants had a second borrower. Each had its own messages, timers, order of sources and idea of when a block is lost.
-Twenty-one bugs came from them, such as [L5](bug-L5-clones-lost-unreadable-blocks.md), [L6](bug-L6-rot-in-a-filling-clone.md),
-[L56](bug-L56-one-lender-ended-a-fill.md) and [H35](bug-H35-full-replicas-with-gaps.md). Shared images would have added a fifth way.
+Twenty-one bugs came from them, such as [L5](bugs/L5-clones-lost-unreadable-blocks.md), [L6](bugs/L6-rot-in-a-filling-clone.md),
+[L56](bugs/L56-one-lender-ended-a-fill.md) and [H35](bugs/H35-full-replicas-with-gaps.md). Shared images would have added a fifth way.
 
 ## Options
 
@@ -33,7 +33,7 @@ the origin, whoever began it. `Round::verdict` has the rule that a block is lost
 - The hand-offs between a fill and a repair (`handle_borrowed`, `mend`, `fetch_from_members`), and the rule that neither may wait for the other.
 - L56's list of lenders that have given up, and its three loans of a whole extent. A later source is asked only for what is still missing.
 - H35's early verdict and second job. The members now go first whenever an extent is flawed.
-- [H33](bug-H33-lenders-that-spoil-reads.md)'s cache of part-read extents, and gleaning's reads of one block at a time. The server reads the missing blocks again for as long as that brings some.
+- [H33](bugs/H33-lenders-that-spoil-reads.md)'s cache of part-read extents, and gleaning's reads of one block at a time. The server reads the missing blocks again for as long as that brings some.
 - A remnant's own order of lenders, the second queue for credit, and three limits on reads under way, which became one.
 - The rule for long reads of an unfilled extent. No read is that long.
 

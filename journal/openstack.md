@@ -23,7 +23,7 @@ None was measured: they differ in what they promise, and not in speed.
 
 A connection says that a VM uses a volume on a host. The controller records it in the same transaction as the attachment or migration that it
 calls for (`control/calls/connections.rs`). The VM's first connection on another host offers **all** of its disks, so the destination's first
-write takes them all, even those that Cinder has yet to connect. Deleting a destination's connection aborts ([unless the VM may have moved](bug-W23-stale-source-connection.md)), and deleting the source's last finishes.
+write takes them all, even those that Cinder has yet to connect. Deleting a destination's connection aborts ([unless the VM may have moved](bugs/W23-stale-source-connection.md)), and deleting the source's last finishes.
 
 The driver only names the VM, and clears away leftovers.
 

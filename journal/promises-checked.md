@@ -132,7 +132,7 @@ Earlier builds of version 19 had 250 more runs, with 4.8 million requests.
 - **H82:** a salvaged volume's third replica was placed on a dead node, so one reboot held it. Fixed.
 - **W107:** `status` advised starting a revoked node, whose replicas waited out the grace time. Fixed.
 - **W113,** seen once, on the last build. Under power cuts, `begin` got 503 for 62 s, and then 200 with working exports. Those closed 0.1 s later,
-  and `finish` got 409 `aborted`, though nobody had aborted. No write was lost. [Fixed](bug-W113-a-beginning-given-up.md).
+  and `finish` got 409 `aborted`, though nobody had aborted. No write was lost. [Fixed](bugs/W113-a-beginning-given-up.md).
 
 ## Limits, and other flags
 

@@ -20,7 +20,7 @@ back is silent too, and dialling it again and again only fills its backlog and c
 
 ## Decision
 
-Since [T24](turns.md) it gets 600 ms more. A connection that keeps losing packets is [waited for for longer](bug-T7-a-majority-that-loses-packets.md).
+Since [T24](turns.md) it gets 600 ms more. A connection that keeps losing packets is [waited for for longer](bugs/T7-a-majority-that-loses-packets.md).
 
 A connect is tried anew after about 200 ms, since a lost SYN is repeated only after a second. One overdue connect stays open beside the later ones, for [distant members](health.md#what-went-wrong).
 A handshake is waited for for 10 s, which spares a stopped peer's backlog.

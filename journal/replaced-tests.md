@@ -680,7 +680,7 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 
 | Test | Change | Review |
 | --- | --- | --- |
-| `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bug-L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | As strict, by reading: only a plain file is removed, and no disk is one. |
+| `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bugs/L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | As strict, by reading: only a plain file is removed, and no disk is one. |
 
 ## Keyed sums, and a checkpoint on a written-off drive (L7, L17)
 
@@ -700,13 +700,13 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 
 ## The wait after a reboot
 
-A node that reboots while another is away [must wait](bug-L1-old-disks.md). These tests demanded progress in just that state. `wait_in_doubt` demands that a node reports the wait within 4 s,
+A node that reboots while another is away [must wait](bugs/L1-old-disks.md). These tests demanded progress in just that state. `wait_in_doubt` demands that a node reports the wait within 4 s,
 and that nothing is answered, with an error or otherwise, for a second more.
 
 | Test | Before | Now | Verdict |
 | --- | --- | --- | --- |
 | The simulator's progress with one node off | It healed all faults and switched a node off at the same instant. | If that demand fails while nodes that have rebooted report the wait, the node returns or the operator trusts the disks. The same demand is then made again, with its 10 s. | **Was looser, and is tightened:** one volume's wait excused every VM's. Each VM that is held up must now have a volume that a node names. |
-| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down. It also demands that every doubt ends. | The same, and tightened likewise. It excuses [H27](bug-H27-a-power-cut-that-kills-a-drive.md), which is open and has a test of its own. |
+| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down. It also demands that every doubt ends. | The same, and tightened likewise. It excuses [H27](bugs/H27-a-power-cut-that-kills-a-drive.md), which is open and has a test of its own. |
 | `a_node_that_missed_a_volumes_creation_makes_a_majority…`, `a_leftover_is_kept_while_a_power_cut…`, `a_salvage_that_reaches_its_node_after_the_others_are_back…`, `a_salvage_that_reaches_its_node_after_a_reboot…` | Two rebooted nodes served without the third. | `wait_in_doubt`, the operator's word, and then the same demand and limit. The first has a twin with no reboot, which needs no word. | As strict, by reading: the wait is demanded, and not merely allowed. |
 | `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | As strict, by reading. |
 | `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | As strict, by reading: the replica is inactive for as long. |
@@ -716,7 +716,7 @@ and that nothing is answered, with an error or otherwise, for a second more.
 
 ## Trims of zeros
 
-This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
+This is for [the fix of K8](bugs/K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
@@ -727,13 +727,13 @@ This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workl
 
 | Test | Change | Review |
 | --- | --- | --- |
-| `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bug-K13-another-project-joins-a-vm.md)). Nothing else differs. | As strict, by reading: only the name differs, and every assertion stays. |
+| `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bugs/K13-another-project-joins-a-vm.md)). Nothing else differs. | As strict, by reading: only the name differs, and every assertion stays. |
 
 ## Two volumes with one name
 
 | Test | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |
+| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bugs/W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |
 
 ## Two tests of hostile hosts (W1, W5, W12)
 
@@ -749,7 +749,7 @@ away is **looser:** it excuses [H27](../README.md#known-issues), which is open, 
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bug-H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | As strict, by reading: a start that took the sector for the end still fails it. |
+| `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bugs/H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | As strict, by reading: a start that took the sector for the end still fails it. |
 | The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure, but for a damaged drive of which neither label is left. The node names that one and asks the operator, who erases it. | Stricter, by reading: it excuses fewer errors. |
 
 Seed 1643 then failed on the stricter form. A clone's reads waited for its source, which `status` named as waiting. The judge now follows a clone to the volume that it still fills from. A reviewer, by reading: **the test was wrong,** and the change is narrow. The clone's writes queue behind partial ones that must read its unfilled blocks. But `status` named only the source. It now names the clone too.
@@ -765,41 +765,41 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_revoked_node_cannot_keep_out_the_peers_that_come_late…`, and `with_no_controller_a_returning_node_takes_its_peers_word…` | The honest peers were given the revocation by a direct call, which leaves them no [proof](bug-K15-accusations-of-a-revoked-node.md) to show. | A controller tells them, and is gone before they dial. The faults and the demands are the same. | As strict as before, by a tester's reading of the diff. The faults, limits and assertions are unchanged, and the controller is gone before the peers dial. Their liar still uses the old message, which is now simply dropped. Lies in the new one are covered by `one_peer_that_knows_outweighs_any_number…`. |
+| `a_revoked_node_cannot_keep_out_the_peers_that_come_late…`, and `with_no_controller_a_returning_node_takes_its_peers_word…` | The honest peers were given the revocation by a direct call, which leaves them no [proof](bugs/K15-accusations-of-a-revoked-node.md) to show. | A controller tells them, and is gone before they dial. The faults and the demands are the same. | As strict as before, by a tester's reading of the diff. The faults, limits and assertions are unchanged, and the controller is gone before the peers dial. Their liar still uses the old message, which is now simply dropped. Lies in the new one are covered by `one_peer_that_knows_outweighs_any_number…`. |
 
 ## Waits and refusals while faults last
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's judge of P4 | No wait was judged until all was healed, but beside one node that was off. | A quarter of the runs then get one or two of 22 faults, for good. Each read and write must be answered within 10 s, if all of its VM's volumes have two working nodes that reach each other, and the hosts reach one. The load is light, and loss is at most 10%. A node whose drive holds its reads counts as working until its log has waited for a second. It found [H32](bug-H32-drives-that-hold-reads.md). | Stricter, by reading. It adds a drill after all else has been judged, with dice of its own, and takes no check away. It does not judge a node's majority once a drive that holds its reads has stalled that node's log for a second, nor deep queues or large requests. |
+| The simulator's judge of P4 | No wait was judged until all was healed, but beside one node that was off. | A quarter of the runs then get one or two of 22 faults, for good. Each read and write must be answered within 10 s, if all of its VM's volumes have two working nodes that reach each other, and the hosts reach one. The load is light, and loss is at most 10%. A node whose drive holds its reads counts as working until its log has waited for a second. It found [H32](bugs/H32-drives-that-hold-reads.md). | Stricter, by reading. It adds a drill after all else has been judged, with dice of its own, and takes no check away. It does not judge a node's majority once a drive that holds its reads has stalled that node's log for a second, nor deep queues or large requests. |
 | The simulator's judge of EIO | While reads failed for long, it excused EIO on every volume, from 6 s on. | Each refusal that a target sends must also be of a read with a block that no running member could supply while it waited. And none may come until 30 s after a drive first failed, unless some clock has run fast. | Stricter, by reading. It only adds demands. A member whose drive fails any share of its reads, or that has any gap in the extent, counts as able to supply nothing. So it would not see EIO from drives that are merely flaky, once 30 s have passed. |
 
 ## Reads on full nodes
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter, by reading. Both excuses for ENOSPC on a read are gone, and nothing was added in their place. |
+| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bugs/W10-reads-that-needed-room.md). | No read may get it. | Stricter, by reading. Both excuses for ENOSPC on a read are gone, and nothing was added in their place. |
 | `a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error` | It demanded that ENOSPC within 5 s, from a clone whose source lent nothing. | `…waits_only_for_its_source`: the read is held with no error while the source lends nothing. It gets its data within 5 s of that fault's end, on disks that are still full. | Stricter, by the diff. The old demand was the bug. The new one keeps the limit of 5 s, allows no ENOSPC, and checks that the read had waited and that the clone is still unfilled. |
 
 ## Deletions
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | As strict. The faults are the same, and the old code fails it as before: 204, and then the volume is back. It no longer demands a 204 that no node could keep. Its branch for 503 deletes with all nodes up, so the tombstone on a lone node is left to other tests. |
-| The tests that bring back what only one node of three knew to be deleted: those of L40 and L45, and `a_new_snapshot_is_not_answered_with_a_deleted_one…` | They demanded 204 for those deletions, which was [W17](bug-W17-rebuild-answers.md). | They demand the 503 that says so. Their faults and other demands are the same. | As strict, by the diff. The faults and later demands are the same. Every answer must be 503, and the last must name the missing confirmation, so the old code fails them. |
+| `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bugs/W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | As strict. The faults are the same, and the old code fails it as before: 204, and then the volume is back. It no longer demands a 204 that no node could keep. Its branch for 503 deletes with all nodes up, so the tombstone on a lone node is left to other tests. |
+| The tests that bring back what only one node of three knew to be deleted: those of L40 and L45, and `a_new_snapshot_is_not_answered_with_a_deleted_one…` | They demanded 204 for those deletions, which was [W17](bugs/W17-rebuild-answers.md). | They demand the 503 that says so. Their faults and other demands are the same. | As strict, by the diff. The faults and later demands are the same. Every answer must be 503, and the last must name the missing confirmation, so the old code fails them. |
 | `deletions_that_their_own_nodes_missed…` | Likewise, with one spare node. | It has three spare nodes, and one of them is down for the rebuild. | As strict, by the diff. It still demands 204 with all of the volumes' nodes down, and the same outcome. A node that heard is now down for the rebuild, which is harder. It no longer covers a lone tombstone, which now confirms nothing. |
 | `a_deletion_is_not_confirmed_while_only_the_catalog_has_it` | Likewise, once one node was back. | It demands 503 then, and 204 with two. | As strict, by the diff, and it adds the 503 with one node. Two nodes now hear, and both are up for the rebuild, so it does not show that either would do. |
-| `a_leftover_makes_no_tombstone_final…` | It demanded that no row be written, but a leftover with no row makes the catalog old for good. | The same survey's rows go into the next rebuild, which must keep the volume. [Real processes](bug-L45-undated-tombstones.md) show that nothing is erased in between. | Sound, but narrower by itself: it shows that the next rebuild keeps the volume, and no longer that nothing can be erased before. By reading, the two tests on real processes with a backup and with empty folders cover that, though neither has an old copy in sight. |
+| `a_leftover_makes_no_tombstone_final…` | It demanded that no row be written, but a leftover with no row makes the catalog old for good. | The same survey's rows go into the next rebuild, which must keep the volume. [Real processes](bugs/L45-undated-tombstones.md) show that nothing is erased in between. | Sound, but narrower by itself: it shows that the next rebuild keeps the volume, and no longer that nothing can be erased before. By reading, the two tests on real processes with a backup and with empty folders cover that, though neither has an old copy in sight. |
 
 ## Write-offs after a reboot
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| Tests that salvage by the command line after an incomplete rebuild | The command now [asks for more](bug-W42-a-host-was-not-told-of-a-salvage.md). | They add `--others-are-stopped`. Nothing else has changed. | As strict, by the diff. Two calls gain the flag, and one test also demands the refusal without it. |
+| Tests that salvage by the command line after an incomplete rebuild | The command now [asks for more](bugs/W42-a-host-was-not-told-of-a-salvage.md). | They add `--others-are-stopped`. Nothing else has changed. | As strict, by the diff. Two calls gain the flag, and one test also demands the refusal without it. |
 | The simulator's progress at the end, again | In seed 81002580 the waiting node had entries at stake that neither other voter had. That wait is right. | It is excused too, with the same demands after the operator's word. | Looser than the form before it by one case, and still stricter than the first form. That wait is right: the node has an entry at stake that no other copy has, and a voter is in doubt. The judge takes the node's own word for what is at stake, so it would excuse a node that overstated that. The README's row for H27 does not name this case, though LIMITS.md does. |
 | The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Sound, but a little wider than its row says. It acts only on the refusal of two pools, and takes out only drives that were written off. But `has_lost_roster` is never cleared, so that refusal is excused for the rest of the run, and the judge of a power loss leaves those drives out too. The judges of data are unchanged. |
 | The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. A second tester found the narrower form sound, by the diff. |
-| The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Stricter, by the diff: each case that it excuses was excused before. It takes the node's own word that it can't list its replicas, so only the stories would catch a node that wrongly says so. |
+| The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bugs/H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Stricter, by the diff: each case that it excuses was excused before. It takes the node's own word that it can't list its replicas, so only the stories would catch a node that wrongly says so. |
 | The simulator's progress at the end, once more | It excused any volume whose other voter with the longest log was not whole. | Only one that the third can't make whole. Its leader calls the real rule for that. | Stricter, by the diff: each case that it excuses was excused before. It asks the real `can_be_made_whole_by`, so it would excuse a wait that came from that being too strict. The story and the tests in `plan` cover that. |
 | The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | As strict, by the diff: it calls the real rule, and no judge has changed. A drive that is away is always unplugged there, and never an empty one in its place, and there is no rebuild's list. So it can't show L44. |
 | `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Stricter: it also demands the wait. Its former fault is now that of `a_power_cut_that_kills_a_drive_needs_no_operator`, which demands more. |
@@ -809,8 +809,8 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bug-W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Sound. Its assertions are unchanged for a VM that writes. For an idle VM the old demand can't be met without W40, since a VM that has moved makes the same calls. The new twin demands that such a VM keeps its disks on either host, and that the unplugged one leaves in the end. |
-| `a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next` | It got two volumes of one name by a deletion that a rebuild undid. Since the fix of [W17](bug-W17-rebuild-answers.md), that deletion lasts. | An incomplete rebuild gives the name out again. What it demands is the same. | As strict, by reading. Only the set-up differs. It still ends with two volumes of one name, attaches the renamed one, which fails unless the renaming has happened, and makes the same demands after the next rebuild. It was not run without W6's fix. |
+| `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bugs/W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Sound. Its assertions are unchanged for a VM that writes. For an idle VM the old demand can't be met without W40, since a VM that has moved makes the same calls. The new twin demands that such a VM keeps its disks on either host, and that the unplugged one leaves in the end. |
+| `a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next` | It got two volumes of one name by a deletion that a rebuild undid. Since the fix of [W17](bugs/W17-rebuild-answers.md), that deletion lasts. | An incomplete rebuild gives the name out again. What it demands is the same. | As strict, by reading. Only the set-up differs. It still ends with two volumes of one name, attaches the renamed one, which fails unless the renaming has happened, and makes the same demands after the next rebuild. It was not run without W6's fix. |
 
 ## A change of target just before a kill
 
@@ -835,15 +835,15 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's history, and its last reading of all that was written | They knew only the first three extents of a volume. | They cover a larger one too, and its clones. The random runs have none. | As strict as before for volumes of up to three extents, and stricter for larger ones. Two judges still know only three extents: a revert's operation (`world/snapshots.rs`) and the one for refusals (`world/refusals.rs`). So a story must not yet revert a larger volume, or make its blocks unreadable. |
-| The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bug-T19-a-boot-storm-of-clones.md)). | As strict as before. Without the change, a read would get round the fault. |
-| `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bug-L46-another-clusters-socket.md)). | It reads the new name. | As strict as before: it reads the same number, and asserts the same. |
+| The simulator's faults that withhold an origin | They dropped only requests for whole extents. | They drop requests for a read's own blocks too ([T19](bugs/T19-a-boot-storm-of-clones.md)). | As strict as before. Without the change, a read would get round the fault. |
+| `hostile::grants` | It read the generation from a socket's name, which has changed ([L46](bugs/L46-another-clusters-socket.md)). | It reads the new name. | As strict as before: it reads the same number, and asserts the same. |
 
 ## A lost roster, and a seed of the wide model
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's excuse for two pools | It held for ever, once a node had lost its roster. | It ends at a start that leaves no drive out. | Stricter, by the diff: the flag is only ever cleared sooner. The judge of a power loss reads the same flag, and so is stricter too. |
-| `a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity` | It was one seed, which T15's fix led elsewhere. | [A test](bug-H39-sinking-waits-for-room.md) stages that state, and demands the same. | As strict about the hang, by the diff, and no longer allowed to fail. It is weaker about data than the wide model was: it compares only the extents that could be read whole after the drive was lost, and does not demand that there are any. |
+| `a_deleted_snapshot_is_freed_on_a_node_that_holds_more_than_its_capacity` | It was one seed, which T15's fix led elsewhere. | [A test](bugs/H39-sinking-waits-for-room.md) stages that state, and demands the same. | As strict about the hang, by the diff, and no longer allowed to fail. It is weaker about data than the wide model was: it compares only the extents that could be read whole after the drive was lost, and does not demand that there are any. |
 
 ## Trims that need room, and a planted bug that seeds rarely met
 
@@ -851,14 +851,14 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | H28's marked test of scattered trims | It gave the store trims that a shard now asks it about first. | It asks, and is still marked, since some are refused. Two new tests demand that the shard goes on committing. | Sound, by the diff: the shard does ask first, as a target and as a follower, and the marked test still demands that every trim is taken. It now makes 1.5 million trims, where it made 4 million, so the two new tests show nothing beyond that number. |
 | `a_patch_that_reaches_a_frozen_layer_is_caught` | It searched 2,000 random runs, of which 2 in 1,200 catch that bug. So it took minutes, and any change could leave it with none. By reading, only a patch for a *damaged* block has versions from beyond a snapshot, and the runs' act for this race damages nothing. | A scenario stages that, and the same judge must catch it, in under a second. Its twin runs without the bug. It no longer shows that random runs find this bug. | As strict for the judge, by the diff: it must name the same promise with the bug, and pass without it. As the row says, nothing now shows that random runs would find such a bug. |
-| `a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment` | It demanded that the segment go before any repair, which is [L50](bug-L50-wrong-reads-of-the-log.md). | The segment must stay until the repair, and go after it. It also counts the blocks that went home. | Sound, by the diff. The old demand was L50 itself. It still demands the flaw, the repair and that the segment goes, and now counts the blocks. |
+| `a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment` | It demanded that the segment go before any repair, which is [L50](bugs/L50-wrong-reads-of-the-log.md). | The segment must stay until the repair, and go after it. It also counts the blocks that went home. | Sound, by the diff. The old demand was L50 itself. It still demands the flaw, the repair and that the segment goes, and now counts the blocks. |
 | `a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too` | It lost its page by garbling every read, which no longer loses one. | The drive's label reads right meanwhile. Its demands are the same. | As strict, by the diff: only the fault has changed, and it still asserts that a page was lost. |
 
 ## Running nodes with dead drives, and a node with no label left
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's last demand for progress | It took only a stopped node for [away](bug-H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Looser, as its row says: up to 21 s where it gave 10 s. By the diff it is no wider than the row, but that a first failure of progress of any kind is dropped once such a write-off has happened. A wait of that length is H27's remainder, and should be among the known issues. No judge of data has changed. |
+| The simulator's last demand for progress | It took only a stopped node for [away](bugs/H27-a-power-cut-that-kills-a-drive.md#what-is-left). One that runs with a log on a dead drive can't answer a doubt either, and its write-off takes 10 s by itself (seeds 1400011776, 1400018304, 1300026304). | The 10 s count from the write-off, which must come within 11 s, with no operator. That holds only if a shard of that node has not flushed for 5 s, one of its volumes is in doubt elsewhere, and doubts explain every wait. `a_reboot_beside_a_log_on_a_dead_drive…` demands that I/O goes on promptly after it. | Looser, as its row says: up to 21 s where it gave 10 s. By the diff it is no wider than the row, but that a first failure of progress of any kind is dropped once such a write-off has happened. A wait of that length is H27's remainder, and should be among the known issues. No judge of data has changed. |
 | The same | It let the operator trust disks if a stopped node had entries that no other had, and not if that node ran (seed 1400009063). | It does for both. The running one must be away as above, and want a write-off. | Looser, and no wider than its row, by the diff. It needs a dead drive, a stuck flush, a wish for a write-off and a log that is longer than every other. Progress is demanded again after the operator's word. |
 | The simulator's start of a node | It let the operator erase a node's only drive once rot had destroyed both its labels, and called the same refusal wrong on two such drives (seed 1400008273). | Both labels must be destroyed on every drive. | Sound, by the diff: every drive must be known to be damaged, with both labels spoiled. For one drive it is as before. |
 
@@ -872,7 +872,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bug-H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Accepted, by the diff. It still fails while any such trim is refused, and the two new tests demand commits through 1.5 million trims, well past the 900,000 that had stopped the shard. All three try only the store, and so miss H55. |
+| H28's marked test of scattered trims, and the two beside it | They tested the refusal, which caused [H55](bugs/H55-a-refused-trim-blocked-the-log.md). | The marked test is as it was before the refusal, and the other two are gone. | Accepted, by the diff. It still fails while any such trim is refused, and the two new tests demand commits through 1.5 million trims, well past the 900,000 that had stopped the shard. All three try only the store, and so miss H55. |
 | `trims_that_full_nodes_have_no_room_to_record_are_refused_and_all_others_go_on` | It demanded that refusal. | `full_nodes_take_thousands_of_partial_trims_of_clones_that_they_cannot_fill` has the same nodes and clones, and demands that every trim succeeds. | Accepted, by the diff and a run. It is stricter on trims: all 24,000 must succeed within the stall limit, and each clone is read back. It no longer trims a whole MiB of a clone, and nothing in it now shows that the nodes are full, as the refusal did. |
 
 ## Tests that give a rebuild 5 s
@@ -902,7 +902,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's start of a node | It called a refusal to start wrong on a node of which two drives had died, and both labels of the third were spoiled (seed 1600001691). | The operator replaces the drives if each is dead or has lost both labels. All must still be known to be damaged. | A tester read it. It is as strict as before for any node that has a drive with a label left: the error must still be that there is no drive, and each must be known to be damaged. It now also excuses a node whose drives are all dead, which can't start either. |
-| `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bug-L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | A tester read it. The old demand was L54 itself. The faults and the 20 s are the same, each replica must lack exactly the one block, the next must still be read without a refusal, and the fill must end. It is as strict. |
+| `a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next` | It demanded that a fill end by itself without a block that all three lenders read wrong, which is [L54](bugs/L54-a-fill-ended-on-wrong-reads.md). | In the same 20 s each replica of the clone must have every other block. The fill must end once that one is overwritten. | A tester read it. The old demand was L54 itself. The faults and the 20 s are the same, each replica must lack exactly the one block, the next must still be read without a refusal, and the fill must end. It is as strict. |
 | `a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other` | The same demand. | The same change, with its own 5 s for each wait. | A reviewer read it. The old demand was L54 itself. The faults, requests and counts of refusals are the same, and the fill must still end. It was a little weaker: the first wait passed with other extents unfilled, which gave those 10 s. It now demands them too, in this test and the one above, and both pass. |
 
 ## A replica that was still behind

@@ -80,4 +80,4 @@ fills, which are now one question to the store. It added about 1,300 lines, test
 
 - A finished copy never gives way. After a rebuild, guests can count on 5% of each node and no more.
 - What a voter has lost with a drive is stored beyond 88% if a guest reads it, or a clone borrows it.
-- [H28](bug-H28-trims-outgrow-the-leap.md), where the other two replicas are not both whole.
+- [H28](bugs/H28-trims-outgrow-the-leap.md), where the other two replicas are not both whole.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Current, from version 19. It ends [W66](bug-W66-an-old-key-that-is-not-shut-out.md) and [H58](bug-H58-a-shut-out-that-the-catalog-lacks.md).
+Current, from version 19. It ends [W66](bugs/W66-an-old-key-that-is-not-shut-out.md) and [H58](bugs/H58-a-shut-out-that-the-catalog-lacks.md).
 
 ## Problem
 

@@ -8,9 +8,9 @@ A salvage made one copy the only voter of its group, under the same id. So one i
 That count had to reach each node, each host and each rebuilt catalog in time. The files of L14, L15, L55, L59, W42, W43, W64 and W80 each show it failing to.
 Three bugs were left:
 
-- [W13](bug-W13-a-salvage-beside-a-living-majority.md): a majority that was only cut off went on, so one volume had two owners. No message can reach it.
-- [L37](bug-L37-a-rebuild-forgot-a-salvage.md): a rebuild that heard of no salvage served the old data.
-- [H71](bug-H71-a-salvaged-revert-on-a-full-node.md): the lone voter could be a full node, on which reads hung.
+- [W13](bugs/W13-a-salvage-beside-a-living-majority.md): a majority that was only cut off went on, so one volume had two owners. No message can reach it.
+- [L37](bugs/L37-a-rebuild-forgot-a-salvage.md): a rebuild that heard of no salvage served the old data.
+- [H71](bugs/H71-a-salvaged-revert-on-a-full-node.md): the lone voter could be a full node, on which reads hung.
 
 ## Options
 

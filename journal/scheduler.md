@@ -90,5 +90,5 @@ Still so:
 - Reads on a node, write-back and the scrub don't pass through the queue. The store paces the last two by its own backlog, and credit sees them as delay.
 - A host's disks each have their own credit, so its connection to a shard is not shared by a queue.
 - If drives become slow during a rebuild, it crawls until the base has risen. Where CPUs are short too, that may take long.
-- A base of over 400 ms is not believed, and a volume has at most 4 MiB in flight, unless [its drives say that they are late](bug-T6-long-writes-on-slow-drives.md).
+- A base of over 400 ms is not believed, and a volume has at most 4 MiB in flight, unless [its drives say that they are late](bugs/T6-long-writes-on-slow-drives.md).
 - A path that is first used behind another's queue takes that for its base, until it sees a shorter round trip.

@@ -1,6 +1,6 @@
 # A starved fleet: the 98-node failure in the simulator
 
-**Status:** current. It adds to [health](health.md), and ends [T39](bug-T39-a-storm-without-cpu.md)'s moves of targets.
+**Status:** current. It adds to [health](health.md), and ends [T39](bugs/T39-a-storm-without-cpu.md)'s moves of targets.
 
 ## Problem
 
@@ -30,4 +30,4 @@ All three. A node whose requests would wait a second is condemned at once, whate
 - For up to 10 s after trouble that most nodes had, a node that falls sick keeps its targets.
 - With two peers, one that took a bad link to the sick node for its own hid that node's sickness. So the rule needs three other nodes, and a cluster of three lacks it.
 - Where the nodes' links were narrow, true pings made hosts send whole queues: 8.6 s in place of 4.5. Hence the exception for a shard's own link.
-- The simulator's TCP has no congestion window. With CUBIC at 200 ms and 4% of loss, [T5](bug-T5-a-hosts-narrow-link.md) stays.
+- The simulator's TCP has no congestion window. With CUBIC at 200 ms and 4% of loss, [T5](bugs/T5-a-hosts-narrow-link.md) stays.

@@ -1,6 +1,6 @@
 # Turns: one rule for volumes that credit keeps waiting
 
-**Status:** current. It replaces three rules of [the scheduler](scheduler.md) and [T8](bug-T8-drives-that-carry-a-quarter.md), and one of [a host's pace](bug-T5-a-hosts-narrow-link.md).
+**Status:** current. It replaces three rules of [the scheduler](scheduler.md) and [T8](bugs/T8-drives-that-carry-a-quarter.md), and one of [a host's pace](bugs/T5-a-hosts-narrow-link.md).
 
 ## Problem
 

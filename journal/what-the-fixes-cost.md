@@ -22,7 +22,7 @@ The runs are in order, and the worst is in bold.
 None of the 24 runs had a violation, an error or a failure. No target moved in a drain. In the other runs only the targets of the nodes that were hit moved, once each.
 
 The p99 on disk is mostly [that disk's slow spells](the-write-cache.md), and says little of either build. In those runs the longest stall was 4.5 s before the fixes, and 2.2 s after.
-We did not look for where the CPU has gone. The [keyed sums](bug-L7-blocks-with-like-sums.md) are the likeliest cause.
+We did not look for where the CPU has gone. The [keyed sums](bugs/L7-blocks-with-like-sums.md) are the likeliest cause.
 Machines of this kind differ too: an earlier one gave d0f959b 2,700 to 2,900 IOPS for each core in memory. So compare only figures that were taken in turns.
 
 Each checkout was built with `cargo build --release --locked -p baton`, and this was one turn. It takes six minutes, and the drain needs 45 GB.

@@ -7,8 +7,8 @@ Current. It replaces the incomplete rebuilds of [rebuilding the catalog](catalog
 ## Problem
 
 A deletion was given to whichever nodes were up, and a rebuild used whichever nodes were up. So the catalog could fork, and the forks were merged by eras, tombstones and labels of use.
-L40, L45, L48, W1, W6 and W17 each added a rule to that merge. [W62](bug-W62-a-confirmed-deletion-came-back.md) and [W79](bug-W79-deleting-what-a-rebuild-left-out.md) were left, since the same numbers could stand for two opposite histories.
-[H17](bug-H17-a-restart-needed-a-controller.md) and [H61](bug-H61-a-rebuild-waits-for-a-witness.md) were waits for an operator, which came from not knowing what the rebuild had missed.
+L40, L45, L48, W1, W6 and W17 each added a rule to that merge. [W62](bugs/W62-a-confirmed-deletion-came-back.md) and [W79](bugs/W79-deleting-what-a-rebuild-left-out.md) were left, since the same numbers could stand for two opposite histories.
+[H17](bugs/H17-a-restart-needed-a-controller.md) and [H61](bugs/H61-a-rebuild-waits-for-a-witness.md) were waits for an operator, which came from not knowing what the rebuild had missed.
 
 ## Options
 

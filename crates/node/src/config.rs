@@ -47,7 +47,7 @@ pub struct Config {
     /// restart can prove that the drives have lost nothing. Without it, each counts as a reboot.
     ///
     /// So with it a restart beside an absent node does not wait for that node; no speed was measured
-    /// (journal/bug-L1-old-disks.md). It has no default since a folder that outlived a boot would
+    /// (journal/bugs/L1-old-disks.md). It has no default since a folder that outlived a boot would
     /// vouch for old drives. Always set it, under `/run`, as `baton init` and `baton join` do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub runtime: Option<PathBuf>,

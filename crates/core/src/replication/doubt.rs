@@ -12,7 +12,7 @@
 //! ```
 //!
 //! Answers only ever hold a replica back, so one from a member that is in doubt itself, or whose
-//! disk is known to be old, is as welcome as any. `journal/bug-L1-old-disks.md` has the argument.
+//! disk is known to be old, is as welcome as any. `journal/bugs/L1-old-disks.md` has the argument.
 //!
 //! For a member that a salvage has frozen, its shard repeats its final answer. Nobody can catch up
 //! with that one, so if its log is the longest, only an operator's word ends the doubt.
