@@ -3,8 +3,21 @@
 One entry for each key decision, under the same headings: its status, the problem, the options with their numbers, the decision, and what went wrong.
 An entry's figures are from when it was written. [The architecture](../docs/ARCHITECTURE.md) tells how things stand now.
 
-To see how Baton came to be as it is, read [fencing](fencing.md), [failover](failover.md), [a log with homes](log-with-homes.md) and [health](health.md).
-[The cleaner](cleaner.md) and [the overload rules](overload-rules.md) are our two largest mistakes.
+## The main decisions
+
+| Question | Decision |
+| --- | --- |
+| How is a former owner kept from writing? | [Changes of owner go in the volume's log,](fencing.md) and [the destination waits until the source lets go](held-offers.md) |
+| Who replaces a failed target? | [The other two replicas,](failover.md) by [one judgement of health](health.md) |
+| How is data stored? | [A log as a write buffer, and a home for every block](log-with-homes.md) |
+| How does a replica catch up? | [By each block's version,](catch-up-by-version.md) for absence, rebuilds and damage alike |
+| What if a disk goes back in time? | [Others witness it,](old-disks.md) and [an absent replica loses its vote](demotion.md) |
+| Who waits under overload? | [The VMs, by one scheduler for every link and drive](scheduler.md) |
+| How are snapshots kept? | [As layers of a volume's map](layers.md) |
+| What if the catalog is lost? | [It is rebuilt from the volumes' logs](whole-rebuilds.md) |
+
+[The cleaner](cleaner.md) and [the overload rules](overload-rules.md) were our two largest mistakes.
+Every decision follows by area, and then [the evidence](#evidence) and [the bugs](#bugs).
 
 ## The protocol
 
@@ -71,7 +84,6 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
 
-
 ## The control plane
 
 - [Controllers](controllers.md): no locks, and the lead volume's log as the judge.
@@ -113,6 +125,17 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The capacity report](capacity-report.md): each loss is booked on the other nodes ahead of time.
 - [Draining a rack](rack-drains.md): a node at a time, with a window in each node's row.
 
+## The code
+
+- [The controller's parts](controller-parts.md): each holds only what it uses.
+- [Constants](constants.md): a few shared time scales, and how they are counted.
+- [Libraries](libraries.md): what each is for, and where its choice is explained.
+
+## Replaced
+
+- [A pure log](pure-log.md) and [its cleaner](cleaner.md), by a log with homes.
+- [A rule for each symptom of overload](overload-rules.md), by one scheduler and one judgement of health.
+
 ## Evidence
 
 - [The simulator](simulator.md), with the model check.
@@ -130,11 +153,14 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.
 - [Replaced tests](replaced-tests.md): each test that was changed after it failed, and the verdict on it.
 - [What the fixes cost](what-the-fixes-cost.md): speed before and after them, and each one's price.
+- [What the fixes changed](what-the-fixes-changed.md) for users, before release 0.1.0.
+- [Figures up to release 0.1.0](earlier-figures.md), with the runs on separate machines; and [a million IOPS](a-million.md).
+- [Edge cases](edge-cases.md) that the guides leave out.
 - [Fresh readers](review.md): what those who wrote none of the code found in it.
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The README](../README.md#known-issues) lists those that are open, wholly or in part. [The random runs](random-runs.md) checked the fixes together.
+One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The known issues](../docs/KNOWN-ISSUES.md) list those that are open, wholly or in part. [The random runs](random-runs.md) checked the fixes together.
 "The review that made the list" of bugs was of f5624b6. H37 is in H17's file, and no bug has the id H26.
 
 - **Lost data:** [L1](bugs/L1-old-disks.md), [L2](bugs/L2-diverged-replicas.md), [L3](bugs/L3-the-whole-replica-never-took-over.md),
@@ -224,15 +250,4 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [T26](bugs/T26-a-slow-transfer-and-a-second-fault.md), [T27](bugs/T27-a-long-queue-is-still-paced.md), [T28](bugs/T28-an-abandoned-join-stops-renewals.md),
   [T29](bugs/T29-held-writes-need-a-controller.md), [T30](bugs/T30-a-starved-agent-and-long-reads.md), [T31](bugs/T31-a-slow-connection-to-libvirt.md),
   [T32](bugs/T32-patches-push-each-other-out.md),
-  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T40](bugs/T40-an-election-that-cannot-end.md).
-
-## Replaced
-
-- [A pure log](pure-log.md) and [its cleaner](cleaner.md), by a log with homes.
-- [A rule for each symptom of overload](overload-rules.md), by one scheduler and one judgement of health.
-
-## The code
-
-- [The controller's parts](controller-parts.md): each holds only what it uses.
-- [Constants](constants.md): a few shared time scales, and how they are counted.
-- [Libraries](libraries.md): what each is for, and where its choice is explained.
+  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T39](bugs/T39-a-storm-without-cpu.md), [T40](bugs/T40-an-election-that-cannot-end.md), [T42](bugs/T42-moves-off-a-half-full-node.md).

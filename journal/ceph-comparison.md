@@ -19,5 +19,5 @@ enough to show the cause, and not figures to quote.)
 packages need it anyway.
 
 **On a quiet machine** the ratios shrank, as we had feared: the deep writes' from 14.9 to 8.4, and the
-depth-1 write's from 3.3 to 2.8. [PERFORMANCE.md](../docs/PERFORMANCE.md) has that run. A depth-1 write
+depth-1 write's from 3.3 to 2.8. A depth-1 write
 takes 913 µs there against the disk's 157. The rest is mostly [wake-ups](the-tail.md).

@@ -1,6 +1,6 @@
 # A cold log for scattered blocks
 
-**Status:** current. It adds to [a log with homes](log-with-homes.md). The drain's median p99 was better than 571e0bb's on [two machines](../docs/PERFORMANCE.md#the-main-job), and worse on a third.
+**Status:** current. It adds to [a log with homes](log-with-homes.md). The drain's median p99 was better than 571e0bb's on [two machines](earlier-figures.md#the-main-job), and worse on a third.
 
 ## Problem
 
@@ -67,7 +67,7 @@ Now large writes pay for zeroing that lap on a thin device, at one byte for eigh
 | The cold log alone (201d7f3) | 5,526, 1,569, 5,038, 6,144 | 26 to 28 |
 | **With the first lap zeroed** (12e2421) | 6.6, 1,922, 11.3, 3,344 | 22 to 33 |
 
-No run had a violation. Zeroing has since been spread out, since a whole slab at once halved a rebuild's pace. [The later runs](../docs/PERFORMANCE.md#the-main-job) had no slow start.
+No run had a violation. Zeroing has since been spread out, since a whole slab at once halved a rebuild's pace. [The later runs](earlier-figures.md#the-main-job) had no slow start.
 Over 180 s they had three or four stalls each, of up to 2.1 s, about 40 s apart.
 
 **What is left.** In a slow spell the disk takes 600 to 700 MiB/s of this store's writes, and the drain needs about 780. In these runs the spell ended 24 to 48 s after the start.

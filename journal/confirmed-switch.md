@@ -19,7 +19,7 @@ restart of a VM that had ever moved repeated the switch, which needs every disk.
 
 The third. "Every claim was committed" stays true for ever, so no crash can make a saved copy wrong. A VM that has
 not written claims nothing, so a controller that records a switch also queues an update for the host.
-[The limits](../docs/LIMITS.md#waiting) give the window that is left.
+[The limits](edge-cases.md#waiting) give the window that is left.
 
 ## What went wrong
 

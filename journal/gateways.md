@@ -35,7 +35,7 @@ The numbers are for that fleet, by arithmetic. Only the last option was built.
   its own revocation from its machines for ever. It can still do so until the next visit, where it used to be half a second.
 - The list of addresses has one entry for each node.
 
-The figures are in [PERFORMANCE.md](../docs/PERFORMANCE.md#ten-times-the-members).
+The figures are in [the earlier runs](earlier-figures.md#ten-times-the-members).
 
 ## What went wrong
 

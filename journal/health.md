@@ -29,7 +29,7 @@ A target leaves only if each of the other replicas is well, or four times quicke
 The same measurement sets how long a shard waits for a silent peer: 400 ms, and up to 1.6 s more if its own CPU or network is erratic,
 or the peer is sick. [In a calm cluster](silence.md) it waits less.
 
-[Performance](../docs/PERFORMANCE.md#sick-nodes) has the figures.
+[Performance](earlier-figures.md#sick-nodes) has the figures.
 
 ## What went wrong
 

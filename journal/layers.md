@@ -45,7 +45,7 @@ One store in memory, with 128 MiB of data, on a busy machine. CPU time for each 
 | Under 64 snapshots, with 1 MiB of scattered writes after each | | 11.8, 14.2, 12.5 | 1.09 |
 
 That read searched the map once for each layer, twice over, and at depth 32 took 1.6 to 1.8 times as long as one with no snapshot. Each extent now has a
-*stack* of its layers' held blocks, side by side in memory, for 40 bytes a row. That brought it to [1.1 times](../docs/PERFORMANCE.md#snapshots).
+*stack* of its layers' held blocks, side by side in memory, for 40 bytes a row. That brought it to [1.1 times](earlier-figures.md#snapshots).
 
 **Scattered writes take up to 16 times their size,** since each layer gives a block a whole 64 KiB unit. Those 64 MiB took 962 MiB.
 A node's own count has this, and refuses writes in time. The space that `show` gives for a snapshot counts blocks, and so can be too low.

@@ -26,7 +26,7 @@ The danger is a disk that had the replica and lost it. An empty disk has a new i
 don't name. An erased replica leaves a tombstone. An old disk gets the replica, but that waits for
 witnesses before it votes, and they know the disk for old. So it is no easier to slip past than before.
 
-[The limits](../docs/LIMITS.md#disks) list what can still slip past.
+[The limits](edge-cases.md#disks) list what can still slip past.
 
 ## What went wrong
 

@@ -18,7 +18,7 @@ The check was written from the documents and the binary, and shares no code with
 Meanwhile processes are killed, paused, rebooted and cut off, and disks and catalogs are emptied or put back in time.
 Each block's history must be linearizable, through a final read-back. The 10 s count only while the agent runs and two replicas are in reach.
 
-"Kept" means that no run on that build showed it broken. The README's [known issues](../README.md#known-issues) have what is open, and begin with "the wait after a reboot".
+"Kept" means that no run on that build showed it broken. The README's [known issues](../docs/KNOWN-ISSUES.md) have what is open, and begin with "the wait after a reboot".
 No run had QEMU or libvirt. The judge fails each of 25 doctored records, and the next table shows which of the new judges the last release fails.
 
 ## What version 19 promises

@@ -743,7 +743,7 @@ This is for [the fix of K8](bugs/K8-trims-of-an-empty-volume.md). No limit, work
 ## The random runs' excuse for a wait after a reboot
 
 A second reader checked its two latest changes. That each stalled VM must have a volume which `status` names as waiting is **stricter**. That a running node which waits for a write-off counts as
-away is **looser:** it excuses [H27](../README.md#known-issues), which is open, and must go when that is fixed. Either way the run must go on after the operator's word, and lose nothing.
+away is **looser:** it excuses [H27](../docs/KNOWN-ISSUES.md), which is open, and must go when that is fixed. Either way the run must go on after the operator's word, and lose nothing.
 
 ## A log that can't be read
 

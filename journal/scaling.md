@@ -1,6 +1,6 @@
 # Scaling: what a request costs among many peers
 
-**Status:** current. The figures are in [PERFORMANCE.md](../docs/PERFORMANCE.md#on-separate-machines).
+**Status:** current. The figures are in [the earlier runs](earlier-figures.md#on-separate-machines).
 
 ## Problem
 

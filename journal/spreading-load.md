@@ -31,7 +31,7 @@ choice of racks and the same joint consensus as any other, and the model and the
 - A volume does not return within half an hour, and balancing space leaves it alone meanwhile.
 
 In `workloads/hot-spot.toml`, 8 of 800 VMs make half of 8,000 IOPS, and start on 3 of 12 nodes. The figures are in
-[PERFORMANCE.md](../docs/PERFORMANCE.md#busy-volumes).
+[the earlier runs](earlier-figures.md#busy-volumes).
 
 ## What went wrong
 

@@ -65,7 +65,7 @@ Its ranges overlap, at 8 to 1,351 ms and 561 to 3,387 ms, and the first comparis
 
 ## By id
 
-This is each fix's main cost, from its own file, which has the rest. Few were measured. Some of these bugs are fixed only in part, and are among the [known issues](../README.md#known-issues).
+This is each fix's main cost, from its own file, which has the rest. Few were measured. Some of these bugs are fixed only in part, and are among the [known issues](../docs/KNOWN-ISSUES.md).
 Many fixes also changed a format or a message. Together those make version 18, to which a cluster of 17 [can't be upgraded](../CHANGELOG.md).
 
 | Fixes | Cost |

@@ -32,7 +32,7 @@ nodes with no other I/O, while the machine had twice as much work as cores.
 
 A call is three flushes in turn: the pending row, the markers, and the row that says it is taken.
 
-`workloads/backups.toml` kept every promise through 400 snapshots. [What they cost the writes](../docs/PERFORMANCE.md#snapshots)
+`workloads/backups.toml` kept every promise through 400 snapshots. [What they cost the writes](earlier-figures.md#snapshots)
 is within the noise.
 
 ## Decision

@@ -1,4 +1,4 @@
-# Scrapes the cluster of docs/OPERATIONS.md. List each member's `address` and `metrics_port`.
+# Scrapes the cluster of docs/INSTALL.md. List each member's `address` and `metrics_port`.
 
 global:
   scrape_interval: 15s

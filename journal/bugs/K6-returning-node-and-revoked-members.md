@@ -25,7 +25,7 @@ So the order of arrival decides nothing. It is believed only if no controller an
 
 **What can't be prevented.** A node that hears only the revoked one can't tell that from an honest peer in an outage of all the rest, in which it must serve. The same holds for a running node that a partition has cut off, up to the moment that the news arrives.
 Nor can a member that has missed a *controller's* revocation tell that one from an honest controller at its address. It has the authority's key, and so can pose as any other, and can end the wait with `Welcomed`.
-Only taking its address away stops that, and [the guide](../../docs/OPERATIONS.md#who-can-do-what) says so.
+Only taking its address away stops that, and [the guide](../../docs/ACCESS.md#who-can-do-what) says so.
 
 ## Tests
 

@@ -57,7 +57,7 @@ They catch the planted bugs `reboot-is-trusted` and `bookmark-is-ignored`. [The 
 
 ## Cost
 
-**If a node reboots while another is away, their volumes wait** for it or for an operator. [LIMITS.md](../../docs/LIMITS.md#waiting) has the edges. Each flush costs one write of 48 bytes to memory. A reboot costs
+**If a node reboots while another is away, their volumes wait** for it or for an operator. [LIMITS.md](../edge-cases.md#waiting) has the edges. Each flush costs one write of 48 bytes to memory. A reboot costs
 two round trips for each replica, and a new replica on a node that has ever rebooted costs two more. The operator's word costs an election. New messages, and new fields in the state, the notes and the report.
 
 ## Review

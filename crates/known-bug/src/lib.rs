@@ -1,4 +1,4 @@
-//! For tests: marks one as expected to fail, while its bug is open. README.md lists those bugs.
+//! For tests: marks one as expected to fail, while its bug is open. docs/KNOWN-ISSUES.md lists those.
 
 use std::env;
 use std::process::Command;

@@ -1,4 +1,4 @@
-//! What is in `deploy/`, used as docs/OPERATIONS.md says to.
+//! What is in `deploy/`, used as docs/INSTALL.md says to.
 
 use std::collections::BTreeMap;
 use std::fs;
