@@ -29,12 +29,6 @@ fn a_thousand_seeds_keep_the_ten_seconds_while_faults_last() {
     assert_all_hold(Clusters::Calm, seeds);
 }
 
-#[test]
-fn a_move_ends_beside_a_survivor_that_waits_for_a_write_off() {
-    baton_known_bug::known_bug!("H90" fails with "a move has not ended");
-    assert_all_hold(Clusters::Any, [3_039_165].into_par_iter());
-}
-
 fn listed(text: &str) -> impl ParallelIterator<Item = u64> {
     let lists = text.lines().filter(|line| !line.starts_with('#'));
     let seeds = lists.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());

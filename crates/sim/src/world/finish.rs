@@ -43,6 +43,13 @@ impl World {
             self.write_off(node);
             verdict = self.demand_progress();
         }
+        // `baton node expel` writes the drive off, and then gives up the voters that went with it.
+        if is_stall(&verdict)
+            && let Some(node) = self.survivor_that_waits_for_a_drive()
+        {
+            self.write_off(node);
+            verdict = self.demand_progress();
+        }
         verdict?;
         self.set_load(Load::IDLE);
         self.demand_repair()?;
@@ -163,6 +170,19 @@ impl World {
             Some(_) => self.are_waits_explained(self.write_off_obstacles(node)),
             None => self.waiting_in_doubt().is_empty() && self.is_waiting_for_a_survivor(),
         }
+    }
+
+    /// A node can't start without a write-off, which only volumes that are said to wait for its vote
+    /// stand in the way of.
+    fn survivor_that_waits_for_a_drive(&self) -> Option<Pid> {
+        let awaited = self.awaited_voters();
+        awaited.iter().map(|&(_, node)| node).find(|&node| {
+            let obstacles = self.write_off_obstacles(node);
+            self.shard(node).is_none()
+                && !obstacles.is_empty()
+                && obstacles.iter().all(|&volume| awaited.contains(&(volume, node)))
+                && self.is_waiting_for_the_write_off_of(node)
+        })
     }
 
     /// A node stays down, and so is away, since what it can't read may be the last copy of something:
