@@ -30,7 +30,7 @@ the member for 15 s and is out of doubt. Without that question, one broken link 
   If there is none, it writes two entries in the next epoch, in which nobody can have led: one promotes the heir, and one demotes the survivor that is gone.
 - *The configuration is still joint.* The outgoing member may have committed writes with the lost one. So the two that are left count votes by the old side alone, which meets every quorum that could be, and leave the joint configuration. The first case follows.
 
-Only an operator says that a survivor is gone for good, with `baton node expel`. A node that has stopped is revoked. One that runs with another disk, or has frozen the replica, stays a member, and only the replicas that volumes wait for are given up.
+Only an operator says that a survivor is gone for good, with `baton node expel`. A node that has stopped is revoked, if the operator adds `--revoke`. One that runs with another disk, or has frozen the replica, stays a member, and only the replicas that volumes wait for are given up.
 
 An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`.
 
@@ -57,5 +57,7 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
 - The status and the command said that an expulsion loses no write, even beside a survivor that knew it was damaged (W116). Shards now report that, and the command then needs `--accept-data-loss`. Rot that nobody has found is still a risk.
 - A node that waited for a write-off counted as down, so `expel` revoked it with all its other drives. That write-off waited for a volume which the demoted member had never had.
   The command now writes the drive off, and gives up only what went with it. It needs `--accept-data-loss` unless each survivor is whole, on a node whose drives all work.
-- Seed 3039165 (at about c91c24da) still fails in that same wait, which its shards name. The simulator's operator does not yet expel a node that waits for a write-off.
+- That fix still went by whether the node was connected ([H91](bugs/H91-an-expulsion-revoked-a-running-node.md)).
+- Seed 3039165 was listed as a replica's move that never ends (H90). It was a VM's move, held up by that same wait, which its shards named. The simulator's operator now acts as the command does, and every promise holds.
+  The write-off could be approved unasked there, but the volume would need the command all the same, and the drive could then no longer return.
 - The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.

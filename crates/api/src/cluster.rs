@@ -177,6 +177,7 @@ pub struct ExpulsionPlan {
     /// How many volumes wait for the node's vote.
     pub waiting: u64,
     /// Its process runs, though some shards may wait for a drive. Such a node is not to be revoked.
+    /// It is false too for a moment while the node reconnects, so it does not show that a node is gone.
     #[serde(default)]
     pub is_running: bool,
     /// The volumes of which it may have the last good copy.

@@ -84,11 +84,13 @@ enum ClusterVerb {
     /// Give up a node that is down for good, or a disk that it has lost, so that no volume waits for its vote
     ///
     /// A replica that has been away for 30 s loses its vote, and its volume then needs both of the other
-    /// two. This passes the node's votes to such replicas. A node that has stopped is revoked,
-    /// and its name can't be used again. One that runs stays: any failed drive is written off, and it is
-    /// given new replicas.
+    /// two. This passes the node's votes to such replicas. A node that runs stays a member: any failed drive
+    /// is written off, and it is given new replicas. One that is gone for good needs --revoke.
     Expel {
         name: String,
+        /// The node has stopped for good: give up all its drives. Its name can't be used again
+        #[arg(long)]
+        revoke: bool,
         /// Go ahead though it may have the last good copy of something
         #[arg(long)]
         accept_data_loss: bool,
@@ -123,8 +125,8 @@ impl ClusterVerb {
             Self::Drive(verb) => verb.run(api, out).await,
             Self::TrustDisks { accept_data_loss } => trust_disks(api, out, accept_data_loss).await,
             Self::Show { name } => out.one(api.node(&name).await?),
-            Self::Expel { name, accept_data_loss } => {
-                expel(api, out, &name, accept_data_loss).await
+            Self::Expel { name, revoke, accept_data_loss } => {
+                expel(api, out, &name, revoke, accept_data_loss).await
             }
             Self::CanStop { names } => {
                 check_stop(api, &names).await?;
@@ -200,7 +202,15 @@ async fn check_again(api: &Client, name: &str) -> Result<Node, Error> {
     Ok(api.check_drain(name).await?)
 }
 
-async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) -> Result<(), Error> {
+/// Only the operator can tell a node that is gone from one that is restarting. So what the controller
+/// sees of the node may forbid a revocation, and never causes one.
+async fn expel(
+    api: &Client,
+    out: Output,
+    name: &str,
+    revoke: bool,
+    accept_data_loss: bool,
+) -> Result<(), Error> {
     let (node, plan) = (api.node(name).await?, api.plan_expulsion(name).await?);
     if plan.at_risk.count > 0 && !accept_data_loss {
         return Err(Error::Conflict(format!(
@@ -210,8 +220,23 @@ async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) ->
             plan.at_risk.first.join(", ")
         )));
     }
-    if !node.up && !plan.is_running && plan.waiting > 0 {
-        return out.one(api.revoke(Role::Node.into(), name).await?);
+    match (revoke, node.up || plan.is_running) {
+        (true, true) => {
+            return Err(Error::Conflict(format!(
+                "node {name} is running. To give up the whole node, stop it first. To give up only \
+                 the replicas that it has lost, leave out --revoke"
+            )));
+        }
+        (true, false) if plan.waiting > 0 => {
+            return out.one(api.revoke(Role::Node.into(), name).await?);
+        }
+        (false, false) if plan.waiting > 0 => {
+            return Err(Error::Conflict(format!(
+                "node {name} is not connected. If it is restarting, repeat this once it has. If it is \
+                 gone for good, repeat this with --revoke, which gives up all its drives"
+            )));
+        }
+        _ => {}
     }
     if let Some(wanted) = node.write_off.filter(|_| plan.waiting > 0) {
         api.meaning(Meant::id(wanted.id)).write_off(name).await?;
@@ -220,7 +245,7 @@ async fn expel(api: &Client, out: Output, name: &str, accept_data_loss: bool) ->
     match api.expel_lost(name, accept_data_loss).await? {
         Expelled { replicas: 0 } if plan.waiting > 0 => Err(Error::Conflict(format!(
             "node {name} is running, and has lost no replica yet. Repeat this once it has started, or \
-             has found a drive to have failed. To give up the whole node, stop it first"
+             has found a drive to have failed. To give up the whole node, stop it, and add --revoke"
         ))),
         Expelled { replicas: 0 } => Err(Error::Conflict(format!(
             "node {name} is {}, and no volume waits for a replica that it has lost. \

@@ -69,8 +69,10 @@ fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_i
     cluster.revive("n3");
     let read = begin_read(&uri);
     wait_until_status_names(&cluster, "wait for node n2");
+    // For all that the controller can tell, it is about to reconnect.
+    cluster.baton("node expel n2").failed(4, "repeat this with --revoke");
     assert!(read.try_recv().is_err());
-    cluster.baton("node expel n2").ok();
+    cluster.baton("node expel n2 --revoke").ok();
     assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(5)));
     write(&uri, 6);
 }
@@ -108,14 +110,22 @@ fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
     });
     wait_for_demotions(&cluster, 2);
     (0..3).for_each(|_| write(&uri, 4));
-    kill(&cluster, &["n2"]);
+    // A target on n1 would give n3 that volume. After a restart n1 has none, and can't be elected.
+    kill(&cluster, &["n2", "n1"]);
     std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d0")).unwrap();
-    cluster.revive("n3");
+    ["n1", "n3"].into_iter().for_each(|it| cluster.revive(it));
+    wait_until("both volumes waited for n2", || {
+        cluster.api.get("nodes/n2/expulsion").body["waiting"] == 2
+    });
+    cluster.baton("node expel n2").failed(4, "repeat this with --revoke");
+
     cluster.process("n2").start().unwrap();
     wait_until("the status said what to do", || {
         let problems = cluster.api.get("status").ok::<Status>().problems;
         problems.iter().any(|it| it.advice.contains("is running, and stays"))
+            && problems.iter().any(|it| it.message.contains("n2 waits to write off"))
     });
+    cluster.baton("node expel n2 --revoke").failed(4, "is running");
     cluster.baton("node expel n2").ok();
     assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
     cluster.api.wait_healthy("late");

@@ -58,7 +58,9 @@ impl Holdups {
         };
         let what = if is_lost { "the replicas that were on node" } else { "node" };
         let effect = match (self.links.nodes().contains_key(&NodeId::named(&name)), is_lost) {
-            (false, _) => "That revokes the whole node, with all its drives",
+            (false, _) => {
+                "If the node is gone for good, add --revoke, which gives up all its drives"
+            }
             (true, true) => "The node stays, and keeps its other replicas",
             (true, false) => "The node is running, and stays. Only its failed drive is written off",
         };
