@@ -11,17 +11,21 @@ A disk gives a witness its new mark only once it has checked the old one. A move
 
 ## Fix
 
-A mark that hearsay outranks is kept until its disk has been shown it, in a heartbeat of its own just ahead of the usual one. No message changes. From version 19 such marks are saved after the shard's notes.
+A mark that hearsay outranks is kept until its disk has been shown it, in a heartbeat of its own just ahead of the usual one. No message changes. Such marks are saved after the shard's notes.
 
 ## Test
 
-`a_mark_that_is_passed_on_hides_no_evidence_of_an_old_disk`, with and without a restart of the witnesses.
+`a_mark_that_is_passed_on_hides_no_evidence_of_an_old_disk`, with and without a restart of the witnesses, and at version 18.
 
 ## Cost
 
-A second heartbeat, for one round trip. Until a cluster is finalised, a witness that restarts meanwhile still forgets the evidence. Such marks are not themselves passed on.
+A second heartbeat, for one round trip. Such marks are not themselves passed on.
 
 ## What went wrong
 
 At first each of those heartbeats could vouch for the disk. One that died after reading only the first could then have replaced the evidence in the next.
-Now only the usual one vouches. A model found that by reading, and no test cuts a connection at that point.
+Now only the usual one vouches. A model found that by reading. `a_disk_does_not_answer_a_witness_until_it_has_read_the_last_of_its_marks` withholds the usual one.
+
+**L72:** the marks were at first saved only from version 19, so a witness that restarted in an unfinalised cluster forgot them. That gate was needless: version 18's build decodes the notes and ignores any bytes after them.
+Version 18's own field could not have served, since it has one mark for each disk. The older mark shows up a restored disk, and the newer a disk whose copy has run elsewhere.
+A witness that is rolled back to version 18's build drops these marks, and has L71 as that release always had.

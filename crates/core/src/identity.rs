@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::peer::Remembered;
 use baton_proto::planted::Bug;
-use baton_proto::{BootId, DiskId, Mark, Position, Time, Version, VolumeId};
+use baton_proto::{BootId, DiskId, Mark, Position, Time, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -90,7 +90,8 @@ pub struct Identity {
     /// follow the notes, if there are any.
     final_answers: BTreeMap<VolumeId, Remembered>,
     /// Marks that a peer's word has outranked. An old disk may have got that higher mark from a witness
-    /// that knew no better, so it must still be shown these. On the disk they come last.
+    /// that knew no better, so it must still be shown these. On the disk they come last, in every
+    /// version: a build of version 18 reads the notes, and ignores what follows them.
     unshown: BTreeMap<DiskId, Vec<Mark>>,
     unshown_since: Time,
     pub boot: BootId,
@@ -173,7 +174,7 @@ impl Identity {
     pub fn save(&mut self, store: &mut dyn Store) -> Position {
         self.is_unsaved = false;
         let bytes = match self.final_answers.is_empty() {
-            _ if !self.unshown.is_empty() && store.version() >= Version::UNSHOWN_MARKS => {
+            _ if !self.unshown.is_empty() => {
                 postcard::to_stdvec(&(&self.notes, &self.final_answers, &self.unshown))
             }
             true => postcard::to_stdvec(&self.notes),
@@ -363,6 +364,16 @@ mod tests {
         let bears = |run, at| notes.bears(Mark { run, boot: BootId(run), position: Position(at) });
         assert!(bears(1, 10) && bears(4999, 10));
         assert!((1..5000).all(|run| !bears(run, 11)));
+    }
+
+    #[test]
+    fn version_18_reads_notes_that_end_with_unshown_marks() {
+        let mark = Mark { run: 1, boot: BootId(1), position: Position(1) };
+        let notes = Notes { runs: vec![mark], ..Notes::default() };
+        let answers = BTreeMap::<VolumeId, Remembered>::new();
+        let unshown = BTreeMap::from([(DiskId::default(), vec![mark])]);
+        let bytes = postcard::to_stdvec(&(&notes, answers, unshown)).unwrap();
+        assert_eq!(postcard::from_bytes::<Notes>(&bytes).unwrap().runs, [mark]);
     }
 
     #[test]

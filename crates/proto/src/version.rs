@@ -42,8 +42,6 @@ impl Version {
     pub const ORDERLY_DETACH: Self = Self(19);
     /// A voter that has long been away is demoted.
     pub const DEMOTION: Self = Self(19);
-    /// A shard's notes may end with marks that their disks have yet to be shown.
-    pub const UNSHOWN_MARKS: Self = Self(19);
     /// The clones of one snapshot share its blocks on each shard.
     pub const SHARED_BASES: Self = Self(19);
     /// Hosts can be asked what their VMs do, and a drain can have a window.
