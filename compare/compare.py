@@ -3,8 +3,8 @@
 
 Only one of them exists at a time, and each round starts with a different one. Volumes are filled
 and then overwritten at random before they are timed, so that journals have wrapped and background
-work is running. Every write is new random data. Busy cores are the whole machine's, fio included,
-so nothing else should run meanwhile.
+work is running. Every write is new random data. Busy cores are counted over every CPU that this may
+use, fio included, so nothing else should run on those meanwhile.
 """
 
 import argparse
@@ -49,11 +49,15 @@ ROWS = [
 PEERS = ["ceph-nbd", "ceph-librbd"]
 
 
-def busy_seconds():
-    user, nice, system, _idle, _iowait, irq, softirq = (
-        int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:8]
-    )
-    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+def busy_seconds() -> float:
+    """Of the CPUs that this process and its children may use."""
+    ours = {f"cpu{cpu}" for cpu in os.sched_getaffinity(0)}
+    busy = 0
+    for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in ours:
+            user, nice, system, _idle, _iowait, irq, softirq = map(int, ticks[:7])
+            busy += user + nice + system + irq + softirq
+    return busy / os.sysconf("SC_CLK_TCK")
 
 
 def fio_arguments(job, volumes, options):
@@ -185,7 +189,8 @@ def main():
 
     summary = [summarise(row, runs) for row in ROWS]
     print_table(summary)
-    report = {"options": vars(options), "cores": os.cpu_count(), "summary": summary, "runs": runs}
+    cores = len(os.sched_getaffinity(0))
+    report = {"options": vars(options), "cores": cores, "summary": summary, "runs": runs}
     options.json.parent.mkdir(parents=True, exist_ok=True)
     options.json.write_text(json.dumps(report, indent=2, default=str) + "\n")
     print(f"\nEvery run is in {options.json}.")
