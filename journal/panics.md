@@ -24,6 +24,9 @@ So do panics in a controller's commands, which change several things of the shar
 
 The simulator plants panics between a replica's steps, such as between the store's append and the log's. With a target that panics at every start, the longest stall is 33 ms.
 
+A change of members [asserts](../crates/core/src/replication/reconfiguration.rs) that the old and new quorums meet, and that no one node becomes a quorum. It does so before the entry is logged.
+To assert when it is applied would stop all three replicas, again at each start.
+
 ## What went wrong
 
 - A stopped target's shard still sends heartbeats, so its followers would wait for it for ever. It now says `Resigned`, each second.

@@ -170,11 +170,6 @@ impl Snapshots {
         })
     }
 
-    /// Whether any clone may still need its data.
-    pub fn has_clones(&self) -> bool {
-        self.pins.iter().any(|pin| matches!(pin.reader, Reader::Clone(_)))
-    }
-
     /// `None` once the replicas have been filled.
     pub fn origin(&self) -> Option<&Origin> {
         self.origin.as_deref()

@@ -21,11 +21,12 @@ use baton_proto::admin::{AwaitedVoter, Report};
 use baton_proto::peer::Body;
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, Succession, Time};
-use baton_proto::{Version, is_joint};
+use baton_proto::{Version, is_joint, is_quorum};
 
 use super::Fate;
 use super::doubt::is_stuck;
 use super::group::Group;
+use super::reconfiguration::assert_safe_step;
 use crate::context::Context;
 use crate::peers::Touch;
 use crate::store::Vote;
@@ -202,6 +203,8 @@ fn succession(
 /// dropped any of the rest. That holds up to the next change of members, after which it looks again.
 fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
     let (volume, me) = (group.volume, group.me);
+    let logged = &group.state(cx).members;
+    assert!(!is_quorum(logged, |it| it.id != me), "{logged:?} could commit without {me}");
     group.fate = Fate::Reload;
     for entry in cx.store.unapplied(volume) {
         cx.store.apply(volume);
@@ -218,6 +221,8 @@ fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
     // Each entry changes one vote, so the log is an ordinary one wherever a crash cuts it.
     let three = succession.with_heir(&group.members);
     let two = succession.without_gone(&three);
+    assert_safe_step(&group.state(cx).members, &three);
+    assert_safe_step(&three, &two);
     for (index, members) in (group.log().last().index + 1..).zip([three, two]) {
         let entry = Entry { stamp: Stamp { epoch, index }, record: Record::Members(members) };
         cx.store.append(volume, entry);

@@ -9,7 +9,7 @@
 use baton_proto::MemberRole::{Demoted, Incoming, Learner, Outgoing, Voter};
 use baton_proto::limits::REPLICAS;
 use baton_proto::planted::Bug;
-use baton_proto::{Condition, DiskId, Member, Placement, ReplicaId, ShardId, is_joint};
+use baton_proto::{Condition, DiskId, Member, Placement, ReplicaId, ShardId, is_joint, is_quorum};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
@@ -203,9 +203,30 @@ pub fn after_joint(members: &[Member]) -> Vec<Member> {
     members.iter().map(after).collect()
 }
 
+/// Panics unless the log may go from these members to those in one entry. That stops the replica
+/// before it has logged a change that could fork the volume, or leave its writes on one node.
+pub fn assert_safe_step(before: &[Member], after: &[Member]) {
+    let voters = Vec::from_iter(before.iter().filter(|it| it.is_voter()).map(|it| it.id));
+    assert!(voters.len() <= 2 * REPLICAS, "{before:?} has too many voters");
+    let could_fork = (0..1_u32 << voters.len()).any(|side| {
+        let is_on_side = |it: &Member| {
+            voters.iter().position(|&id| id == it.id).is_some_and(|at| side >> at & 1 == 1)
+        };
+        is_quorum(before, is_on_side) && is_quorum(after, |it| !is_on_side(it))
+    });
+    assert!(!could_fork, "{before:?} and {after:?} have quorums that don't meet");
+
+    let is_a_node_a_quorum = |members: &[Member]| {
+        members.iter().any(|one| is_quorum(members, |it| it.shard.node == one.shard.node))
+    };
+    // A volume that version 18 has salvaged begins with one voter.
+    let is_excused = is_a_node_a_quorum(before) || Bug::VotersShareADomain.is_planted();
+    assert!(is_excused || !is_a_node_a_quorum(after), "one node is a quorum of {after:?}");
+}
+
 #[cfg(test)]
 mod tests {
-    use baton_proto::{NodeId, RackId, State, is_quorum};
+    use baton_proto::{NodeId, RackId, State};
     use proptest::prelude::*;
 
     use super::*;
@@ -235,8 +256,27 @@ mod tests {
         let Some(change) = configuration.next_change(state.last_member, |_| Some(DiskId(0))) else {
             return false;
         };
-        state.members = configuration.into_members_after(change);
+        let members = configuration.into_members_after(change);
+        assert_safe_step(&state.members, &members);
+        state.members = members;
         true
+    }
+
+    #[test]
+    #[should_panic = "have quorums that don't meet"]
+    fn a_voter_is_not_replaced_in_one_step() {
+        let before = State::new(1, [0, 4, 8].map(site)).members;
+        assert_safe_step(
+            &before,
+            &[before[0], before[1], Member { id: ReplicaId(4), ..before[2] }],
+        );
+    }
+
+    #[test]
+    #[should_panic = "one node is a quorum"]
+    fn one_of_two_voters_is_not_removed() {
+        let members = State::new(1, [0, 4, 8].map(site)).members;
+        assert_safe_step(&members[..2], &members[..1]);
     }
 
     #[test]

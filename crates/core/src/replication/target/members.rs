@@ -13,7 +13,7 @@ use crate::peers::Touch;
 use crate::replication::Fate;
 use crate::replication::demotion::Demoter;
 use crate::replication::group::Group;
-use crate::replication::reconfiguration::{Change, Configuration, after_joint};
+use crate::replication::reconfiguration::{Change, Configuration, after_joint, assert_safe_step};
 use crate::replication::renewal::Renewal;
 use crate::tuning::ELECTION_TIME;
 
@@ -136,6 +136,7 @@ impl Target {
             let Reshaping { removed, renewal, due, .. } = &mut self.reshaping;
             let goes = |it: &Member| renewal.erases(it.id) || !group.placed.contains(&it.shard);
             for member in removed.drain(..).filter(goes) {
+                assert!(group.member(member.id).is_none(), "a member would erase its copy");
                 *due |= renewal.erases(member.id);
                 cx.send_farewell(member.shard, group.envelope(member.id, Body::Dismiss));
             }
@@ -197,6 +198,7 @@ impl Target {
     }
 
     fn propose_members(&mut self, cx: &mut Context, group: &mut Group, members: Vec<Member>) {
+        assert_safe_step(&group.state(cx).members, &members);
         self.reshaping.last = group.propose(cx, Record::Members(members));
         self.mark_dirty(cx, group);
     }
