@@ -224,7 +224,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H19](bugs/H19-embedded-catalog-stays-broken.md), [H20](bugs/H20-idle-hosts-forgotten.md), [H21](bugs/H21-states-that-never-end.md),
   [H22](bugs/H22-leader-cut-off.md), [H23](bugs/H23-log-blocks-a-failover.md), [H24](bugs/H24-lost-exports-and-a-fenced-disk.md),
   [H25](bugs/H25-a-follower-kept-its-log.md), [H25, in part](bugs/H25-status-underflow.md), [H27](bugs/H27-a-power-cut-that-kills-a-drive.md),
-  [H28](bugs/H28-trims-outgrow-the-leap.md), [H29](bugs/H29-room-taken-from-accepted-writes.md), [H30](bugs/H30-a-founder-that-was-away.md),
+  [H28](bugs/H28-trims-outgrow-the-leap.md), [H89](bugs/H89-damage-waits-for-room.md), [H29](bugs/H29-room-taken-from-accepted-writes.md), [H30](bugs/H30-a-founder-that-was-away.md),
   [H31](bugs/H31-rescue-from-a-frozen-host.md), [H32](bugs/H32-drives-that-hold-reads.md), [H33](bugs/H33-lenders-that-spoil-reads.md),
   [H34](bugs/H34-a-laggard-was-left-out.md), [H35](bugs/H35-full-replicas-with-gaps.md), [H36](bugs/H36-version-18-changed-in-place.md),
   [H38](bugs/H38-damaged-labels-pass-for-a-version.md), [H39](bugs/H39-sinking-waits-for-room.md), [H41](bugs/H41-clones-lose-their-source.md),

@@ -1124,3 +1124,10 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion` | It needs a volume that the returning node has never had. A target that had yet to step down could give it that volume, and the controller then rightly approved the write-off unasked. | It restarts that target's node first, so no target is left. It also demands the refusals of [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), and that the status names the write-off. | Not yet. |
 | The simulator's operator (H90, seed 3039165) | It expelled a voter whose node was off or had started with another disk, but not one whose node waited for a write-off. | It writes that drive off, as `baton node expel` does. It does so only after a stall, and if every volume in the write-off's way is truly said to wait for that node's vote. No loss is excused. | Not yet. |
+
+## Room
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_volume_that_cannot_be_healed…` | It restarted a node under a grace time of 3 s ([T42](bugs/T42-moves-off-a-half-full-node.md)), and could pass without any balancing. | It sets that time after the restart, and asserts that nothing has moved by then. Its mark is gone. | |
+| The store's wide model | Its stand-in for a shard repaired nothing once space was scarce ([H89](bugs/H89-damage-waits-for-room.md)). | It takes the patches that need no room, as a shard does. Its demands are the same. | |

@@ -24,6 +24,8 @@ Refusing them was tried, and undone: it held up whole volumes after 5,000 trims 
 A shard that has stopped so now [drops that replica](../letting-a-copy-go.md), if the other two are whole. Otherwise it may hold one of only two records of those trims, and waits for room.
 To end that, followers would have to tell the target in time to give ENOSPC, and the promise would have to change.
 
+To note such a trim only as a wider gap would take a bit for each extent. But that replica could then not confirm the trim, and it is needed to exactly when the other two are not whole. So that was not built.
+
 ## Tests
 
 `a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_again` gives a simulated shard 1.5 million trims.

@@ -2,15 +2,29 @@
 
 ## Status
 
-Open. `a_volume_that_cannot_be_healed_is_reported_and_holds_up_no_balancing` is marked as one that may fail. While it is, it can't show that balancing goes on beside such a volume.
+Fixed, in the test.
 
 ## Problem
 
-That test failed once at b66d51c7, beside a build and a benchmark on the same disk. Its writes took 18 s, where the whole test takes 9. Twenty more runs, meant to catch the cause, all passed.
+`a_volume_that_cannot_be_healed_is_reported_and_holds_up_no_balancing` failed once at b66d51c7, beside a build and a benchmark on the same disk. Twenty more runs passed.
+Two of the small node's three volumes with data had moved to the fourth node before the test killed that one. The controller's log was not kept.
 
-By the members' numbers, two of the small node's three volumes with data had moved to the fourth node before the test killed that one. So nothing was left to balance.
-The controller's log of those moves was not kept. Our guess is that the small node was behind and briefly short of room, which the planner takes for a starved replica.
+## Cause
+
+The test set a grace time of 3 s, and then restarted the small node to shrink it. A slower restart counts as a loss, and the controller rightly moves its replicas.
+
+| Pause added to the restart | Where the three volumes were before the kill |
+| --- | --- |
+| 2.7 s | In place |
+| 3.3 s; 4 s | On the fourth node: "n1 was away for too long" |
+
+Those runs went on to pass, with no balancing at all, since the newcomer then replaced the fourth node. So they show the moves, and not the timeout.
+The planner's other causes are ruled out by reading. Balancing is held down for 600 s. A node is starved only if its data and owed homes fill it, which a long log does not change.
 
 ## Decision
 
-None yet. Run it with a slowed drive, and keep the controller's whole log.
+The test shortens the grace time only once it has killed the fourth node. It also asserts that nothing has moved before then.
+
+## What went wrong
+
+We guessed that the small node had been briefly short of room.

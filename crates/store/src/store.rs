@@ -573,6 +573,10 @@ impl<Q: Queue> Flaws for ShardStore<Q> {
         Some(self.want(volume, inherited.or(own)?))
     }
 
+    fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
+        self.volume(volume).replica().flaws.next_only_damaged(from)
+    }
+
     fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
         self.keepers(volume, extent).any(|it| self.jobs.has_unread(it, extent))
     }

@@ -346,9 +346,9 @@ fn two_copies_beside_a_full_node_are_reported_with_the_remedy() {
 
 #[test]
 fn a_volume_that_cannot_be_healed_is_reported_and_holds_up_no_balancing() {
-    baton_known_bug::known_bug!("T42" may fail with "n5 had taken some of n1's data");
     let shape = Shape { nodes: 4, racks: 4, capacity_bytes: Some(4 * GIB), ..Shape::default() };
-    let cluster = TestCluster::with(Shape { repair_grace_s: Some(3), ..shape });
+    // The grace time is shortened only later, since n1's restart may take longer than that (T42).
+    let cluster = TestCluster::with(shape);
     let all = create(&cluster, 16);
     let without = |node: &'static str| all.iter().filter(move |it| !nodes_of(it).contains(node));
     let (large, small) = (without("n1").next().unwrap(), without("n4").take(3).collect::<Vec<_>>());
@@ -360,11 +360,12 @@ fn a_volume_that_cannot_be_healed_is_reported_and_holds_up_no_balancing() {
             disk.write(offset, &noise(offset, MIB as usize)).unwrap();
         }
     }
+    assert!(all.iter().all(|old| nodes_of(&cluster.api.volume(&old.name)) == nodes_of(old)));
 
     // Only rack r1 could replace n4, and the large volume fits on neither of its nodes.
     cluster.process("n4").kill().unwrap();
     let _newcomer = add_node(&cluster, "n5");
-    reconfigure(&cluster, "c1", |config| config.replace("[upkeep]", "[upkeep]\nhold_down_s = 2"));
+    reconfigure(&cluster, "c1", |config| config + "[upkeep]\ngrace_s = 3\nhold_down_s = 2\n");
     wait_until("n5 had taken some of n1's data", || {
         small.iter().any(|it| {
             is_healthy(&cluster, it) && nodes_of(&cluster.api.volume(&it.name)).contains("n5")

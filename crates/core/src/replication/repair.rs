@@ -85,12 +85,19 @@ impl Repair {
             group.waits_for_room = !cx.store.has_room_to_fetch(group.volume, want.extent)
                 && (group.waits_for_room || cx.health().space == Space::Exhausted);
         }
-        match flaw {
-            Some(want) if has_source && !group.waits_for_room => {
-                self.pass = Pass::Full(want.extent + 1);
-                self.fetching.push(want.extent);
+        let mut next = flaw.map(|want| want.extent);
+        if group.waits_for_room && next.is_some() {
+            // Damage can keep room from being freed: a log's slabs, or a deleted snapshot's layer.
+            self.postponed = true;
+            let may_merge = cx.health().space < Space::Exhausted;
+            next = cx.store.next_only_damaged(group.volume, from).filter(|_| may_merge);
+        }
+        match next {
+            Some(extent) if has_source => {
+                self.pass = Pass::Full(extent + 1);
+                self.fetching.push(extent);
                 cx.repairs_mut().note_started();
-                cx.need(group.volume, Need::Extent(want.extent, Cause::Repair));
+                cx.need(group.volume, Need::Extent(extent, Cause::Repair));
                 self.resume_pass(cx, group);
             }
             left => {

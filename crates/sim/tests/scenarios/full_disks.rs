@@ -470,6 +470,38 @@ fn a_renewed_replica_that_refuses_writes_for_want_of_room_can_still_inherit_a_vo
     }
 }
 
+/// H89.
+#[test]
+fn a_replica_that_waits_for_room_still_repairs_its_damage() {
+    tell(|world| {
+        rest(world)?;
+        let has_flaw = |world: &World, at| world.store(2).unwrap().flaw(LEAD, at).is_some();
+        world.request(Verb::Trim, LEAD, 0..EXTENT_SECTORS);
+        world.request(Verb::Write, LEAD, 2 * EXTENT_SECTORS..3 * EXTENT_SECTORS);
+        world.run_for(ms(8000))?;
+        let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+        world.inflict(Fault::Disk(2, full), FOREVER);
+        world.run_for(ms(3000))?;
+        world.request(Verb::Write, LEAD, 0..EXTENT_SECTORS);
+        world.run_for(ms(3000))?;
+        // It is spared the log until it is needed.
+        world.inflict(Fault::Kill(1), ms(1000));
+        world.request(Verb::Trim, LEAD, 0..8);
+        wait(world, ms(10_000), "it lacks the write", |world| has_flaw(world, 0))?;
+        world.run_for(ms(3000))?;
+
+        // Its sources are slow, so that the damage lasts for long enough to be seen.
+        let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
+        (0..2).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
+        world.spoil(&[2], LEAD, 2 * EXTENT_SECTORS);
+        world.scrub(2, LEAD, baton_proto::Blocks { first: 2 * 256, count: 1 });
+        wait(world, ms(1000), "it finds the damage", |world| has_flaw(world, 2))?;
+        wait(world, ms(10_000), "that is repaired", |world| !has_flaw(world, 2))?;
+        assert!(has_flaw(world, 0));
+        Ok(())
+    });
+}
+
 /// H28. Each trim takes room in the map of a replica that has yet to copy that block.
 #[test]
 fn a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_again() {

@@ -64,6 +64,11 @@ impl Flaws {
         rows.fold(Bits::NONE, |all, (_, blocks)| all | *blocks)
     }
 
+    pub fn next_only_damaged(&self, from: Extent) -> Option<Extent> {
+        let mut damaged = self.damaged.range((from, BOTTOM)..).map(|((extent, _), _)| *extent);
+        damaged.find(|extent| self.gaps(*extent).is_empty())
+    }
+
     /// What an origin that is gone has left unfilled must come from the other replicas.
     pub fn set_origin(&mut self, version: Option<Index>) {
         if version != self.origin {
