@@ -380,6 +380,8 @@ mod tests {
     fn the_notes_match_the_samples() {
         baton_samples::sheet("notes", |sheet| {
             sheet.add_fixed::<super::Notes>("notes", baton_samples::Postcard);
+            type Tail = (BTreeMap<VolumeId, Remembered>, BTreeMap<DiskId, Vec<Mark>>);
+            sheet.add_fixed::<Tail>("tail", baton_samples::Postcard);
         });
     }
 }

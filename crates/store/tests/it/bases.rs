@@ -5,6 +5,7 @@ use baton_core::store::prelude::*;
 use baton_proto::peer::Content;
 use baton_proto::{AsOf, Base, BaseId, Blocks, ReplicaId, SnapshotId, VolumeId};
 use baton_store::DriveState;
+use baton_store::drive::Queue;
 
 use crate::damage::{FIRST, SECOND, VOLUME, eager_to_fold, find_page, pass_a_checkpoint};
 use crate::memory_disk::MemoryDisk;
@@ -12,7 +13,7 @@ use crate::rig::{Rig, block, owned_state, payload, spec};
 
 const SOURCE: VolumeId = VolumeId(9);
 
-fn add_clone(rig: &mut Rig, clone: VolumeId) {
+pub fn add_clone<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId) {
     let as_of = AsOf::Detached { highest: Default::default(), last_change: 5 };
     let (base, state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes: 0 }, owned_state(0));
     let state = state.clone().cloned_from(SOURCE, SnapshotId(1), 6, state.placement);
@@ -23,7 +24,7 @@ fn add_clone(rig: &mut Rig, clone: VolumeId) {
     rig.store.install(clone, Vote::default(), state, &Default::default());
 }
 
-fn fill(rig: &mut Rig, clone: VolumeId) {
+pub fn fill<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId) {
     let content =
         |at: u64| if at < 32 { Content::Data(payload(10 + at, 1)) } else { Content::Zeros };
     rig.store.fill(u64::MAX, clone, 0, (0..256).map(content).collect());

@@ -12,6 +12,7 @@ use baton_proto::{VolumeId, Writer};
 use baton_store::Config;
 use baton_store::drive::{FileDevice, FileQueue};
 
+use crate::bases::{add_clone, fill};
 use crate::rig::{Rig, Setup, block, entry, payload, writer};
 
 const VOLUME: VolumeId = VolumeId(1);
@@ -47,12 +48,16 @@ fn history() -> Vec<Step> {
 }
 
 fn open(folder: &Path) -> Rig<FileQueue> {
+    open_at(folder, Version::NEWEST)
+}
+
+fn open_at(folder: &Path, version_if_new: Version) -> Rig<FileQueue> {
     let drives = ["a", "b"].map(|name| {
         fs::create_dir_all(folder.join(name)).unwrap();
         FileDevice::open(&folder.join(name)).unwrap()
     });
     // The rig's clock races ahead while it waits, so by that clock a real drive would seem to hang.
-    let config = Config { operation_patience: Duration::MAX, ..Config::tiny() };
+    let config = Config { operation_patience: Duration::MAX, version_if_new, ..Config::tiny() };
     let setup = Setup { config, ..Setup::default() };
     Rig::open_with(drives.into(), || FileQueue::new().unwrap(), setup).unwrap()
 }
@@ -131,6 +136,46 @@ fn check(folder: &Path, version: Version) {
 #[test]
 fn the_blocks_of_a_store_match_the_samples() {
     baton_samples::archive("store", make, check);
+}
+
+const CLONES: [VolumeId; 2] = [VolumeId(3), VolumeId(4)];
+/// Each has a whole unit, and blocks beside it. The first is written before the finalisation.
+const RUNS: [Blocks; 2] = [Blocks { first: 15, count: 18 }, Blocks { first: 47, count: 18 }];
+const OVERWRITTEN: Blocks = Blocks { first: 0, count: 4 };
+
+fn make_finalised(folder: &Path) {
+    let mut rig = open_at(folder, Version::OLDEST);
+    rig.create(VOLUME);
+    rig.commit(VOLUME, RUNS[0], 100);
+    rig.pool.raise_version(Version::NEWEST);
+    rig.commit(VOLUME, RUNS[1], 200);
+    add_clone(&mut rig, CLONES[0]);
+    fill(&mut rig, CLONES[0]);
+    rig.commit(CLONES[0], OVERWRITTEN, 300);
+    let checkpoints = rig.store.stats().checkpoints;
+    while rig.store.stats().checkpoints < checkpoints + 2 {
+        rig.commit(VOLUME, Blocks { first: 512, count: 4 }, 400);
+    }
+    add_clone(&mut rig, CLONES[1]);
+    rig.flush();
+}
+
+fn check_finalised(folder: &Path, version: Version) {
+    let mut rig = open(folder);
+    assert!(!rig.store.recovery().is_replaced && !rig.store.has_lost_writes());
+    assert_eq!((rig.pool.version(), rig.store.bases().count()), (version, 1));
+    assert_eq!(RUNS.map(|it| rig.read(VOLUME, it)), [100, 200].map(|it| Ok(payload(it, 18))));
+    for (clone, first) in CLONES.into_iter().zip([300, 10]) {
+        let expected = [payload(first, 4).data, payload(14, 28).data].concat();
+        assert!(rig.read(clone, Blocks { first: 0, count: 32 }).unwrap().data == expected);
+        assert!(rig.store.outline(clone).is_whole());
+    }
+}
+
+/// It has two versions' sums, and a base with one heir in its checkpoint and one in its log.
+#[test]
+fn the_blocks_of_a_finalised_store_with_clones_match_the_samples() {
+    baton_samples::archive("finalised-store", make_finalised, check_finalised);
 }
 
 #[test]
