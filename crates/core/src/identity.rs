@@ -93,7 +93,8 @@ pub struct Identity {
     /// that knew no better, so it must still be shown these. On the disk they come last, in every
     /// version: a build of version 18 reads the notes, and ignores what follows them.
     unshown: BTreeMap<DiskId, Vec<Mark>>,
-    unshown_since: Time,
+    /// When this run first sent each disk all of those.
+    shown_at: BTreeMap<DiskId, Time>,
     pub boot: BootId,
     /// Nobody hears of this run or identity before it is durable here.
     durable_at: Position,
@@ -142,7 +143,7 @@ impl Identity {
             notes,
             final_answers,
             unshown,
-            unshown_since: Time(0),
+            shown_at: BTreeMap::new(),
             boot,
             durable_at: Position(0),
             fresh,
@@ -316,7 +317,7 @@ impl Identity {
     }
 
     /// Takes in a mark that a third shard has passed on.
-    pub fn hear_of(&mut self, now: Time, disk: DiskId, mark: Mark) {
+    pub fn hear_of(&mut self, disk: DiskId, mark: Mark) {
         let outranked = self
             .testimony(disk)
             .filter(|held| held.boot != mark.boot && held.run <= mark.run)
@@ -326,19 +327,24 @@ impl Identity {
             if !unshown.contains(&outranked) {
                 unshown.truncate(UNSHOWN_MAX - 1);
                 unshown.push(outranked);
-                (self.unshown_since, self.runs_durable_at) = (now, None);
+                self.shown_at.remove(&disk);
+                self.runs_durable_at = None;
             }
         }
         self.witness(disk, mark);
     }
 
-    pub fn unshown(&self, disk: DiskId) -> Vec<Mark> {
-        self.unshown.get(&disk).cloned().unwrap_or_default()
+    /// The outranked marks that a heartbeat of this time takes to the disk.
+    pub fn show(&mut self, now: Time, disk: DiskId) -> Vec<Mark> {
+        let Some(marks) = self.unshown.get(&disk) else { return Vec::new() };
+        self.shown_at.entry(disk).or_insert(now);
+        marks.clone()
     }
 
     /// The disk has kept its identity after our heartbeat of that time.
     pub fn note_shown(&mut self, disk: DiskId, sent: Time) {
-        if sent > self.unshown_since {
+        if self.shown_at.get(&disk).is_some_and(|at| sent > *at) {
+            self.shown_at.remove(&disk);
             self.unshown.remove(&disk);
         }
     }

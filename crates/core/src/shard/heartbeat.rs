@@ -98,7 +98,7 @@ impl<S: Store + 'static> Shard<S> {
         };
         // An echo has room for one mark. The peer reads them all before anything else of ours.
         if let Some(echo) = &heartbeat.echo {
-            for mark in cx.identity.unshown(echo.disk) {
+            for mark in cx.identity.show(cx.now, echo.disk) {
                 let (echo, segments) = (
                     Some(Echo { mark: Some(mark), sent: MORE_MARKS, ..*echo }),
                     Default::default(),

@@ -349,7 +349,7 @@ impl<S: Store + 'static> Shard<S> {
             PeerMessage::Salvaged(news) => news.into_iter().for_each(|it| self.hear_of_salvage(it)),
             PeerMessage::Marks(marks) => {
                 let cx = self.cx();
-                marks.into_iter().for_each(|(disk, mark)| cx.identity.hear_of(cx.now, disk, mark));
+                marks.into_iter().for_each(|(disk, mark)| cx.identity.hear_of(disk, mark));
                 cx.identity.save_witnessed_runs(&mut cx.store);
             }
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
