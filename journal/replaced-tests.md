@@ -1118,12 +1118,20 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `an_archive_is_refused_by_name…` | Files that end in `.gz` or `.xz` are [now unpacked](foreign-images.md). | It tries `.tgz` and `.txz` in their place. | Model-reviewed: as strict. Other tests compare what is imported from the two. |
 
+## Changes that were reviewed late
+
+| Change | What it does | Review |
+| --- | --- | --- |
+| 888f33a9, the simulator's judges | Judges the bases after each act, and at the end. | Model-reviewed: stricter. No other judge has changed. |
+| c91c24da, `check/silences.rs` | A shard that has restarted counts as missing each peer until that answers. | Model-reviewed: **looser for that one round trip,** and only in runs that demote with no wait. The answer itself already gave the same excuse. |
+| 29a20b64, `shard/heartbeat.rs` | Only a witness's last mark vouches for a disk. No test changed. | Model-reviewed: sound, and tested since d96a61da. A disk that runs version 18's build still answers the first. The review found [L73](bugs/L71-hearsay-hid-an-old-disk.md) beside it. |
+
 ## Expulsions
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion` | It needs a volume that the returning node has never had. A target that had yet to step down could give it that volume, and the controller then rightly approved the write-off unasked. | It restarts that target's node first, so no target is left. It also demands the refusals of [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), and that the status names the write-off. | Not yet. |
-| The simulator's operator (H90, seed 3039165) | It expelled a voter whose node was off or had started with another disk, but not one whose node waited for a write-off. | It writes that drive off, as `baton node expel` does. It does so only after a stall, and if every volume in the write-off's way is truly said to wait for that node's vote. No loss is excused. | Not yet. |
+| `a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion` | It needs a volume that the returning node has never had. A target that had yet to step down could give it that volume, and the controller then rightly approved the write-off unasked. | It restarts that target's node first, so no target is left. It also demands the refusals of [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), and that the status names the write-off. | Model-reviewed: stricter. Every old demand and limit stays. The other two stories still expel beside a survivor that has not restarted. |
+| The simulator's operator (H90, seed 3039165) | It expelled a voter whose node was off or had started with another disk, but not one whose node waited for a write-off. | It writes that drive off, as `baton node expel` does. It does so only after a stall, and if every volume in the write-off's way is truly said to wait for that node's vote. No loss is excused. | Model-reviewed: **looser in time only,** by one more wait, and only where every long wait is named and the promises except it. Data is judged as before. |
 
 ## Room
 

@@ -28,7 +28,7 @@ Now only the usual one vouches. A model found that by reading. `a_disk_does_not_
 
 **L72:** the marks were at first saved only from version 19, so a witness that restarted in an unfinalised cluster forgot them. That gate was needless: version 18's build decodes the notes and ignores any bytes after them.
 Version 18's own field could not have served, since it has one mark for each disk. The older mark shows up a restored disk, and the newer a disk whose copy has run elsewhere.
-A witness that is rolled back to version 18's build drops these marks, and has L71 as that release always had.
+A witness that is rolled back to version 18's build drops these marks, and has L71 as that release always had. That was tried on real processes under load, with such notes on the drive: it kept its identity.
 
 **L73:** a mark counted as shown once the disk had answered any later heartbeat. But a witness's first heartbeat after a restart has no echo, and so no mark.
 A disk that had faced that witness before answered it, and the saved marks were dropped unseen. The time now counts from the first heartbeat that carried them.
