@@ -46,6 +46,13 @@ every process at once. Faults that destroy data are held to this (`world/losses.
 So the owner's `seen` stamp, the last defence against an old disk, is never needed by the swarm: a
 halted target counts as a violation. The scenarios in `last_resorts.rs` leave the envelope to try it.
 
+### The cost of a seed
+
+A third of the time went to the judges that open a copy of a disk. Now a start looks only for the shards that the node can have had, and copies of a disk share their pages.
+The network also skips its empty paths sooner. Three sets of 100 seeds took 61, 35 and 41 core-seconds, against 77, 45 and 54 beside them, with the same tallies.
+The changes were not timed apart. In one profile before them, those three parts took about 24%, 7% and 6%.
+At first a second caller still read every shard's roots, which took 20% of the time in one set of seeds.
+
 ### Scale
 
 `examples/scale.rs` places 400 volumes a node with the real `Placer`, in racks of ten, one shard a

@@ -22,9 +22,13 @@ const RATION_PERIOD_US: u64 = 100_000;
 /// `None` is a page of zeros.
 type Page = Option<Rc<[u8]>>;
 
-/// What a disk holds, by page number, less its pages of zeros.
+/// What a disk holds, by page number, less its pages of zeros. The judges copy a disk at each vote, so
+/// copies share each group of pages until one writes to it.
 #[derive(Clone, Default)]
-struct Pages(BTreeMap<u64, Rc<[u8]>>);
+struct Pages(BTreeMap<u64, Rc<Group>>);
+
+type Group = BTreeMap<u64, Rc<[u8]>>;
+const GROUP_PAGES: u64 = 64;
 
 /// A copy of a disk, and of which pages take up room on it.
 #[derive(Clone, Default)]
@@ -33,7 +37,7 @@ pub struct Image(Pages, Room);
 impl Image {
     /// The numbers of the pages that are not all zeros.
     pub fn written(&self) -> impl Iterator<Item = u64> {
-        self.0.0.keys().copied()
+        self.0.written()
     }
 }
 
@@ -80,13 +84,24 @@ impl Room {
 
 impl Pages {
     fn page(&self, number: u64) -> Page {
-        self.0.get(&number).cloned()
+        self.0.get(&(number / GROUP_PAGES))?.get(&number).cloned()
+    }
+
+    fn range(&self, numbers: Range<u64>) -> impl Iterator<Item = (u64, &[u8])> {
+        let groups = self.0.range(numbers.start / GROUP_PAGES..=numbers.end / GROUP_PAGES);
+        let pages = groups.flat_map(move |(_, group)| group.range(numbers.clone()));
+        pages.map(|(&number, page)| (number, &**page))
+    }
+
+    fn written(&self) -> impl Iterator<Item = u64> {
+        self.range(0..u64::MAX).map(|(number, _)| number)
     }
 
     fn set(&mut self, number: u64, page: Page) {
+        let group = Rc::make_mut(self.0.entry(number / GROUP_PAGES).or_default());
         match page {
-            Some(page) => self.0.insert(number, page),
-            None => self.0.remove(&number),
+            Some(page) => group.insert(number, page),
+            None => group.remove(&number),
         };
     }
 
@@ -331,7 +346,7 @@ impl Device {
     pub fn flip_bit(&mut self) {
         let latest = self.latest.values().flatten().flat_map(|(_, writes)| writes);
         let is_spared = |number: &u64| latest.clone().any(|write| write.contains(number));
-        let written = self.durable.0.keys().copied().filter(|number| !is_spared(number));
+        let written = self.durable.written().filter(|number| !is_spared(number));
         let Some(number) = self.dice.choose(written) else { return };
         // Headers are at the front of a page, and much of the rest may be padding.
         let reach = self.dice.pick(&[64, 512, PAGE_BYTES]);
@@ -340,7 +355,7 @@ impl Device {
     }
 
     pub fn make_a_page_unreadable(&mut self) {
-        self.unreadable.extend(self.dice.choose(self.durable.0.keys().copied()));
+        self.unreadable.extend(self.dice.choose(self.durable.written()));
     }
 
     pub fn are_both_labels_spoiled(&self) -> bool {
@@ -350,8 +365,8 @@ impl Device {
 
     /// Flips a bit in each page that has these contents.
     pub fn spoil(&mut self, has: impl Fn(&[u8]) -> bool) {
-        let found = self.durable.0.iter().filter(|(_, page)| has(page));
-        let numbers: Vec<_> = found.map(|(&number, _)| number).collect();
+        let found = self.durable.range(0..u64::MAX).filter(|(_, page)| has(page));
+        let numbers: Vec<_> = found.map(|(number, _)| number).collect();
         numbers.into_iter().for_each(|number| self.flip(number, 0, 0));
     }
 
@@ -430,7 +445,8 @@ impl Device {
         if self.dice.percent(50) {
             self.forget_unflushed(numbers.clone());
             for image in [&mut self.visible, &mut self.durable] {
-                image.0.extract_if(numbers.clone(), |_, _| true).for_each(drop);
+                let zeros = Vec::from_iter(image.range(numbers.clone()).map(|(it, _)| (it, None)));
+                image.extend(zeros);
             }
         }
     }
@@ -519,7 +535,7 @@ impl Device {
                     return failure();
                 }
                 buffer.fill(0);
-                for (number, page) in self.visible.0.range(numbers.clone()) {
+                for (number, page) in self.visible.range(numbers.clone()) {
                     let start = (number - numbers.start) as usize * PAGE_BYTES;
                     buffer[start..][..PAGE_BYTES].copy_from_slice(page);
                 }

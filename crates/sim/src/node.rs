@@ -138,7 +138,8 @@ impl Node {
         Self {
             id,
             memory,
-            config,
+            // A start also asks whether the next shard's roots may be hidden.
+            config: Config { shards_max: shards as u16 + 1, ..config },
             shard_count: shards as u16,
             drives: (0..drives.count).map(blank).collect(),
             dice,

@@ -39,6 +39,9 @@ pub struct Config {
     pub drive_patience: Duration,
     /// The version at which a new pool begins. A node's can't know the cluster's, and takes the oldest.
     pub version_if_new: Version,
+    /// The most shards that the pool can ever have had, and so whose roots a start reads. Only the
+    /// simulator knows of a limit, and it spent a quarter of its time on those reads (journal/simulator.md).
+    pub shards_max: u16,
 }
 
 impl Default for Config {
@@ -58,6 +61,7 @@ impl Default for Config {
             operation_patience: Duration::from_secs(5),
             drive_patience: Duration::from_secs(10),
             version_if_new: Version::NEWEST,
+            shards_max: u16::MAX,
         }
     }
 }

@@ -144,8 +144,10 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
 }
 
 /// One more than the highest shard that may have data.
-pub fn shards_in_use<'a, D: Device + 'a>(devices: impl Iterator<Item = &'a D>) -> u16 {
-    let found: Vec<_> = devices.map(|it| header::roots(0).map(|at| read_roots(it, at))).collect();
+pub fn shards_in_use<'a, D: Device + 'a>(devices: impl Iterator<Item = &'a D>, most: u16) -> u16 {
+    let most = header::SHARDS_MAX.min(most.into());
+    let found: Vec<_> =
+        devices.map(|it| header::roots(0).map(|at| read_roots(it, at, most))).collect();
     let places = |shard: usize| found.iter().map(move |rows| rows.each_ref().map(|row| row[shard]));
     let may_be_in_use = |shard: &usize| {
         let mut pairs = places(*shard).map(|[first, second, _]| [first, second]);
@@ -156,10 +158,10 @@ pub fn shards_in_use<'a, D: Device + 'a>(devices: impl Iterator<Item = &'a D>) -
             _ => pairs.any(|pair| pair == [RootCopy::Damaged; 2]),
         }
     };
-    let count = (0..header::SHARDS_MAX as usize).rfind(may_be_in_use).map_or(0, |shard| shard + 1);
+    let count = (0..most as usize).rfind(may_be_in_use).map_or(0, |shard| shard + 1);
     // The next may have its only roots in those places. To open it makes the start wait for them.
     let is_unsure = |it: [RootCopy; 3]| it.iter().filter(|it| **it < RootCopy::Blank).count() > 1;
-    let may_be_hidden = count < header::SHARDS_MAX as usize && places(count).any(is_unsure);
+    let may_be_hidden = count < most as usize && places(count).any(is_unsure);
     count as u16 + u16::from(may_be_hidden)
 }
 
@@ -173,7 +175,7 @@ enum RootCopy {
 }
 
 /// One copy of every shard's root.
-fn read_roots(device: &impl Device, first: u64) -> Vec<RootCopy> {
+fn read_roots(device: &impl Device, first: u64, shards: u64) -> Vec<RootCopy> {
     let judge = |block: &[u8]| match unseal_sector(block) {
         Some(head) => RootCopy::Sound(head),
         None if block == [0; BLOCK_BYTES] => RootCopy::Blank,
@@ -182,8 +184,8 @@ fn read_roots(device: &impl Device, first: u64) -> Vec<RootCopy> {
     let alone = |at| {
         with_retries(|| read_now(device, at, 1)).map_or(RootCopy::Unreadable, |block| judge(&block))
     };
-    match read_now(device, first, header::SHARDS_MAX) {
+    match read_now(device, first, shards) {
         Ok(all) => all.chunks(BLOCK_BYTES).map(judge).collect(),
-        Err(_) => (first..first + header::SHARDS_MAX).map(alone).collect(),
+        Err(_) => (first..first + shards).map(alone).collect(),
     }
 }

@@ -170,7 +170,9 @@ impl<D: Device> Pool<D> {
         }
         let has_current = found.iter().any(|(it, _)| it.is_some_and(|it| roster.is_current(it.id)));
         for (label, spec) in found.iter().filter(|_| has_current) {
-            if label.is_some_and(|it| roster.shuts_out(it.id)) && !spec.holds_nothing() {
+            if label.is_some_and(|it| roster.shuts_out(it.id))
+                && !spec.has_none_of(config.shards_max)
+            {
                 return Err(PoolError::Former(spec.name.clone()));
             }
         }
@@ -189,7 +191,7 @@ impl<D: Device> Pool<D> {
             check_belongs(&spec.name, label.as_ref(), identity, earlier)?;
         }
         let labelled = found.iter().filter(|(label, _)| label.is_some());
-        let in_use = shards_in_use(labelled.map(|(_, spec)| &spec.device));
+        let in_use = shards_in_use(labelled.map(|(_, spec)| &spec.device), config.shards_max);
         let shards = shards.max(in_use).max(roster.shards());
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
         let boot = Pcg64::seed_from_u64(!seed).random();
@@ -480,9 +482,13 @@ impl<D: Device> Pool<D> {
 impl<D: Device> DriveSpec<D> {
     /// It is blank, or has a label and no store, as after a start that waited for a write-off.
     pub fn holds_nothing(&self) -> bool {
+        self.has_none_of(u16::MAX)
+    }
+
+    fn has_none_of(&self, shards: u16) -> bool {
         match examine(&self.device) {
             Ok(Contents::Blank) => true,
-            Ok(Contents::Labelled(_)) => shards_in_use([&self.device].into_iter()) == 0,
+            Ok(Contents::Labelled(_)) => shards_in_use([&self.device].into_iter(), shards) == 0,
             _ => false,
         }
     }
