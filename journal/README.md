@@ -117,6 +117,8 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [Asking libvirt](asking-libvirt.md): how an agent learns that a guest has left, and how long that pauses its writes.
+- [Growing under a guest](growing-under-a-guest.md): the agent hangs up on clients that are sure to dial again.
+- [Serials and names](serials-and-names.md): a disk's serial is its volume's name, and DNS is asked off the I/O thread.
 - [Clients that leave](clients-that-leave.md): their last writes go first, unless those are held.
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.

@@ -44,6 +44,10 @@ pub struct Attachment {
     /// that is added gets the lowest that is free.
     #[serde(default)]
     pub slots: BTreeMap<String, u8>,
+    /// The serial number that the guest is to see for each volume: its name, or if that is over 20 characters,
+    /// its start and a checksum. A volume that was attached before cluster version 19 has none.
+    #[serde(default)]
+    pub serials: BTreeMap<String, String>,
     /// Each volume's NBD URI on `host`.
     #[schema(value_type = BTreeMap<String, String>)]
     pub exports: Exports,

@@ -108,6 +108,10 @@ pub struct VolumeChange {
     pub size_bytes: Option<u64>,
     /// Replaces both limits.
     pub limits: Option<Limits>,
+    /// Close the NBD connections that were made before it grew, since only a new one learns the size. A
+    /// client that does not reconnect gets errors, so pause its guest first.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reconnect: bool,
 }
 
 /// A host's report that its path to a volume's target has failed.

@@ -46,6 +46,8 @@ enum Verb {
         /// Print nothing but what this hypervisor takes
         #[arg(long, value_name = "HYPERVISOR", conflicts_with = "json")]
         only: Option<Dialect>,
+        #[command(flatten)]
+        encryption: hypervisor::Encryption,
     },
     /// Detach a VM's volumes, even from a dead host; their data stays
     #[command(alias = "rm")]
@@ -88,13 +90,14 @@ impl Verb {
                 out.show(&api.attach(&name, &host, &volumes).await?, describe)
             }
             Self::List => out.list(api.all::<Attachment>().await?),
-            Self::Show { name, only } => out.show(&api.attachment(&name).await?, |attachment| {
-                let disks = hypervisor::disks(attachment, &attachment.exports);
-                match only {
+            Self::Show { name, only, encryption } => {
+                let attachment = api.attachment(&name).await?;
+                let disks = hypervisor::disks(&attachment, &attachment.exports, &encryption)?;
+                out.show(&attachment, |attachment| match only {
                     Some(dialect) => dialect.spell(&disks),
                     None => format!("{}\n\n{}", describe(attachment), hypervisor::advice(&disks)),
-                }
-            }),
+                })
+            }
             Self::Delete { name } => {
                 if let Some(attachment) = if_found(api.attachment(&name).await)? {
                     api.meaning(attachment.meant()).detach(&name).await?;

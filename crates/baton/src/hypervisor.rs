@@ -1,6 +1,9 @@
 //! A VM's disks, in the words of QEMU and of libvirt.
 
 use baton_api::{Attachment, Exports, socket_of};
+use baton_proto::is_valid_name;
+
+use crate::error::Error;
 
 /// How long QEMU holds I/O while a host agent restarts. After that the guest is paused, not failed.
 const RECONNECT_DELAY_S: u32 = 30;
@@ -15,20 +18,65 @@ pub enum Dialect {
     Libvirt,
 }
 
+#[derive(clap::Args)]
+pub struct Encryption {
+    /// Have QEMU decrypt each disk, or that one, with this secret: its id in QEMU, or its UUID in libvirt
+    #[arg(long, value_name = "[VOLUME=]SECRET", value_delimiter = ',')]
+    luks: Vec<String>,
+}
+
+impl Encryption {
+    fn check(&self, vm: &Attachment) -> Result<(), Error> {
+        for given in &self.luks {
+            let (volume, secret) =
+                given.split_once('=').map_or((None, &**given), |it| (Some(it.0), it.1));
+            if let Some(volume) = volume.filter(|it| !vm.slots.contains_key(*it)) {
+                return Err(Error::Usage(format!("--luks: {} has no volume {volume:?}", vm.name)));
+            } else if !is_valid_name(secret) {
+                return Err(Error::Usage(
+                    "--luks takes a secret's id or UUID, and no passphrase or file".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn secret_of(&self, volume: &str) -> Option<&str> {
+        let given = || self.luks.iter().map(String::as_str);
+        given()
+            .find_map(|it| it.strip_prefix(volume)?.strip_prefix('='))
+            .or_else(|| given().find(|it| !it.contains('=')))
+    }
+}
+
 pub struct Disk<'a> {
     volume: &'a str,
     socket: &'a str,
     slot: u8,
+    serial: Option<&'a str>,
+    secret: Option<&'a str>,
 }
 
 /// By slot, which is the order in which a guest finds them when it boots.
-pub fn disks<'a>(vm: &'a Attachment, exports: &'a Exports) -> Vec<Disk<'a>> {
+pub fn disks<'a>(
+    vm: &'a Attachment,
+    exports: &'a Exports,
+    encryption: &'a Encryption,
+) -> Result<Vec<Disk<'a>>, Error> {
+    encryption.check(vm)?;
     let disk = |(volume, &slot): (&'a String, _)| {
-        Some(Disk { volume, socket: socket_of(exports.get(volume)?)?, slot })
+        let serial = vm.serials.get(volume).map(String::as_str);
+        Some(Disk {
+            volume,
+            socket: socket_of(exports.get(volume)?)?,
+            slot,
+            serial,
+            secret: encryption.secret_of(volume),
+        })
     };
     let mut disks: Vec<_> = vm.slots.iter().filter_map(disk).collect();
     disks.sort_by_key(|disk| disk.slot);
-    disks
+    Ok(disks)
 }
 
 pub fn advice(disks: &[Disk]) -> String {
@@ -49,26 +97,38 @@ impl Dialect {
 }
 
 /// A migration matches devices by their addresses alone, so none may be left to QEMU's choice.
-fn qemu(device: &str, Disk { volume, socket, slot }: &Disk) -> String {
+fn qemu(device: &str, Disk { volume, socket, slot, serial, secret }: &Disk) -> String {
+    let serial = serial.map(|it| format!(",serial={it}")).unwrap_or_default();
     let address = FIRST_ADDRESS + u32::from(*slot);
     let socket = socket.replace(',', ",,");
+    let node = secret.map_or(device.into(), |_| format!("{device}-volume"));
+    let luks = secret
+        .map(|it| format!("-blockdev driver=luks,node-name={device},file={node},key-secret={it}\n"))
+        .unwrap_or_default();
     format!(
-        "-blockdev driver=nbd,node-name={device},server.type=unix,server.path={socket},\
+        "-blockdev driver=nbd,node-name={node},server.type=unix,server.path={socket},\
          export={volume},reconnect-delay={RECONNECT_DELAY_S},discard=unmap,cache.direct=on\n\
-         -device virtio-blk-pci,drive={device},id={device},addr={address:#x},werror=stop,rerror=stop"
+         {luks}-device virtio-blk-pci,drive={device},id={device},addr={address:#x},werror=stop,rerror=stop{serial}"
     )
 }
 
-fn libvirt(device: &str, Disk { volume, socket, .. }: &Disk) -> String {
+fn libvirt(device: &str, Disk { volume, socket, serial, secret, .. }: &Disk) -> String {
+    let luks = |uuid| {
+        format!(
+            "\n    <encryption format='luks'><secret type='passphrase' uuid='{uuid}'/></encryption>"
+        )
+    };
+    let luks = secret.map(luks).unwrap_or_default();
+    let serial = serial.map(|it| format!("\n  <serial>{it}</serial>")).unwrap_or_default();
     let socket = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
     format!(
         "<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
   <source protocol='nbd' name='{volume}'>
     <host transport='unix' socket='{socket}'/>
-    <reconnect delay='{RECONNECT_DELAY_S}'/>
+    <reconnect delay='{RECONNECT_DELAY_S}'/>{luks}
   </source>
-  <target dev='{device}' bus='virtio'/>
+  <target dev='{device}' bus='virtio'/>{serial}
 </disk>"
     )
 }
@@ -93,7 +153,13 @@ mod tests {
 
     #[test]
     fn an_odd_path_is_escaped_for_each_hypervisor() {
-        let disks = [Disk { volume: "root", socket: "/a,b/it's.sock", slot: 0 }];
+        let disks = [Disk {
+            volume: "root",
+            socket: "/a,b/it's.sock",
+            slot: 0,
+            serial: None,
+            secret: None,
+        }];
         assert!(Dialect::Qemu.spell(&disks).contains("server.path=/a,,b/it's.sock,"));
         assert!(Dialect::Libvirt.spell(&disks).contains("socket='/a,b/it&apos;s.sock'"));
     }

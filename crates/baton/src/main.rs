@@ -13,6 +13,7 @@ mod draft;
 mod drive;
 mod error;
 mod foreign;
+mod guest;
 mod headers;
 mod host;
 mod hypervisor;

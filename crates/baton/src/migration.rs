@@ -57,6 +57,8 @@ enum Verb {
         /// Print nothing but what this hypervisor takes on the destination
         #[arg(long, value_name = "HYPERVISOR", conflicts_with = "json")]
         only: Option<Dialect>,
+        #[command(flatten)]
+        encryption: hypervisor::Encryption,
     },
     /// Move ownership now, without the source's help
     Switch { id: String },
@@ -88,11 +90,12 @@ impl Verb {
                 out.show(&api.create_migration(&new).await?, describe)
             }
             Self::List => out.list(api.all::<Migration>().await?),
-            Self::Show { id, only: None } => out.show(&api.migration(&id).await?, describe),
-            Self::Show { id, only: Some(dialect) } => {
+            Self::Show { id, only: None, .. } => out.show(&api.migration(&id).await?, describe),
+            Self::Show { id, only: Some(dialect), encryption } => {
                 let migration = api.migration(&id).await?;
                 let vm = api.attachment(&migration.attachment).await?;
-                out.show(&migration, |it| dialect.spell(&hypervisor::disks(&vm, &it.exports)))
+                let disks = hypervisor::disks(&vm, &migration.exports, &encryption)?;
+                out.show(&migration, |_| dialect.spell(&disks))
             }
             Self::Switch { id } => out.one(meaning(&id).await?.switch_migration(&id).await?),
             Self::Finish { id } => out.one(meaning(&id).await?.finish_migration(&id).await?),

@@ -1,4 +1,4 @@
-//! The stock programs that copy and unpack disks for us.
+//! The stock programs that copy and unpack disks for us, and that talk to libvirt.
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -27,6 +27,7 @@ pub struct Tool {
 
 pub const QEMU_IMG: Tool = Tool { name: "qemu-img", package: "qemu-utils" };
 pub const QEMU_IO: Tool = Tool { name: "qemu-io", package: "qemu-utils" };
+pub const VIRSH: Tool = Tool { name: "virsh", package: "libvirt-clients" };
 pub const GZIP: Tool = Tool { name: "gzip", package: "gzip" };
 pub const XZ: Tool = Tool { name: "xz", package: "xz-utils" };
 

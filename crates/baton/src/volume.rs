@@ -6,14 +6,14 @@ use baton_api::{Meant, Origin, VolumeChange, VolumeCopy};
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
 use crate::remote::{Remote, if_found, unless_changed};
-use crate::{image, size};
+use crate::{guest, image, size};
 
 const EXAMPLES: &str = "\
 Examples:
   baton volume create db-data --size 500G
   baton volume create db-test --from monday/db-data
   baton volume show db-data
-  baton volume grow db-data --size 1T
+  baton volume grow db-data --size 1T --domain db
   baton volume limit db-data --iops 5000 --bandwidth 200M
   baton volume import web-root debian.qcow2 --host h1
   baton volume export web-root backup.qcow2 --host h1";
@@ -60,11 +60,16 @@ enum Verb {
         to: String,
     },
     /// Make a volume larger, even while it is attached
+    ///
+    /// With --domain or --qmp, its running guest sees the new size. If QEMU does not reconnect by itself,
+    /// as under libvirt before 9.2, the guest is paused for a moment.
     Grow {
         name: String,
-        /// The new size, such as 40G
-        #[arg(long, value_parser = size::parse)]
-        size: u64,
+        /// The new size, such as 40G. Leave it out if the volume has grown already
+        #[arg(long, value_parser = size::parse, required_unless_present = "guest")]
+        size: Option<u64>,
+        #[command(flatten)]
+        guest: guest::Options,
     },
     /// Limit a volume's requests and bandwidth; what is left out stays as it is
     #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
@@ -187,10 +192,15 @@ impl Verb {
                 }
                 out.done(format!("{name} is deleted"))
             }
-            Self::Grow { name, size } => {
-                let change = VolumeChange { size_bytes: Some(size), limits: None };
-                let meant = Meant::id(api.volume(&name).await?.id);
-                out.one(api.meaning(meant).change_volume(&name, &change).await?)
+            Self::Grow { name, size, guest } => {
+                let volume = api.volume(&name).await?;
+                let disk = guest.find(api, &volume).await?;
+                let change = VolumeChange { size_bytes: size, ..Default::default() };
+                let grown = api.meaning(Meant::id(volume.id)).change_volume(&name, &change).await?;
+                if let Some(disk) = disk {
+                    disk.show_size(api, &grown).await?;
+                }
+                out.one(grown)
             }
             Self::Limit { name, iops, bandwidth } => {
                 let volume = api.volume(&name).await?;
@@ -200,7 +210,7 @@ impl Verb {
                     iops: merge(iops, old.iops),
                     bytes_per_s: merge(bandwidth, old.bytes_per_s),
                 };
-                let change = VolumeChange { size_bytes: None, limits: Some(limits) };
+                let change = VolumeChange { limits: Some(limits), ..Default::default() };
                 out.show(&api.change_volume(&name, &change).await?, describe)
             }
             Self::History { name } => out.show(&api.history(&name).await?, |it| table(&it.events)),

@@ -173,7 +173,8 @@ impl Controller {
             &hosts,
             &snapshot_exports,
         );
-        let disks = Disks::new(&catalog, &targets, &numbers, &hosts, &deletions, &exports);
+        let disks =
+            Disks::new(&catalog, &targets, &versions, &numbers, &hosts, &deletions, &exports);
         let migrations = Migrations::new(
             &catalog, &targets, &registrar, &versions, &numbers, &hosts, &exports, &disks,
         );
@@ -215,8 +216,15 @@ impl Controller {
             &volume_views,
             &volume_deletions,
         );
-        let volume_changes =
-            VolumeChanges::new(&catalog, &targets, &numbers, &clones, &exports, &volume_views);
+        let volume_changes = VolumeChanges::new(
+            &catalog,
+            &targets,
+            &numbers,
+            &hosts,
+            &clones,
+            &exports,
+            &volume_views,
+        );
         let volume_problems =
             VolumeProblems::new(&upkeep, &catalog, &targets, &fleet, &volume_views);
         let last_copies = LastCopies::new(&catalog, &targets, &fleet, &volume_views);

@@ -97,6 +97,15 @@ impl Hosts {
         drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answers).await);
     }
 
+    /// Hangs up on the disk's clients that don't know its size.
+    pub async fn reconnect(&self, host: &str, disk: &Disk) -> Result<()> {
+        if self.versions.in_force() < Version::FLEET_TOOLS {
+            return Err(Failure::Unfinalised("having a volume's clients reconnect"));
+        }
+        let command = Command::Reconnect { volume: disk.id, generation: disk.generation };
+        self.command(HostId::named(host), command).await.map(drop)
+    }
+
     /// Waits for a live host only. Any other is reconciled when it is back.
     pub async fn unexport(&self, grant: Grant) {
         let command = Command::Unexport { generation: grant.generation };

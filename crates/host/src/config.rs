@@ -1,6 +1,6 @@
 //! A host agent's settings.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub struct Config {
     /// Where it keeps its exports, to serve them again after a restart.
     pub data: PathBuf,
     pub metrics_port: u16,
-    pub controllers: Vec<SocketAddr>,
+    pub controllers: Vec<baton_net::Address>,
     /// The folder for the exports' sockets, which no other agent may share. By default it is
     /// within `data`. VMs hold on to these paths, so change it only while nothing is attached.
     #[serde(default, skip_serializing_if = "Option::is_none")]

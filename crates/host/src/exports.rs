@@ -120,6 +120,10 @@ impl Exports {
                 callers.insert(0, caller);
                 return callers.truncate(WAITING_PER_GENERATION_MAX);
             }
+            Command::Reconnect { volume, generation } => {
+                frontend.reconnect(DiskKey { volume, generation });
+                Ok(Done::Ok)
+            }
             Command::Usage(of) => Ok(Done::Usage(frontend.read_meters(now).usage(agent, of))),
             Command::Waits { attachment } => {
                 Ok(Done::Waits(frontend.read_meters(now).waits(agent, &attachment)))

@@ -17,6 +17,7 @@ mod libvirt;
 mod metrics;
 mod monitor;
 pub mod nbd;
+mod redial;
 mod server;
 mod slots;
 mod sockets;

@@ -35,7 +35,7 @@ use crate::dial::{Dials, Goal};
 use crate::fault::Fault;
 use crate::gateways::{Change, Gateways};
 use crate::greeting::Hello;
-use crate::{Credentials, Directory, NEVER, entropy, socket};
+use crate::{Address, Credentials, Directory, NEVER, entropy, socket};
 
 /// The endpoint uses tokens from this one up. Those below are the caller's.
 pub const FIRST_TOKEN: usize = 1 << 48;
@@ -200,7 +200,7 @@ impl Endpoint {
             listener,
             accept_at: NEVER,
             dials: Dials::new(),
-            gateways: Gateways::new(credentials.identity(), &[]),
+            gateways: Gateways::new(credentials.identity(), place.address, &[]),
             connected: Vec::new(),
             directory: None,
             revocations: revocations::Revocations::default(),
@@ -224,9 +224,9 @@ impl Endpoint {
 
     /// Makes this a member's endpoint. It finds shards in `directory`. It stays connected to one of
     /// the `controllers`, if any are given, and adds that one's listings and revocations.
-    pub fn join(&mut self, directory: Directory, controllers: &[SocketAddr]) {
+    pub fn join(&mut self, directory: Directory, controllers: &[Address]) {
         self.directory = Some(directory);
-        self.gateways = Gateways::new(self.credentials.identity(), controllers);
+        self.gateways = Gateways::new(self.credentials.identity(), self.place.address, controllers);
         self.reread_directory();
     }
 

@@ -10,8 +10,10 @@
 //!
 //! A revoked controller might go on sending heartbeats, and keep the news of its revocation from its
 //! machines. So every few minutes a machine visits one of the others, which tells it all the news.
+//!
+//! A name in DNS is looked up again while one of its addresses is dialled and not trusted.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use baton_proto::limits::GATEWAY_SILENCE;
@@ -19,7 +21,8 @@ use baton_proto::{Identity, Time, checksum};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::{NEVER, entropy};
+use crate::names::Names;
+use crate::{Address, NEVER, entropy};
 
 /// A connection that is no longer needed stays for this long, while the other controllers learn of
 /// the better one.
@@ -44,6 +47,8 @@ enum State {
 }
 
 pub(crate) struct Gateways {
+    me: Identity,
+    names: Names,
     /// The best first.
     ranked: Vec<(SocketAddr, State)>,
     review_at: Time,
@@ -54,16 +59,32 @@ pub(crate) struct Gateways {
 }
 
 impl Gateways {
-    pub fn new(me: &Identity, controllers: &[SocketAddr]) -> Self {
-        let mut ranked: Vec<_> = controllers.iter().map(|&it| (it, State::Unused)).collect();
-        ranked.sort_by_cached_key(|(address, _)| {
+    pub fn new(me: &Identity, from: IpAddr, controllers: &[Address]) -> Self {
+        let mut gateways = Self {
+            me: me.clone(),
+            names: Names::new(from, controllers),
+            ranked: Vec::new(),
+            review_at: if controllers.is_empty() { NEVER } else { Time(0) },
+            visit_at: None,
+            visits: 0,
+            rng: Pcg32::seed_from_u64(entropy()),
+        };
+        gateways.rank();
+        gateways
+    }
+
+    /// Takes in the latest addresses, and drops those that no name has any more.
+    fn rank(&mut self) -> Vec<Change> {
+        let mut new = self.names.addresses();
+        let gone = self.ranked.extract_if(.., |(address, _)| !new.remove(address));
+        let changes = gone.map(|(address, _)| Change::Drop(address)).collect();
+        self.ranked.extend(new.into_iter().map(|it| (it, State::Unused)));
+        self.ranked.sort_by_cached_key(|(address, _)| {
             // A checksum alone is linear, and would rank them alike for names that are alike.
-            let seed = checksum(format!("{me} {address}").as_bytes());
+            let seed = checksum(format!("{} {address}", self.me).as_bytes());
             Pcg32::seed_from_u64(seed.into()).random::<u64>()
         });
-        ranked.dedup_by_key(|(address, _)| *address);
-        let review_at = if ranked.is_empty() { NEVER } else { Time(0) };
-        Self { ranked, review_at, visit_at: None, visits: 0, rng: Pcg32::seed_from_u64(entropy()) }
+        changes
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -99,6 +120,9 @@ impl Gateways {
             return changes;
         }
         self.review_at = NEVER;
+        if self.names.collect() {
+            changes = self.rank();
+        }
         let mut has_gateway = false;
         for (address, state) in &mut self.ranked {
             let on_trial = State::Wanted { trusted_until: now + TRIAL };
@@ -123,6 +147,11 @@ impl Gateways {
             }
         }
         changes.extend(self.visit(now).map(Change::Dial));
+        let is_failing = |address: &SocketAddr| {
+            let mut states = self.ranked.iter().filter(|it| it.0 == *address).map(|it| it.1);
+            states.any(|it| matches!(it, State::Wanted { trusted_until } if trusted_until <= now))
+        };
+        self.review_at = self.review_at.min(self.names.ask(now, is_failing));
         changes
     }
 
@@ -168,8 +197,11 @@ mod tests {
 
     fn host(number: usize) -> (Gateways, [SocketAddr; 3]) {
         let controllers = [1, 2, 3].map(|last| SocketAddr::from(([10, 0, 0, last], 7401)));
-        let gateways =
-            Gateways::new(&Identity::new(Role::Host, format!("h{number}")), &controllers);
+        let gateways = Gateways::new(
+            &Identity::new(Role::Host, format!("h{number}")),
+            [10, 0, 1, 1].into(),
+            &controllers.map(Address::from),
+        );
         let ranked = [0, 1, 2].map(|rank| gateways.ranked[rank].0);
         (gateways, ranked)
     }

@@ -1,7 +1,7 @@
 //! A node's settings.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -62,7 +62,7 @@ pub struct Config {
     /// The folders or raw block devices that hold the replicas. The default is one folder in `data`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drives: Vec<PathBuf>,
-    pub controllers: Vec<SocketAddr>,
+    pub controllers: Vec<baton_net::Address>,
     /// How many bytes it may use, split evenly over `drives`. The default is all that they have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<u64>,

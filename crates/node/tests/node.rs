@@ -137,7 +137,7 @@ fn shards_together_claim_no_more_room_than_their_file_system_has() {
 #[test]
 fn without_a_controller_a_node_runs_but_is_not_ready() {
     let mut fixture = Fixture::new();
-    fixture.config.controllers[0].set_port(1);
+    fixture.config.controllers[0] = std::net::SocketAddr::new(fixture.config.address, 1).into();
     fixture.config.fault_injection = true;
     fixture.start();
     let has_turned = |line: &str| line.starts_with("baton_node_turns") && !line.ends_with(" 0");

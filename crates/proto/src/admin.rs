@@ -582,6 +582,8 @@ pub enum Command {
     Usage(crate::usage::Grouping),
     /// To a host: what it knows of where this VM's requests wait.
     Waits { attachment: String },
+    /// To a host: hang up on the disk's clients that were told a smaller size than it has now.
+    Reconnect { volume: VolumeId, generation: Generation },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

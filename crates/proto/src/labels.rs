@@ -71,6 +71,9 @@ pub struct GrantLabel {
     /// Where the guest finds it. Unlike the position, it stays when other disks leave.
     pub slot: u8,
     pub migration: Option<MigrationLabel>,
+    /// The serial number that the guest sees.
+    #[serde(default)]
+    pub serial: Since<19, Option<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -231,7 +234,7 @@ impl GrantLabel {
 
     pub(crate) fn is_well_formed(&self) -> bool {
         let of_migration = self.migration.iter().flat_map(|it| [&it.id, &it.from]);
-        are_names(of_migration.chain([&self.host, &self.attachment]))
+        are_names(of_migration.chain([&self.host, &self.attachment]).chain(&self.serial.0))
     }
 }
 

@@ -44,8 +44,10 @@ impl Version {
     pub const DEMOTION: Self = Self(19);
     /// The clones of one snapshot share its blocks on each shard.
     pub const SHARED_BASES: Self = Self(19);
-    /// Hosts can be asked what their VMs do, and a drain can have a window.
+    /// Hosts can be asked what their VMs do, or to have them reconnect, and a drain can have a window.
     pub const FLEET_TOOLS: Self = Self(19);
+    /// A disk is given a serial number when it is attached.
+    pub const DISK_SERIALS: Self = Self(19);
 }
 
 thread_local! {

@@ -198,7 +198,15 @@ fn a_new_owners_data_is_read_by_the_source_of_its_migration_and_no_other_former_
             is_held: Default::default(),
         });
         let generation = Generation(generation);
-        let label = GrantLabel { generation, host, attachment, position: 0, slot: 0, migration };
+        let label = GrantLabel {
+            generation,
+            host,
+            attachment,
+            position: 0,
+            slot: 0,
+            migration,
+            serial: Default::default(),
+        };
         for record in [Record::LabelledOffer(label.clone().into()), Record::Claim(label.grant())] {
             let stamp = Stamp { epoch: Epoch(1), index: state.applied.index + 1 };
             assert_eq!(state.apply(&Entry { stamp, record }), Applied);

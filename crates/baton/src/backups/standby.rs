@@ -281,7 +281,7 @@ impl<'a> Turn<'a> {
         match self.volume(name).await? {
             Some(volume) if volume.size_bytes == *size_bytes => Ok(false),
             Some(volume) if volume.size_bytes < *size_bytes => {
-                let change = VolumeChange { size_bytes: Some(*size_bytes), limits: None };
+                let change = VolumeChange { size_bytes: Some(*size_bytes), ..Default::default() };
                 Ok(self
                     .api
                     .meaning(volume.meant())

@@ -24,6 +24,9 @@ pub struct Options {
     /// How many cores a node uses [default: half of the machine's, up to 8]
     #[arg(long)]
     cores: Option<u16>,
+    /// Where a node or a host finds the controllers, such as baton.example.com:7401 [default: their addresses]
+    #[arg(long, value_name = "NAME:PORT", value_delimiter = ',')]
+    controllers: Vec<baton_net::Address>,
     /// Write the configs but start nothing, so that they can be edited first
     #[arg(long)]
     no_start: bool,
@@ -154,7 +157,9 @@ impl Machine {
 
     pub fn configure_member(&self, role: Role, controllers: &[String]) -> Result<(), Error> {
         let mut config = self.example(role);
-        config.insert("controllers".into(), controllers.to_vec().into());
+        let named: Vec<_> = self.options.controllers.iter().map(ToString::to_string).collect();
+        let controllers = if named.is_empty() { controllers.to_vec() } else { named };
+        config.insert("controllers".into(), controllers.into());
         if role == Role::Node {
             let half = available_parallelism().map_or(1, usize::from) / 2;
             let cores = self.options.cores.unwrap_or(half.clamp(1, CORES_DEFAULT_MAX) as u16);

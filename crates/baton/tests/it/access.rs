@@ -32,7 +32,7 @@ impl Intruder {
         Self::with(credentials, Directory::open(credentials.join("directory")), &controllers)
     }
 
-    fn with(credentials: &Path, directory: Directory, controllers: &[SocketAddr]) -> Self {
+    fn with(credentials: &Path, directory: Directory, controllers: &[baton_net::Address]) -> Self {
         let poll = mio::Poll::new().unwrap();
         let place = Place { address: Ipv4Addr::LOCALHOST.into(), listen: None, shard: 0 };
         let endpoint =

@@ -316,7 +316,7 @@ fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() 
     let gateway = (leader + 1) % 3;
     reconfigure(&cluster, "n3", |config| {
         let mut config: baton_node::Config = toml::from_str(&config).unwrap();
-        config.controllers = vec![config.controllers[gateway]];
+        config.controllers = vec![config.controllers[gateway].clone()];
         toml::to_string(&config).unwrap()
     });
     let gateway = format!("c{}", gateway + 1);

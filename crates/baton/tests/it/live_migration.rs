@@ -121,8 +121,18 @@ fn a_source_resumed_by_mistake_changes_nothing_on_disk() {
 }
 
 #[test]
-fn a_guest_does_not_notice_that_its_agent_is_killed_and_restarted() {
-    let (scene, qemu) = Scene::start();
+fn a_guest_sees_its_disk_grow_and_does_not_notice_that_its_agent_is_killed_and_restarted() {
+    let (scene, mut qemu) = Scene::start();
+    let exports = scene.cluster.api.get(&format!("attachments/{VM}")).ok::<Attachment>().exports;
+    let mut bystander = baton_nbd_client::Client::connect(&exports["data"]).unwrap();
+    scene.cluster.baton(&format!("volume grow root --size 300M --qmp {}", qemu.spare_monitor)).ok();
+    qemu.console.wait_for("vda is root, of 300 MiB");
+    // The agent hangs up on QEMU unasked, and on no other client.
+    scene.cluster.baton("volume grow data --size 300M").ok();
+    let size = json!({ "node-name": "vdb", "size": 300 << 20 });
+    wait_until("QEMU took the size", || qemu.try_to("block_resize", size.clone()).is_ok());
+    qemu.console.wait_for("vdb is data, of 300 MiB");
+    bystander.read(0, 512).unwrap();
     for _ in 0..3 {
         scene.cluster.process("h1").kill().unwrap();
         scene.cluster.revive("h1");

@@ -67,7 +67,7 @@ impl StandIn {
         let (credentials, poll) = (Credentials::load(folder).unwrap(), Poll::new().unwrap());
         let place = Place { address: Ipv4Addr::LOCALHOST.into(), listen: None, shard: 0 };
         let mut endpoint = Endpoint::new(poll.registry(), &credentials, place).unwrap();
-        endpoint.join(directory.clone(), controllers);
+        endpoint.join(directory.clone(), &Vec::from_iter(controllers.iter().map(|&it| it.into())));
         let identity = credentials.identity().clone();
         let shard =
             |_| Shard { boot: BootId(entropy()), disk: DiskId(entropy()), is_vouched_for: false };

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use baton_api::{Change, Meant};
 use baton_proto::admin::Export;
-use baton_proto::{ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record};
+use baton_proto::{
+    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, checksum,
+};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
@@ -19,7 +21,7 @@ use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, known};
 use crate::hosts::Hosts;
 use crate::intent::{Caller, Intent};
-use crate::members::Targets;
+use crate::members::{Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 
@@ -27,6 +29,7 @@ part! {
     pub struct Disks {
         catalog: Catalog,
         targets: Arc<Targets>,
+        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         hosts: Arc<Hosts>,
         deletions: Arc<Deletions>,
@@ -99,7 +102,9 @@ impl Disks {
             let Volume { name, id, owner_changes, .. } = volume;
             let is_free = |slot: &u8| attachment.disks.iter().all(|disk| disk.slot != *slot);
             let slot = (0..=u8::MAX).find(is_free).expect("there are more slots than disks");
+            let has_serial = self.versions.in_force() >= Version::DISK_SERIALS;
             attachment.disks.push(Disk {
+                serial: Since(has_serial.then(|| serial(&name))),
                 name,
                 id,
                 slot,
@@ -172,10 +177,18 @@ impl Disks {
         let is_connected = !connections.is_empty();
         let volumes = volumes_of(transaction, disks).await?;
         let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
-        let claim = |(position, &Disk { generation, slot, .. }): (u8, _)| {
+        let claim = |(position, disk): (u8, &Disk)| {
+            let Disk { generation, slot, serial, .. } = disk.clone();
             let (host, attachment) = (host.clone(), name.clone());
-            let label =
-                GrantLabel { generation, host, attachment, position, slot, migration: None };
+            let label = GrantLabel {
+                generation,
+                host,
+                attachment,
+                position,
+                slot,
+                migration: None,
+                serial,
+            };
             self.offer_and_claim(&volumes[usize::from(position)], label, is_connected)
         };
         let claims: Vec<_> = joining.map(claim).collect();
@@ -291,6 +304,17 @@ impl Disks {
         let label = Label::Connections(ConnectionsLabel { version: last.version + 1, connections });
         self.targets.relabel(&volume, label).await
     }
+}
+
+/// It is made from the name, so that a guest finds a restored or salvaged volume where the old one was.
+/// Guests keep it in their `fstab`, so this rule must never change.
+fn serial(volume: &str) -> String {
+    const VIRTIO_BYTES_MAX: usize = 20;
+    if volume.len() <= VIRTIO_BYTES_MAX {
+        return volume.into();
+    }
+    let sum = format!("-{:08x}", checksum(volume.as_bytes()));
+    format!("{}{sum}", &volume[..VIRTIO_BYTES_MAX - sum.len()])
 }
 
 pub fn is_settled(attachment: &Attachment) -> bool {

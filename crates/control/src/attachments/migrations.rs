@@ -538,6 +538,7 @@ impl UnderWay<'_> {
             attachment: attachment.clone(),
             position: index as u8,
             slot: disks[index].slot,
+            serial: disks[index].serial.clone(),
             migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source, is_held }),
         };
         let disks = Vec::from_iter(disks.iter().map(|disk| (disk.id, disk.generation)));

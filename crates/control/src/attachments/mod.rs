@@ -196,6 +196,8 @@ fn shown(attachment: Attachment) -> api::Attachment {
     let Generation(generation) = attachment.generation();
     let Attachment { name, host, disks, migration, connections, .. } = attachment;
     let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
+    let serials =
+        disks.iter().filter_map(|it| Some((it.name.clone(), it.serial.0.clone()?))).collect();
     let volumes = disks.into_iter().map(|disk| disk.name).collect();
     api::Attachment {
         name,
@@ -203,6 +205,7 @@ fn shown(attachment: Attachment) -> api::Attachment {
         host,
         volumes,
         slots,
+        serials,
         exports,
         migration,
         connections,

@@ -429,6 +429,9 @@ pub struct Disk {
     pub generation: Generation,
     pub stage: DiskStage,
     pub owner_changes: u64,
+    /// One that was attached without a serial stays so: libvirt moves no guest whose serials differ.
+    #[serde(default)]
+    pub serial: baton_proto::Since<19, Option<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -74,7 +74,15 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
         }
         let stage = DiskStage::Exported { socket: format!("/run/baton/{generation}.sock") };
         let slot = disks.len() as u8;
-        disks.push(Disk { name: volume.name, id, slot, generation, stage, owner_changes: 1 });
+        disks.push(Disk {
+            name: volume.name,
+            id,
+            slot,
+            generation,
+            stage,
+            owner_changes: 1,
+            serial: Default::default(),
+        });
     }
     let grant = Grant { generation, host: HostId::named(&host) };
     transaction.put(&Exported { grant, attachment: name.clone() });

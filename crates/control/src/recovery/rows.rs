@@ -140,6 +140,7 @@ impl Tables {
             name: contents.volumes[&disk.volume].name.clone(),
             id: disk.volume,
             slot: disk.slot,
+            serial: baton_proto::Since(disk.serial.clone()),
             generation: disk.generation,
             stage: match disk.is_claimed {
                 true => DiskStage::Exported { socket: path(&disk.socket).unwrap_or_default() },

@@ -11,6 +11,7 @@ use crate::attachments::exports::Exports;
 use crate::catalog::rows::{Attachment, Deed, Volume, Work};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, known};
+use crate::hosts::Hosts;
 use crate::intent::Intent;
 use crate::members::Targets;
 use crate::numbers::Numbers;
@@ -24,6 +25,7 @@ part! {
         catalog: Catalog,
         targets: Arc<Targets>,
         numbers: Arc<Numbers>,
+        hosts: Arc<Hosts>,
         clones: Arc<Clones>,
         exports: Arc<Exports>,
         volume_views: Arc<VolumeViews>,
@@ -90,6 +92,13 @@ impl VolumeChanges {
                 Failure::Silent(host) => Failure::Untold(host),
                 failure => failure,
             })?;
+            if change.reconnect {
+                let Attachment { host, disks, .. } =
+                    self.catalog.known("attachment", attachment).await?;
+                for disk in disks.iter().filter(|it| it.id == volume.id) {
+                    self.hosts.reconnect(&host, disk).await?;
+                }
+            }
         }
         Ok(self.volume_views.show(volume).await)
     }

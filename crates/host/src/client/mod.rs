@@ -5,6 +5,7 @@ mod tests;
 
 use std::cell::Cell;
 use std::io;
+use std::os::fd::AsFd;
 use std::rc::Rc;
 
 use baton_core::agent::{Completion, IO_BYTES_MAX};
@@ -163,6 +164,21 @@ impl Client {
             Phase::Transmission(terms) => Some(terms.volume),
             Phase::Handshake(_) => None,
         }
+    }
+
+    /// Its disk, if that has grown since it connected. A block device is told so by other means.
+    pub fn grown_volume(&self) -> Option<VolumeId> {
+        let Phase::Transmission(terms) = &self.phase else { return None };
+        (terms.told_bytes < terms.size_bytes && !self.is_device).then_some(terms.volume)
+    }
+
+    pub fn clone_socket(&self) -> io::Result<std::os::unix::net::UnixStream> {
+        Ok(self.stream.as_fd().try_clone_to_owned()?.into())
+    }
+
+    /// What follows is as if the client had hung up.
+    pub fn hang_up(&self) {
+        drop(self.stream.shutdown(std::net::Shutdown::Both));
     }
 
     pub fn handle_ready(&mut self, event: &mio::event::Event) {

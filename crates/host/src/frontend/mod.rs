@@ -139,6 +139,7 @@ impl Frontend {
         });
         let disks: Vec<_> = disks.collect();
         self.keep_clients_of(generation, &disks);
+        self.announce_growth(generation, &disks);
         if let Some(door) = self.doors.get_mut(&generation) {
             door.disks = disks;
         } else {
@@ -146,6 +147,31 @@ impl Frontend {
             let (clients, shared) = Default::default();
             self.doors.insert(generation, Door { token, listener: None, disks, clients, shared });
         }
+    }
+
+    /// Has those clients connect anew that know too small a size, if they are sure to do so unharmed.
+    fn announce_growth(&self, generation: Generation, disks: &[Offered]) {
+        let outdated = self.clients_of(generation).filter_map(|client| {
+            let disk = disks.iter().find(|it| Some(it.volume) == client.grown_volume())?;
+            Some((client.clone_socket().ok()?, disk.name.clone()))
+        });
+        let outdated: Vec<_> = outdated.collect();
+        if !outdated.is_empty()
+            && let Err(error) = crate::redial::hang_up_if_harmless(outdated)
+        {
+            warn!(%generation, %error, "can't tell clients that their disk has grown");
+        }
+    }
+
+    /// The same for one disk, whatever becomes of them.
+    pub fn reconnect(&self, key: DiskKey) {
+        let clients = self.clients_of(key.generation);
+        clients.filter(|it| it.grown_volume() == Some(key.volume)).for_each(Client::hang_up);
+    }
+
+    fn clients_of(&self, generation: Generation) -> impl Iterator<Item = &Client> {
+        let tokens = self.doors.get(&generation).into_iter().flat_map(|door| &door.clients);
+        tokens.filter_map(|it| self.clients.get(it))
     }
 
     /// Listens for the generation's clients, unless it has been closed meanwhile.
@@ -251,8 +277,7 @@ impl Frontend {
 
     /// Whether a client that has left may have a write to the disk that is not done yet.
     pub fn has_writes_left(&self, key: DiskKey) -> bool {
-        let Some(door) = self.doors.get(&key.generation) else { return false };
-        let mut clients = door.clients.iter().filter_map(|it| self.clients.get(it));
+        let mut clients = self.clients_of(key.generation);
         let is_left = |it: &Pending| {
             it.key == key
                 && it.request.command.changes_data()

@@ -245,6 +245,7 @@ impl Handshake {
 
     fn terms(&self, disk: &Offered) -> Terms {
         Terms {
+            told_bytes: disk.size_bytes,
             volume: disk.volume,
             size_bytes: disk.size_bytes,
             structured: self.structured,

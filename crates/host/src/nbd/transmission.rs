@@ -139,6 +139,8 @@ impl From<IoError> for Errno {
 pub struct Terms {
     pub volume: VolumeId,
     pub size_bytes: u64,
+    /// The size that the client was told. The disk may have grown since.
+    pub told_bytes: u64,
     pub structured: bool,
     /// It is a snapshot.
     pub is_read_only: bool,

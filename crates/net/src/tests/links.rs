@@ -265,7 +265,7 @@ fn a_member_remembers_addresses_for_when_no_controller_runs() {
     let mut control = cluster.start(Role::Control, "c1");
     let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
     host.endpoint.handle_output(Output::Connect(node.shard()));
-    host.endpoint.join(host.directory.clone(), &[control.address()]);
+    host.endpoint.join(host.directory.clone(), &[control.address().into()]);
     run_until([&mut host, &mut control], |[host, _]| host.endpoint.has_controller());
 
     let (shard, to) = (node.shard(), node.party);

@@ -160,7 +160,7 @@ fn a_revoked_member_is_cut_off_and_stays_out_after_a_restart() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
     let mut control = cluster.start(Role::Control, "c1");
-    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    node.endpoint.join(node.directory.clone(), &[control.address().into()]);
     run_until([&mut node, &mut control], |[_, control]| control.is_up());
 
     let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1").into()]);
@@ -225,7 +225,7 @@ fn revocation_of(nodes: &[&str]) -> Message {
 /// A controller tells a node of these revocations, and is then gone.
 fn inform(cluster: &Cluster, node: &mut Member, revoked: &[&str]) {
     let mut control = cluster.start(Role::Control, "c1");
-    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    node.endpoint.join(node.directory.clone(), &[control.address().into()]);
     run_until([node, &mut control], |[_, control]| control.is_up());
     control.endpoint.send(node.party, revocation_of(revoked));
     run_until([node, &mut control], |[node, _]| node.directory.revoked().len() == revoked.len());
@@ -236,7 +236,7 @@ fn a_revoked_node_that_is_first_is_not_heard_by_a_node_whose_controller_is_late(
     let cluster = Cluster::new();
     let (mut node, mut revoked) = returning_and_revoked(&cluster);
     let mut control = cluster.start(Role::Control, "c1");
-    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    node.endpoint.join(node.directory.clone(), &[control.address().into()]);
     run_until([&mut node, &mut revoked, &mut control], |all| all[1].is_up() && all[2].is_up());
     for lie in [Message::Admin(AdminMessage::Welcomed), Message::Pong] {
         revoked.endpoint.send(node.party, lie);

@@ -61,7 +61,7 @@ fn a_member_takes_certificates_from_a_controller_alone_and_says_when_it_has_them
     host.endpoint.send(node.party, Message::Admin(AdminMessage::Certify(planted)));
     run_for([&mut host, &mut node], Duration::from_millis(300));
 
-    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    node.endpoint.join(node.directory.clone(), &[control.address().into()]);
     run_until([&mut node, &mut control], |[_, control]| control.messages.len() == 1);
     control.endpoint.send(node.party, Message::Admin(AdminMessage::Certify(new.clone())));
     run_until([&mut node, &mut control], |[_, control]| control.messages.len() == 2);

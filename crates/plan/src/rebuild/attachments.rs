@@ -21,6 +21,7 @@ pub struct Attachment {
 pub struct Disk {
     pub volume: VolumeId,
     pub slot: u8,
+    pub serial: Option<String>,
     pub generation: Generation,
     pub socket: Socket,
     /// If not, its attaching was cut short before any VM could have it.
@@ -167,6 +168,7 @@ fn assemble(
         Disk {
             volume: part.id,
             slot: part.holder.slot,
+            serial: part.holder.serial.0.clone(),
             generation,
             socket,
             is_claimed,

@@ -81,6 +81,7 @@ fn grant(generation: u64, host: &str, position: u8, source: Option<u64>) -> Gran
         attachment: "vm".into(),
         position,
         slot: position,
+        serial: Default::default(),
         migration,
     }
 }

@@ -11,15 +11,25 @@ const STRIDE: u64 = 10;
 pub struct Console(pub String);
 
 impl Console {
+    #[track_caller]
+    fn text(&self) -> String {
+        let text = String::from_utf8_lossy(&fs::read(&self.0).unwrap_or_default()).into_owned();
+        assert!(!text.contains("Kernel panic"), "the guest has failed:\n{text}");
+        text
+    }
+
     /// The last record that the guest has said here to be on both disks.
     #[track_caller]
     pub fn synced(&self) -> u64 {
-        let text = String::from_utf8_lossy(&fs::read(&self.0).unwrap_or_default()).into_owned();
-        assert!(!text.contains("Kernel panic"), "the guest has failed:\n{text}");
         // A move can cut a line in two, so only one with both its ends counts.
         let record =
             |line: &str| line.trim().strip_prefix("synced ")?.strip_suffix('.')?.parse().ok();
-        text.lines().rev().find_map(record).unwrap_or(0)
+        self.text().lines().rev().find_map(record).unwrap_or(0)
+    }
+
+    #[track_caller]
+    pub fn wait_for(&self, words: &str) {
+        wait_until(&format!("the guest said {words:?}"), || self.text().contains(words));
     }
 
     #[track_caller]

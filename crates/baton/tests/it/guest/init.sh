@@ -4,6 +4,8 @@
 set -e -o pipefail
 /bin/busybox --install -s /bin
 mount -t devtmpfs none /dev
+mkdir /sys
+mount -t sysfs none /sys
 exec >/dev/console 2>&1
 for module in /modules/*; do insmod "$module"; done
 for disk in vda vdb; do
@@ -23,5 +25,12 @@ while true; do
         found=$(dd if=/$disk/$old bs=64k iflag=direct status=none)
         [ "$found" = "$(record $old)" ] || { echo "record $old of $disk is wrong"; exit 1; }
     done
+    disks=$(for disk in vda vdb; do
+        read -r sectors </sys/block/$disk/size
+        read -r serial </sys/block/$disk/serial || true
+        echo "$disk is $serial, of $((sectors / 2048)) MiB"
+    done)
+    [ "$disks" = "$said" ] || echo "$disks"
+    said=$disks
     echo "synced $n."
 done

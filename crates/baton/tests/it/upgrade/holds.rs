@@ -28,4 +28,8 @@ fn a_hold_of_the_last_release_lasts_through_the_upgrade_until_its_migration_is_f
     let back = api.begin_held("back", "vm", "h1");
     assert!(back.held);
     Client::connect(&back.exports["disk"]).unwrap().write(0, &[3; 4096]).unwrap();
+
+    // Its guest was started without a serial, and libvirt would not move it to a disk that has one.
+    assert!(api.get("attachments/vm").ok::<Attachment>().serials.is_empty());
+    assert_eq!(api.vm("later", "h1", &["later"], GIB).serials["later"], "later");
 }
