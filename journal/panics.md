@@ -29,5 +29,6 @@ To assert when it is applied would stop all three replicas, again at each start.
 
 ## What went wrong
 
+- The assertion on nodes at first covered the entry that gives an heir its vote. A reader found that an heir may be on the node of the voter that is gone, so that node is a quorum for one entry.
 - A stopped target's shard still sends heartbeats, so its followers would wait for it for ever. It now says `Resigned`, each second.
 - A stopped follower degraded its neighbours. Appends that it never answered held the credit of their path, and another volume fell seconds behind. A target now sends no writes to a member that has resigned.

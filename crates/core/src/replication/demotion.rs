@@ -26,7 +26,7 @@ use baton_proto::{Version, is_joint, is_quorum};
 use super::Fate;
 use super::doubt::is_stuck;
 use super::group::Group;
-use super::reconfiguration::assert_safe_step;
+use super::reconfiguration::assert_quorums_meet;
 use crate::context::Context;
 use crate::peers::Touch;
 use crate::store::Vote;
@@ -221,8 +221,10 @@ fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
     // Each entry changes one vote, so the log is an ordinary one wherever a crash cuts it.
     let three = succession.with_heir(&group.members);
     let two = succession.without_gone(&three);
-    assert_safe_step(&group.state(cx).members, &three);
-    assert_safe_step(&three, &two);
+    assert_quorums_meet(&group.state(cx).members, &three);
+    assert_quorums_meet(&three, &two);
+    // It may be on the node of the one that is gone, which votes no more.
+    assert_ne!(succession.heir.shard.node, cx.id.node, "this node would be a quorum");
     for (index, members) in (group.log().last().index + 1..).zip([three, two]) {
         let entry = Entry { stamp: Stamp { epoch, index }, record: Record::Members(members) };
         cx.store.append(volume, entry);

@@ -206,6 +206,16 @@ pub fn after_joint(members: &[Member]) -> Vec<Member> {
 /// Panics unless the log may go from these members to those in one entry. That stops the replica
 /// before it has logged a change that could fork the volume, or leave its writes on one node.
 pub fn assert_safe_step(before: &[Member], after: &[Member]) {
+    assert_quorums_meet(before, after);
+    let is_a_node_a_quorum = |members: &[Member]| {
+        members.iter().any(|one| is_quorum(members, |it| it.shard.node == one.shard.node))
+    };
+    // A volume that version 18 has salvaged begins with one voter.
+    let is_excused = is_a_node_a_quorum(before) || Bug::VotersShareADomain.is_planted();
+    assert!(is_excused || !is_a_node_a_quorum(after), "one node is a quorum of {after:?}");
+}
+
+pub fn assert_quorums_meet(before: &[Member], after: &[Member]) {
     let voters = Vec::from_iter(before.iter().filter(|it| it.is_voter()).map(|it| it.id));
     assert!(voters.len() <= 2 * REPLICAS, "{before:?} has too many voters");
     let could_fork = (0..1_u32 << voters.len()).any(|side| {
@@ -215,13 +225,6 @@ pub fn assert_safe_step(before: &[Member], after: &[Member]) {
         is_quorum(before, is_on_side) && is_quorum(after, |it| !is_on_side(it))
     });
     assert!(!could_fork, "{before:?} and {after:?} have quorums that don't meet");
-
-    let is_a_node_a_quorum = |members: &[Member]| {
-        members.iter().any(|one| is_quorum(members, |it| it.shard.node == one.shard.node))
-    };
-    // A volume that version 18 has salvaged begins with one voter.
-    let is_excused = is_a_node_a_quorum(before) || Bug::VotersShareADomain.is_planted();
-    assert!(is_excused || !is_a_node_a_quorum(after), "one node is a quorum of {after:?}");
 }
 
 #[cfg(test)]
