@@ -34,6 +34,8 @@ Only an operator says that a survivor is gone for good, with `baton node expel`.
 
 An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`.
 
+**An undrain ends once each replica has its vote back,** and a drain counts only voters (`plan::drain`). One test takes six nodes through a drain, a demotion, a reboot of all the rest, and the next drain.
+
 **`trust_flushes` gives that word in advance.** The replica still asks first, so an old disk is found out whenever the others are up. It costs the 2 s in which a wait is confirmed.
 
 **A controller that has just started takes an absence from the shards' reports,** after 4 s. So its restart no longer begins the grace time anew, and the catalog needs no clock.

@@ -1,4 +1,4 @@
-//! Whether a volume can do without a node that is to be drained.
+//! Whether a volume can do without a node that is to be drained, and whether it has that node back.
 
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Condition, Member, NodeId, ShardId, is_quorum};
@@ -47,11 +47,25 @@ impl Volume<'_> {
             || placed.into_iter().filter(|&shard| stays(shard)).count() > REPLICAS / 2;
         has_majority && will_have
     }
+
+    /// Whether each of the node's replicas is current, and has a vote that it is not about to lose.
+    pub fn has_back(&self, node: NodeId) -> bool {
+        let voters = || self.replicas.iter().filter(|(member, _)| member.is_voter());
+        let is_current = |shard| {
+            voters()
+                .any(|it| it.0.shard == shard && it.0.is_new_voter() && it.1 == Condition::Current)
+        };
+        // With no target to name the members, any shard that it is leaving may have one.
+        let leaving = self.leaving.iter().copied().filter(|_| self.replicas.is_empty());
+        // One on an empty disk is placed here, but is no voter yet. One that is moving away still is.
+        let shards = voters().map(|(member, _)| member.shard).chain(self.placed).chain(leaving);
+        shards.filter(|shard| shard.node == node).all(is_current)
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::{DiskId, RackId, State};
+    use baton_proto::{DiskId, MemberRole, RackId, State};
 
     use super::*;
 
@@ -100,5 +114,21 @@ mod tests {
     fn a_volume_with_no_target_needs_the_nodes_that_it_is_leaving() {
         let volume = Volume { replicas: &[], placed: [1, 2, 3].map(shard), leaving: &[shard(0)] };
         assert_eq!([0, 1, 4].map(|it| volume.can_spare(NodeId(it), |_| FIT)), [false, false, true]);
+        assert_eq!([0, 1, 4].map(|it| volume.has_back(NodeId(it))), [false, false, true]);
+    }
+
+    #[test]
+    fn a_demoted_replica_holds_up_an_undrain_and_the_next_drain_though_it_is_current() {
+        let mut members =
+            State::new(1, [0, 1, 2].map(|it| (shard(it), RackId(0), DiskId(0)))).members;
+        for (role, has_vote) in
+            [(MemberRole::Demoted, false), (MemberRole::Outgoing, false), (MemberRole::Voter, true)]
+        {
+            members[1].role = role;
+            let replicas = &Vec::from_iter(members.iter().map(|&it| (it, Condition::Current)));
+            let volume = Volume { replicas, placed: [0, 1, 2].map(shard), leaving: &[] };
+            assert_eq!(volume.has_back(NodeId(1)), has_vote, "{role:?}");
+            assert_eq!(volume.can_spare(NodeId(0), |_| FIT), has_vote, "{role:?}");
+        }
     }
 }

@@ -20,13 +20,14 @@ fn reboot(cluster: &TestCluster, nodes: &[&str]) {
 /// With no controller. The disk then holds fours.
 fn demote_n3(cluster: &TestCluster, uri: &str) {
     kill(cluster, &["n3", "c1"]);
-    wait_for_demotions(cluster, 1);
+    wait_for_demotions(cluster, &["n1", "n2"], 1);
     (2..5).for_each(|byte| write(uri, byte));
 }
 
-fn wait_for_demotions(cluster: &TestCluster, count: u32) {
-    wait_until("n3 was demoted", || {
-        let metrics = ["n1", "n2"].map(|it| fetch(&cluster.process(it).url("/metrics")));
+fn wait_for_demotions(cluster: &TestCluster, survivors: &[&str], count: u32) {
+    wait_until("the absent node was demoted", || {
+        let metrics =
+            Vec::from_iter(survivors.iter().map(|it| fetch(&cluster.process(it).url("/metrics"))));
         let lines = metrics.iter().flatten().flat_map(|it| it.lines());
         let values = lines
             .filter(|it| it.contains("demotions"))
@@ -78,6 +79,30 @@ fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_i
 }
 
 #[test]
+fn five_of_six_nodes_reboot_beside_a_drained_one_whose_undrain_then_restores_its_vote() {
+    let cluster = TestCluster::with(Shape { nodes: 6, cores_per_node: 1, ..Shape::default() });
+    let uri = attach(&cluster);
+    let replicas = cluster.api.volume("disk").replicas;
+    let [absent, next] = [0, 1].map(|it| replicas[it].node.as_str());
+    let others =
+        Vec::from_iter(["n1", "n2", "n3", "n4", "n5", "n6"].into_iter().filter(|it| *it != absent));
+    cluster.baton(&format!("node drain {absent}")).ok();
+    kill(&cluster, &[absent]);
+    wait_for_demotions(&cluster, &others, 1);
+    (2..5).for_each(|byte| write(&uri, byte));
+    reboot(&cluster, &others);
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
+
+    cluster.forget_boot(absent);
+    cluster.process(absent).start().unwrap();
+    cluster.baton(&format!("node undrain {absent}")).ok();
+    cluster.baton(&format!("node drain {next}")).ok();
+    kill(&cluster, &[next]);
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
+    write(&uri, 5);
+}
+
+#[test]
 fn a_survivor_that_returns_empty_is_named_and_keeps_its_place_once_its_old_disk_is_expelled() {
     let cluster = TestCluster::start();
     let uri = attach(&cluster);
@@ -108,7 +133,7 @@ fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
             .body["name"]
             == "late"
     });
-    wait_for_demotions(&cluster, 2);
+    wait_for_demotions(&cluster, &["n1", "n2"], 2);
     (0..3).for_each(|_| write(&uri, 4));
     // A target on n1 would give n3 that volume. After a restart n1 has none, and can't be elected.
     kill(&cluster, &["n2", "n1"]);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api as api;
-use baton_proto::{Condition, NodeId, ShardId};
+use baton_plan::drain;
+use baton_proto::NodeId;
 use futures_util::future::try_join_all;
 
 use crate::catalog::Catalog;
@@ -54,17 +55,9 @@ impl CatchUps {
     async fn is_behind(&self, node: NodeId, stake: &Stake) -> Result<bool> {
         let volume = self.catalog.get::<Volume>(&stake.name).await?;
         let Some(volume) = volume.filter(|it| it.id == stake.id) else { return Ok(false) };
-        let is_here = |shard: &ShardId| shard.node == node;
-        let placed = volume.placement.shards;
-        let Ok(described) = self.targets.describe(&volume).await else {
-            return Ok(placed.iter().chain(&volume.leaving).any(is_here));
-        };
-        let voters =
-            || described.description.replicas.iter().filter(|(member, _)| member.is_voter());
-        let is_current =
-            |shard| voters().any(|it| it.0.shard == shard && it.1 == Condition::Current);
-        // One on an empty disk is placed here, but is no voter yet. One that is moving away still is.
-        let mut own = voters().map(|(member, _)| member.shard).chain(placed).filter(is_here);
-        Ok(!own.all(is_current))
+        let described = self.targets.describe(&volume).await;
+        let replicas = &described.map(|it| it.description.replicas).unwrap_or_default();
+        let (placed, leaving) = (volume.placement.shards, &Vec::from_iter(volume.leaving));
+        Ok(!drain::Volume { replicas, placed, leaving }.has_back(node))
     }
 }
