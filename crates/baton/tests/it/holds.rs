@@ -58,6 +58,7 @@ fn an_idle_source_lets_go_with_no_controller_even_after_both_agents_restart() {
     assert_eq!(["root", "data"].map(|disk| read(&begun.exports[disk])), [2, 1]);
 }
 
+/// L61.
 #[test]
 fn a_hold_outlasts_the_loss_of_the_catalog_and_of_the_destinations_folder() {
     let cluster = TestCluster::start();

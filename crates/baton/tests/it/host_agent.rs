@@ -34,6 +34,7 @@ fn a_restarted_agent_serves_the_same_exports_with_no_controller() {
     assert_eq!(client.read(0, 4608).unwrap(), [noise(1, 4096), noise(2, 512)].concat());
 }
 
+/// W87.
 #[test]
 fn writes_before_an_orderly_disconnect_land_and_never_on_top_of_later_ones() {
     let cluster = TestCluster::start();

@@ -248,6 +248,7 @@ fn a_shut_out_that_only_one_node_has_heard_of_outlasts_a_rebuild() {
     assert_old_host_stays_out(&cluster);
 }
 
+/// W66.
 #[test]
 fn a_shut_out_outlasts_a_rebuild_without_one_of_the_nodes_that_confirmed_it() {
     let cluster = TestCluster::start();
@@ -390,6 +391,7 @@ fn a_successor_is_certified_though_the_old_machine_has_connected_since_its_join(
     assert!(!has_shown_another_key(&cluster));
 }
 
+/// H58.
 #[test]
 fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_light() {
     let cluster = TestCluster::start();

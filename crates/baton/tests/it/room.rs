@@ -87,6 +87,7 @@ impl Tenants {
     }
 }
 
+/// H74.
 #[test]
 fn a_rebuild_stops_short_of_the_guests_room_and_ends_once_it_has_what_status_asks_for() {
     let mut tenants = Tenants::dense();
@@ -234,6 +235,7 @@ fn a_replaced_drive_is_refilled_to_85_percent_and_no_clone_is_promised_its_room_
     ["image", "rest"].into_iter().for_each(|volume| cluster.api.wait_healthy(volume));
 }
 
+/// H75.
 #[test]
 fn clones_that_race_through_three_controllers_and_their_restarts_get_only_the_room_that_there_is() {
     let etcd = Etcd::start();

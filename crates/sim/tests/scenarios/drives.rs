@@ -202,6 +202,7 @@ fn a_power_cut_that_kills_a_drive_with_no_log_needs_no_operator() {
 }
 
 /// Node 2 has the longer log, and node 1 the blocks that it lacks. No repair runs until the doubt ends.
+/// H27.
 #[test]
 fn a_power_cut_that_empties_a_drive_during_a_catch_up_needs_no_operator() {
     tell_of_drives(3, |world| {

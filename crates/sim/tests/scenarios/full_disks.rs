@@ -302,6 +302,7 @@ fn a_full_replica_gains_room_once_a_snapshot_that_it_holds_is_deleted() {
     });
 }
 
+/// H63.
 #[test]
 fn a_full_replica_gains_room_by_trims_that_came_while_it_was_down() {
     tell(|world| {
