@@ -1139,3 +1139,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_volume_that_cannot_be_healed…` | It restarted a node under a grace time of 3 s ([T42](bugs/T42-moves-off-a-half-full-node.md)), and could pass without any balancing. | It sets that time after the restart, and asserts that nothing has moved by then. Its mark is gone. | |
 | The store's wide model | Its stand-in for a shard repaired nothing once space was scarce ([H89](bugs/H89-damage-waits-for-room.md)). | It takes the patches that need no room, as a shard does. Its demands are the same. | |
+
+## Restored labels
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| The simulated disk (seed 4017856) | A backup kept a flipped bit, but not the record of it. So the judge took a node with both labels destroyed for one that should start. | The backup keeps the record. The judge is unchanged. | Not yet. |

@@ -30,9 +30,9 @@ struct Pages(BTreeMap<u64, Rc<Group>>);
 type Group = BTreeMap<u64, Rc<[u8]>>;
 const GROUP_PAGES: u64 = 64;
 
-/// A copy of a disk, and of which pages take up room on it.
+/// A copy of a disk, of which pages take up room on it, and of which have a flipped bit.
 #[derive(Clone, Default)]
-pub struct Image(Pages, Room);
+pub struct Image(Pages, Room, BTreeSet<u64>);
 
 impl Image {
     /// The numbers of the pages that are not all zeros.
@@ -237,7 +237,7 @@ pub struct SimQueue {
 }
 
 impl SimDisk {
-    pub fn new(dice: Dice, model: Model, Image(pages, room): Image) -> Self {
+    pub fn new(dice: Dice, model: Model, Image(pages, room, flipped): Image) -> Self {
         Self(Rc::new(RefCell::new(Device {
             model,
             dice,
@@ -252,7 +252,7 @@ impl SimDisk {
             latest: Default::default(),
             ailments: Ailments::default(),
             unreadable: BTreeSet::new(),
-            flipped: BTreeSet::new(),
+            flipped,
             dead_sector: None,
             has_failed: false,
             is_dead: false,
@@ -329,15 +329,15 @@ impl Device {
 
     /// A copy, as a backup or a snapshot of the machine would take it.
     pub fn image(&self) -> Image {
-        Image(self.durable.clone(), self.room.clone())
+        Image(self.durable.clone(), self.room.clone(), self.flipped.clone())
     }
 
-    pub fn replace(&mut self, Image(pages, room): Image) {
+    pub fn replace(&mut self, Image(pages, room, flipped): Image) {
         self.lose_power();
         (self.visible, self.durable, self.room) = (pages.clone(), pages, room);
         self.is_dead = false;
         self.unreadable.clear();
-        self.flipped.clear();
+        self.flipped = flipped;
         self.afflict(self.ailments);
     }
 
