@@ -35,6 +35,9 @@ Examples:
   baton standby promote db
   baton attachment create db --host h1 db-root db-data";
 
+/// How often [`Turn::apply`] changes the record.
+const SAVES_PER_UPDATE: usize = 3;
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Standbys {
@@ -87,12 +90,15 @@ impl Standbys {
                 out.list(api.all::<Standby>().await?.into_iter().map(Shown::from).collect())
             }
             Verb::Promote { vm } => {
-                out.one(Shown::from(Turn::at(api, &vm).await?.promote().await?))
+                let promote = async || Turn::at(api, &vm).await?.promote().await;
+                out.one(Shown::from(overtaking(promote).await?))
             }
             Verb::Delete { vm } => {
-                if let Some(record) = if_found(api.standby(&vm).await)? {
-                    Turn { api, record }.delete().await?;
-                }
+                let delete = async || match if_found(api.standby(&vm).await)? {
+                    Some(record) => Turn { api, record }.delete().await,
+                    None => Ok(()),
+                };
+                overtaking(delete).await?;
                 out.done(format!("{vm} has no standby here"))
             }
         })
@@ -267,7 +273,7 @@ impl<'a> Turn<'a> {
         let snapshot = api.take_snapshot(&name, &volumes).await?;
         let earlier = std::mem::replace(&mut self.record.applied, self.record.applying.take());
         let saved = self.save().await;
-        if matches!(&saved, Err(Error::Api(error)) if error.code() == Some(Code::Changed)) {
+        if is_overtaken(&saved) {
             discard(api, Some(snapshot)).await?;
         }
         saved?;
@@ -401,6 +407,21 @@ impl<'a> Turn<'a> {
         let Some(update) = update else { return Ok(()) };
         discard(self.api, if_found(self.api.snapshot(&update.name).await)?).await
     }
+}
+
+/// An operator's command begins again if a follower has changed the record since it was read.
+async fn overtaking<T>(command: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 0..SAVES_PER_UPDATE {
+        let outcome = command().await;
+        if !is_overtaken(&outcome) {
+            return outcome;
+        }
+    }
+    command().await
+}
+
+fn is_overtaken<T>(outcome: &Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Api(error)) if error.code() == Some(Code::Changed))
 }
 
 fn not_ours(volume: &str) -> Error {

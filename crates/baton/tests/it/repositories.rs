@@ -1,7 +1,11 @@
 //! `baton backup` and `baton standby`, with a folder and with a real S3 server.
 
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, thread};
 
 use baton_api::{Attachment, Exports, Migration, Volume};
 use baton_nbd_client::Client;
@@ -305,4 +309,49 @@ fn a_standby_applies_only_changes_and_is_promoted_as_of_its_last_whole_backup() 
     }
     assert_eq!(other.api.get("volumes/root").ok::<Volume>().size_bytes, 2 * GIB);
     assert_eq!((count(&other, "snapshots"), count(&other, "standbys")), (0, 0));
+}
+
+/// Returns a URL for this API. Each POST to it waits until what the channel gives for it is dropped.
+fn holding_posts(api: &str) -> (String, mpsc::Receiver<mpsc::Sender<()>>) {
+    let (listener, (held, posts)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let address = api.trim_start_matches("http://").to_owned();
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let (mut far, held) = (TcpStream::connect(&address).unwrap(), held.clone());
+            let mut answers = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut answers.0, &mut answers.1));
+            thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let Ok(count @ 1..) = near.read(&mut bytes) {
+                    if bytes.starts_with(b"POST ") {
+                        let (hold, released) = mpsc::channel();
+                        _ = held.send(hold);
+                        _ = released.recv();
+                    }
+                    far.write_all(&bytes[..count]).unwrap();
+                }
+            });
+        }
+    });
+    (url, posts)
+}
+
+#[test]
+fn a_promotion_that_a_follower_overtakes_succeeds_with_that_update() {
+    let (cluster, other, site) = (TestCluster::start(), TestCluster::start(), Site::new(None));
+    let live = cluster.api.vm("vm", "h1", &["root"], GIB).exports;
+    let update = |seed| {
+        fill(&live["root"], seed, 1);
+        site.run(&cluster, "backup create vm --host h2").ok();
+        site.run(&other, "standby follow vm --host h1 --once").ok();
+    };
+    update(1);
+    let (url, posts) = holding_posts(&other.api());
+    let mut promotion = site.start(&other, &format!("standby promote vm --api {url}"));
+    let first_save = posts.recv_timeout(Duration::from_secs(30)).unwrap();
+    update(2);
+    drop((first_save, posts));
+    promotion.wait_for_success();
+    assert_same(&live["root"], &attach(&other, "vm", &["root"])["root"]);
 }
