@@ -1132,6 +1132,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion` | It needs a volume that the returning node has never had. A target that had yet to step down could give it that volume, and the controller then rightly approved the write-off unasked. | It restarts that target's node first, so no target is left. It also demands the refusals of [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), and that the status names the write-off. | Model-reviewed: stricter. Every old demand and limit stays. The other two stories still expel beside a survivor that has not restarted. |
 | The simulator's operator (H90, seed 3039165) | It expelled a voter whose node was off or had started with another disk, but not one whose node waited for a write-off. | It writes that drive off, as `baton node expel` does. It does so only after a stall, and if every volume in the write-off's way is truly said to wait for that node's vote. No loss is excused. | Model-reviewed: **looser in time only,** by one more wait, and only where every long wait is named and the promises except it. Data is judged as before. |
+| The same (seed 4018829) | It did not act if another volume waited for that node after a reboot. The command works then too. | It acts if each long wait is one of those two. It gives no `trust-disks` for that. | Not yet. |
 
 ## Room
 

@@ -181,7 +181,7 @@ impl World {
             self.shard(node).is_none()
                 && !obstacles.is_empty()
                 && obstacles.iter().all(|&volume| awaited.contains(&(volume, node)))
-                && self.is_waiting_for_the_write_off_of(node)
+                && self.is_waiting_for_a_survivor()
         })
     }
 
