@@ -717,6 +717,15 @@ impl Jobs {
                 let slot = view.slot(number);
                 let slot = if is_inherited { slot.at(Place::Damaged) } else { slot };
                 if let Some(&Some(other)) = kept.get(usize::from(number)) {
+                    // Only the page has the version of such zeros, and so could say which is the later.
+                    if job.pages.lack(volume, row)
+                        && view.extent.delta(number).is_none()
+                        && other.version <= view.extent.row.version
+                    {
+                        let slot = if past_own_gaps > 0 { slot.at(Place::Damaged) } else { slot };
+                        let source = engine.source(&view, number, slot.place);
+                        return Block::new(engine.sum_key(), row, number, slot, source);
+                    }
                     let is_readable = !self.unreadable.blocks((id, row)).contains(number);
                     let is_lacking = slot.version < past_own_gaps
                         || slot.place == Place::Damaged

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_core::store::Vote;
 use baton_core::store::prelude::*;
+use baton_core::store::{StoreEvent, Vote};
 use baton_proto::peer::{Content, Space, Want};
 use baton_proto::{Blocks, Generation, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
 use baton_proto::{DiskId, NodeId, RackId, ShardId, State, Take, VolumeId, Writer};
@@ -589,5 +589,49 @@ fn a_block_at_home_that_reads_wrong_for_a_while_outlasts_the_deletion_of_a_snaps
         assert!(it.rig.read(VOLUME, later) == Ok(payload(it.last_fill, 1)), "the block is lost");
         it.rig.wait_until("the layers to sink", |store| store.stats().sinking_layers == 0);
         assert_eq!(it.rig.read(VOLUME, later), Ok(payload(it.last_fill, 1)));
+    }
+}
+
+/// W117. A node that has no room for a fill keeps the origin's blocks in memory.
+#[test]
+fn the_origins_block_does_not_stand_in_for_a_later_trim_whose_page_cannot_be_read() {
+    let config = Config { deltas: 0, ..Config::tiny() };
+    let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
+    let trimmed = Blocks { first: 1, count: 1 };
+    volume.write(trimmed);
+    let mut origin = vec![Content::Zeros; 256];
+    origin[1] = Content::Data(payload(volume.last_fill, 1));
+    let snapshot = volume.take();
+    volume.write(Blocks { first: 0, count: 8 });
+    volume.revert(snapshot, None);
+
+    let mut writer = Writer { sequence: 0, ..volume.writer() };
+    writer.grant.generation = Generation(3);
+    let Writer { grant, session, .. } = writer;
+    volume.commit(Record::Offer(grant));
+    volume.commit(Record::Claim(grant));
+    let open = Record::Open { grant, previous: None, session, serial: Default::default() };
+    volume.rig.store.append(VOLUME, entry(volume.rig.next_index(VOLUME), open));
+    volume.rig.store.apply(VOLUME);
+    volume.commit(Record::Zero { writer, blocks: trimmed });
+    let later = volume.take();
+    volume.rig.rest(7);
+    volume.rig.flush();
+
+    let spoil_page = |disk: &mut Drive| {
+        let is_page = |bytes: &[u8]| bytes.chunks(8).any(|it| *it != bytes[..8]);
+        let pages = disk.platter.blocks.range(HOMES).filter(|(_, bytes)| is_page(&bytes[..]));
+        Vec::from_iter(pages.map(|it| *it.0)).into_iter().for_each(|page| disk.flip_bit(page));
+    };
+    let mut rig = volume.rig.restart(spoil_page).unwrap();
+    rig.store.keep_for_reads(VOLUME, 0, origin);
+    for view in [None, Some(later)] {
+        rig.store.gather_snapshot(0, VOLUME, view, 0, &[1]);
+        let given = rig.wait_for("the block", |it| match it.events.pop()? {
+            StoreEvent::Gathered { patch, .. } => Some(patch),
+            _ => None,
+        });
+        assert!(given.has_unread, "its page was read");
+        assert!(!given.blocks.iter().any(|it| matches!(it.content, Content::Data(_))), "{view:?}");
     }
 }
