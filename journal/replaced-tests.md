@@ -1132,17 +1132,17 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion` | It needs a volume that the returning node has never had. A target that had yet to step down could give it that volume, and the controller then rightly approved the write-off unasked. | It restarts that target's node first, so no target is left. It also demands the refusals of [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), and that the status names the write-off. | Model-reviewed: stricter. Every old demand and limit stays. The other two stories still expel beside a survivor that has not restarted. |
 | The simulator's operator (H90, seed 3039165) | It expelled a voter whose node was off or had started with another disk, but not one whose node waited for a write-off. | It writes that drive off, as `baton node expel` does. It does so only after a stall, and if every volume in the write-off's way is truly said to wait for that node's vote. No loss is excused. | Model-reviewed: **looser in time only,** by one more wait, and only where every long wait is named and the promises except it. Data is judged as before. |
-| The same (seed 4018829) | It did not act if another volume waited for that node after a reboot. The command works then too. | It acts if each long wait is one of those two. It gives no `trust-disks` for that. | Not yet. |
+| The same (seed 4018829) | It did not act if another volume waited for that node after a reboot. The command works then too. | It acts if each long wait is one of those two. It gives no `trust-disks` for that. | Model-reviewed: **looser in time only,** as above. A volume that waits in doubt must still go on with no operator's word. |
 
 ## Room
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_volume_that_cannot_be_healed…` | It restarted a node under a grace time of 3 s ([T42](bugs/T42-moves-off-a-half-full-node.md)), and could pass without any balancing. | It sets that time after the restart, and asserts that nothing has moved by then. Its mark is gone. | |
-| The store's wide model | Its stand-in for a shard repaired nothing once space was scarce ([H89](bugs/H89-damage-waits-for-room.md)). | It takes the patches that need no room, as a shard does. Its demands are the same. | |
+| `a_volume_that_cannot_be_healed…` | It restarted a node under a grace time of 3 s ([T42](bugs/T42-moves-off-a-half-full-node.md)), and could pass without any balancing. | It sets that time after the restart, and asserts that nothing has moved by then. Its mark is gone. | Model-reviewed: stricter. The waits and their limits are the same. |
+| The store's wide model | Its stand-in for a shard repaired nothing once space was scarce ([H89](bugs/H89-damage-waits-for-room.md)). | It takes the patches that need no room, as a shard does. Its demands are the same. | Model-reviewed: as strict of the store. Its stand-in also merges an extent with a gap, which a waiting shard skips, so only the simulator's new story tests H89's fix. |
 
 ## Restored labels
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The simulated disk (seed 4017856) | A backup kept a flipped bit, but not the record of it. So the judge took a node with both labels destroyed for one that should start. | The backup keeps the record. The judge is unchanged. | Not yet. |
+| The simulated disk (seed 4017856) | A backup kept a flipped bit, but not the record of it. So the judge took a node with both labels destroyed for one that should start. | The backup keeps the record. The judge is unchanged. | Model-reviewed: as strict. The record excuses a start only if both labels are spoiled, and a write to the page still clears it. |
