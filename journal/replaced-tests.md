@@ -1146,3 +1146,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The simulated disk (seed 4017856) | A backup kept a flipped bit, but not the record of it. So the judge took a node with both labels destroyed for one that should start. | The backup keeps the record. The judge is unchanged. | Model-reviewed: as strict. The record excuses a start only if both labels are spoiled, and a write to the page still clears it. |
+
+## Answers to an earlier run
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| The simulator's judge of demotions (seed 4023493) | It took a heartbeat that echoed a shard's earlier run for an answer. Two shards that had started 13 ms before had had none, and the run demoted with no delay. | In runs with no delay, such an echo is no answer. Other runs are judged as before. | Not yet. |

@@ -24,6 +24,8 @@ pub struct Silences {
     ended: FxHashMap<(Pid, Pid), Time>,
     /// When each last agreed to be built anew, which begins with a demotion too.
     renewed: FxHashMap<Pid, Time>,
+    /// Each one's run, by the last heartbeat that anyone got from it.
+    boots: FxHashMap<Pid, BootId>,
 }
 
 /// Its times are by the clock of the shard that got it.
@@ -37,8 +39,8 @@ struct Answer {
 
 impl Default for Silences {
     fn default() -> Self {
-        let (answers, met, ended, renewed) = Default::default();
-        Self { demote_after: DEMOTE_AFTER, answers, met, ended, renewed }
+        let (answers, met, ended, renewed, boots) = Default::default();
+        Self { demote_after: DEMOTE_AFTER, answers, met, ended, renewed, boots }
     }
 }
 
@@ -54,6 +56,9 @@ impl Silences {
     /// `local` is what the clock of `to` shows.
     pub fn observe(&mut self, (now, local): (Time, Time), from: Pid, to: Pid, input: &Input) {
         self.note_contact((now, local), to, from);
+        if let Input::Message(Message::Peer(PeerMessage::Heartbeat(it))) = input {
+            self.boots.insert(from, it.boot);
+        }
         // With no time to wait, a refused connection or a restart is absence enough.
         let is_hasty = self.demote_after.is_zero();
         let was_silent = match input {
@@ -106,7 +111,11 @@ impl Silences {
         let is_long =
             |(truly, by_its_clock): (Time, Time)| (now - truly).max(local - by_its_clock) >= enough;
         match self.answers.get(&(to, from)) {
-            Some(last) => is_long((last.truly_arrived, last.arrived)),
+            Some(last) => {
+                let is_to_earlier_run = self.boots.get(&to) != Some(&last.boots[0]);
+                (is_to_earlier_run && self.demote_after.is_zero())
+                    || is_long((last.truly_arrived, last.arrived))
+            }
             None => {
                 self.demote_after.is_zero()
                     || self.met.get(&(to, from)).copied().is_some_and(is_long)
