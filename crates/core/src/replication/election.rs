@@ -369,7 +369,9 @@ impl Election {
             self.stand(cx, group);
         } else if is_due && self.should_resign(cx, group) {
             self.back_off(cx);
-            group.other_voters().for_each(|voter| group.tell(cx, voter.id, Body::Resigned));
+            // A learner may have applied its promotion, though we have not.
+            let others = group.members.iter().filter(|it| it.id != group.me);
+            others.for_each(|it| group.tell(cx, it.id, Body::Resigned));
         }
     }
 
@@ -479,7 +481,7 @@ impl Election {
         !group.leads()
             && self.target(cx, group).is_none()
             && group.member(group.me).is_some_and(|me| me.role == MemberRole::Demoted)
-            && group.other_voters().any(|voter| cx.peers.reach(voter).is_some())
+            && group.members.iter().any(|it| it.id != group.me && cx.peers.reach(it).is_some())
     }
 
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
