@@ -1151,4 +1151,4 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The simulator's judge of demotions (seed 4023493) | It took a heartbeat that echoed a shard's earlier run for an answer. Two shards that had started 13 ms before had had none, and the run demoted with no delay. | In runs with no delay, such an echo is no answer. Other runs are judged as before. | Not yet. |
+| The simulator's judge of demotions (seed 4023493) | It took a heartbeat that echoed a shard's earlier run for an answer. Two shards that had started 13 ms before had had none, and the run demoted with no delay. | In runs with no delay, such an echo is no answer. Other runs are judged as before. | Model-reviewed: **looser until a restarted shard has its first answer,** and only in runs with no delay. A shard counts no such echo either. |
