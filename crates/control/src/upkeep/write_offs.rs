@@ -141,6 +141,12 @@ impl Approvals {
                 found.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
             }
             next = others.add(found);
+            // A clone that has no target can't hear that its source has moved.
+            if let Some((source, shards)) = &mut next
+                && let Ok(Some(source)) = self.catalog.volume(*source).await
+            {
+                shards.extend(source.placement.shards.into_iter().chain(source.leaving));
+            }
         }
         if may_release(copy, &others) == Err(Wait::Unknown)
             && let Ok(Some(volume)) = self.catalog.volume(stake.id).await

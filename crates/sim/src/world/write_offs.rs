@@ -112,6 +112,11 @@ impl World {
                 copies.map(move |it| (self.layout.shard_of(pid), it))
             });
             next = others.add(found.collect());
+            if let Some((source, shards)) = &mut next
+                && let Some(source) = self.controller.catalog().volumes.get(source)
+            {
+                shards.extend(source.placement.shards);
+            }
         }
         if may_release(copy, &others) == Err(Wait::Unknown) {
             self.served_state(volume).inspect(|state| others.add_served(state));

@@ -1,0 +1,22 @@
+# H93: a write-off did not find a clone's source that had moved
+
+## How it showed
+
+In the simulator's seed 4026364, a power cut emptied a drive. Its node stayed down, and the volumes that waited for it stayed so until an operator spoke.
+
+## Cause
+
+A write-off [may go ahead](../letting-a-copy-go.md) beside an unfilled clone if the source is whole. It asked for the source's copies where the clone's log said they were.
+The source had moved. The clone could not hear of that without a target, and had none until the node was back.
+
+## Fix
+
+The controller also asks the shards that the catalog has for the source.
+
+## Tests
+
+`a_write_off_after_a_power_cut_finds_a_clones_source_that_has_just_moved` fails without the fix. It runs the simulator's controller, which shares the rule, and not the code that asks. No test covers that in the real one.
+
+## Cost
+
+Two reads of the catalog for each clone that is filling, while a write-off waits.
