@@ -1,5 +1,7 @@
 # H89: on a nearly full node, a rotten block kept a deleted snapshot's room
 
+This bug is partly fixed.
+
 ## How it showed
 
 Seed 118 of the store's wide model ended with a layer that never sank, on a node whose space was scarce.
@@ -21,4 +23,6 @@ A replica that waits for room goes on to the extents that are only damaged. The 
 
 ## Cost
 
-None. Damage still waits in an extent that also lacks a write that needs room, and on a node with no room at all. Such a replica is full and behind, and so is moved or [dropped](../letting-a-copy-go.md).
+None.
+
+Still open: damage waits in an extent that also lacks a write that needs room (seed 364, whose test is expected to fail), and on a node with no room at all. Such a replica is full and behind, and so is moved or [dropped](../letting-a-copy-go.md).
