@@ -159,9 +159,9 @@ fn can_become_whole(copy: &VolumeCopy, lineage: &[Vec<Found>]) -> bool {
 fn is_kept(origin: &Origin, lineage: &[Vec<Found>]) -> bool {
     let Some((_, placement)) = &origin.source else { return true };
     let Some(found) = lineage.first() else { return false };
-    if placement.remnant().is_some() {
-        let remnants = found.iter().map(|(_, it)| it).filter(|it| it.is_remnant);
-        return remnants.map(VolumeCopy::is_whole).min() == Some(true);
+    if let Some(shard) = placement.remnant() {
+        let remnants = found.iter().filter(|(on, it)| *on == shard && it.is_remnant);
+        return remnants.map(|(_, it)| it.is_whole()).min() == Some(true);
     }
     // After a power cut, no member may know that the snapshot's entry is committed.
     let longest =

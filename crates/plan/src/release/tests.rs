@@ -174,3 +174,18 @@ fn an_unfilled_clone_stands_in_only_while_its_origin_is_whole_without_the_node()
     assert_eq!(beside(&[damaged(copy(1, 20), 0, 0), copy(1, 19)]), Err(Wait::Blocks));
     assert_eq!(beside(&[]), Err(Wait::Blocks));
 }
+
+/// L74. The source's other shards are asked too, and their remnants may be older.
+#[test]
+fn no_other_remnant_stands_in_for_the_one_that_a_clone_fills_from() {
+    let source = Some((VolumeId(7), Placement::of_remnant(shard(4))));
+    let origin = Origin { source, snapshot: SnapshotId(1), index: 20, version: 1 };
+    let clone =
+        with(VolumeCopy { unfilled_extents: 9, ..copy(1, 2) }, |it| it.origin = Some(origin));
+    let beside = |node, index| {
+        let remnant = (shard(node), VolumeCopy { is_remnant: true, ..copy(1, index) });
+        let lineage = vec![found(&[clone.clone(), clone.clone()]), vec![remnant]];
+        may_release(listed(stamp(1, 2)), &Others { lineage, served: None })
+    };
+    assert_eq!([beside(4, 20), beside(5, 12)], [Ok(()), Err(Wait::Blocks)]);
+}
