@@ -16,3 +16,9 @@ scrape_configs:
   - job_name: baton-host
     static_configs:
       - targets: ["10.0.2.1:7404", "10.0.2.2:7404"]
+  # Seven more series for each attached volume. It is off since 40,000 volumes make 280,000.
+  # Turn it on for the hosts whose VMs you want to chart (journal/fleet-tools-for-watching.md).
+  # - job_name: baton-volume
+  #   metrics_path: /metrics/volumes
+  #   static_configs:
+  #     - targets: ["10.0.2.1:7404", "10.0.2.2:7404"]

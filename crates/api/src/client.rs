@@ -580,9 +580,16 @@ impl Client {
 
     /// A whole collection: `client.all::<Node>()`.
     pub async fn all<T: Listed>(&self) -> Result<Vec<T>, Error> {
+        self.matching(None).await
+    }
+
+    /// Only volumes and snapshots can be searched.
+    pub async fn matching<T: Listed>(&self, text: Option<String>) -> Result<Vec<T>, Error> {
         let (mut items, mut after) = (Vec::new(), None);
         loop {
-            let page = self.page(&Paging { after, limit: Some(500) }).await?;
+            let search = Search { after, limit: Some(500), matching: text.clone() };
+            let page: Page<T> =
+                self.answer(Method::GET, T::COLLECTION, &|it| it.query(&search)).await?;
             items.extend(page.items);
             match page.next {
                 None => return Ok(items),

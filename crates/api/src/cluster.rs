@@ -256,6 +256,9 @@ pub struct Status {
     #[serde(default)]
     pub catalog: crate::CatalogState,
     pub nodes: Vec<Node>,
+    /// The controller has just started, so members that are running may still show as down.
+    #[serde(default)]
+    pub waiting_for_reports: bool,
     /// Those that have not been revoked.
     pub hosts: u64,
     pub hosts_up: u64,

@@ -53,6 +53,20 @@ pub struct Paging {
     pub limit: Option<usize>,
 }
 
+/// [`Paging`], for a collection that can be searched.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    /// Start after this name.
+    pub after: Option<String>,
+    /// The most items to return: 1 to 1,000, and 100 if left out.
+    pub limit: Option<usize>,
+    /// Part of its name, in either case. For a volume, also part of its VM's name, or all of its host's; for a
+    /// snapshot, part of a volume's. A page may then be short or empty, and still have a `next`.
+    pub matching: Option<String>,
+}
+
 /// Defines an enum of plain words that prints as it is spelled in JSON.
 macro_rules! words {
     ($(#[$meta:meta])* $name:ident { $($(#[$doc:meta])* $variant:ident = $word:tt,)* }) => {

@@ -4,6 +4,7 @@ use baton_api::Host;
 use baton_proto::Role;
 
 use crate::error::Error;
+use crate::evacuation::Evacuate;
 use crate::output::Row;
 use crate::remote::Remote;
 use crate::role;
@@ -11,7 +12,8 @@ use crate::role;
 const EXAMPLES: &str = "\
 Examples:
   baton host run --config /etc/baton/host.toml
-  baton host list";
+  baton host list
+  baton host evacuate h1 h2 --to h3,h4 --parallel 4 -- --auto-converge";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -30,6 +32,11 @@ enum Verb {
     /// Show one host
     #[command(alias = "get")]
     Show { name: String },
+    /// Move every libvirt guest off these hosts, and say where each one is
+    ///
+    /// It runs baton-virsh-migrate for each. Ctrl-C cancels the moves under way.
+    /// If any VM is left it exits with 7, and can be run again.
+    Evacuate(Evacuate),
     #[command(flatten)]
     Process(role::Verb),
 }
@@ -41,6 +48,7 @@ impl Hosts {
             Verb::Show { name } => {
                 self.remote.call(async |api, out| out.one(api.host(&name).await?))
             }
+            Verb::Evacuate(evacuate) => evacuate.run(&self.remote),
             Verb::Process(verb) => verb.run(Role::Host),
         }
     }

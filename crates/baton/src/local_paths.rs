@@ -2,7 +2,7 @@
 //! lies in the folder `s3:`.
 
 use std::any::TypeId;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::slice;
 
 use clap::{ArgMatches, Command};
@@ -32,12 +32,24 @@ pub fn check_config(config: &toml::Table) -> Result<(), Error> {
 }
 
 fn check_one(path: &str) -> Result<(), Error> {
+    if let Some(slip) = slip_in(path).filter(|_| !Path::new(path).exists()) {
+        return Err(Error::Usage(format!("the path {path:?} {slip}")));
+    }
     match is_remote(path) {
         true => Err(Error::Usage(format!(
             "{path} is a URL or a remote address, and only a local path will do here. Mount that \
              storage, or copy the files yourself. If it is a local path, begin it with ./"
         ))),
         false => Ok(()),
+    }
+}
+
+fn slip_in(path: &str) -> Option<&'static str> {
+    if path.starts_with("~/") {
+        Some("begins with a ~ that no shell has expanded: spell the home folder out")
+    } else {
+        (crate::pasted::bare(path) != path)
+            .then_some("has quotes, a space or a line's end around it")
     }
 }
 

@@ -9,7 +9,7 @@ use crate::remote::Remote;
 
 const EXAMPLES: &str = "\
 Examples:
-  baton rack drain r2 --window 3600      # then restart its nodes, and
+  baton rack drain r2 --window 1h      # then restart its nodes, and
   baton rack undrain r2";
 
 #[derive(clap::Args)]
@@ -28,8 +28,8 @@ enum Verb {
     /// This is refused if a volume would lose its majority.
     Drain {
         name: String,
-        /// Rebuild none of their replicas for this long, though they are away [default: `grace_s`]
-        #[arg(long, value_name = "SECONDS")]
+        /// Rebuild none of their replicas for this long, such as 90m, though they are away [default: `grace_s`]
+        #[arg(long, value_name = "TIME", value_parser = seconds)]
         window: Option<u64>,
         /// Stop waiting for a node after this long; the drain goes on
         #[arg(long, value_name = "SECONDS", default_value_t = 120)]
@@ -42,6 +42,10 @@ enum Verb {
         #[arg(long, value_name = "SECONDS", default_value_t = 600)]
         timeout: u64,
     },
+}
+
+fn seconds(text: &str) -> Result<u64, String> {
+    text.parse().or_else(|_| crate::backups::parse_time(text).map(|it| it.as_secs()))
 }
 
 impl Racks {

@@ -1,6 +1,7 @@
 //! How a command finds its cluster.
 
 use std::error::Error as _;
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tokio::runtime::Runtime;
 use crate::error::Error;
 use crate::install::Paths;
 use crate::output::Output;
+use crate::pasted;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster", about = None, long_about = None)]
@@ -27,6 +29,9 @@ pub struct Remote {
     /// The API token; other users can read it here, but not in the environment
     #[arg(long, global = true, env = "BATON_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// A file with the API token, which then counts in place of --token
+    #[arg(long, global = true, env = "BATON_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// The cluster's ca.pem, for an https URL
     #[arg(long, global = true, env = "BATON_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
@@ -76,25 +81,44 @@ impl Remote {
         result.map_err(|error| if self.json { Error::Json(error.into()) } else { error })
     }
 
+    /// What leads another `baton` to the same cluster.
+    pub fn environment(&self) -> Result<Vec<(&'static str, OsString)>, Error> {
+        let (apis, token, ca) = self.find()?;
+        let paths = [("BATON_CA", ca), ("BATON_TOKEN_FILE", self.token_file.clone())];
+        let paths = paths.into_iter().filter_map(|(key, path)| Some((key, path?.into())));
+        Ok(paths
+            .chain([("BATON_API", apis.join(",").into()), ("BATON_TOKEN", token.into())])
+            .collect())
+    }
+
+    fn own_token(&self) -> Result<Option<String>, Error> {
+        let read = |file: &PathBuf| fs::read_to_string(file).map_err(Error::file(file));
+        let text = self.token_file.as_ref().map(read).transpose()?.or(self.token.clone());
+        text.as_deref().map(pasted::api_token).transpose()
+    }
+
     /// The controllers' URLs, a token, and the authority to trust.
     fn find(&self) -> Result<(Vec<String>, String, Option<PathBuf>), Error> {
         let installed = Paths::of_system();
-        match (&self.dir, self.api.as_slice(), &self.token) {
-            (Some(dir), ..) => {
+        let apis = self.api.iter().map(|it| pasted::api_url(it)).filter(|it| !it.is_empty());
+        match (&self.dir, Vec::from_iter(apis).as_slice()) {
+            (Some(dir), _) => {
                 let Manifest { processes, token, .. } = Manifest::read(dir)?;
                 Ok((processes.into_iter().filter_map(|process| process.api).collect(), token, None))
             }
-            (None, [], own_token) if installed.config(Role::Control).exists() => {
+            (None, []) if installed.config(Role::Control).exists() => {
                 let (api, token, ca) = installed.own_controller()?;
-                Ok((vec![api], own_token.clone().unwrap_or(token), Some(ca)))
+                Ok((vec![api], self.own_token()?.unwrap_or(token), Some(ca)))
             }
-            (None, [], _) => Err(Error::Usage(
+            (None, []) => Err(Error::Usage(
                 "which cluster? Give --dir DIR, set BATON_API and BATON_TOKEN, or run this as root \
                  on a controller's machine"
                     .into(),
             )),
-            (None, _, None) => Err(Error::Usage("set BATON_TOKEN to an API token".into())),
-            (None, apis, Some(token)) => Ok((apis.to_vec(), token.clone(), self.ca.clone())),
+            (None, apis) => {
+                let missing = || Error::Usage("set BATON_TOKEN to an API token, or BATON_TOKEN_FILE".into());
+                Ok((apis.to_vec(), self.own_token()?.ok_or_else(missing)?, self.ca.clone()))
+            }
         }
     }
 }

@@ -28,6 +28,7 @@ pub struct Tool {
 pub const QEMU_IMG: Tool = Tool { name: "qemu-img", package: "qemu-utils" };
 pub const QEMU_IO: Tool = Tool { name: "qemu-io", package: "qemu-utils" };
 pub const VIRSH: Tool = Tool { name: "virsh", package: "libvirt-clients" };
+pub const VIRSH_MIGRATE: Tool = Tool { name: "baton-virsh-migrate", package: "baton" };
 pub const GZIP: Tool = Tool { name: "gzip", package: "gzip" };
 pub const XZ: Tool = Tool { name: "xz", package: "xz-utils" };
 

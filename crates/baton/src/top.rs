@@ -75,7 +75,17 @@ impl Top {
 
 impl Why {
     pub fn run(self) -> Result<(), Error> {
-        self.remote.call(async |api, out| out.show(&api.waits(&self.vm).await?, explain))
+        self.remote.call(async |api, out| {
+            let mut waits = api.waits(&self.vm).await;
+            // `top` lists volumes.
+            if waits.as_ref().is_err_and(|it| it.code() == Some(baton_api::Code::NotFound))
+                && let Ok(baton_api::Volume { attachment: Some(vm), .. }) =
+                    api.volume(&self.vm).await
+            {
+                waits = api.waits(&vm).await;
+            }
+            out.show(&waits?, explain)
+        })
     }
 }
 

@@ -44,7 +44,10 @@ enum Verb {
     },
     /// List every volume
     #[command(alias = "ls")]
-    List,
+    List {
+        /// Only those with this in their own name or their VM's, or on this host
+        matching: Option<String>,
+    },
     /// Show a volume as its replicas describe it
     #[command(alias = "get")]
     Show { name: String },
@@ -84,7 +87,7 @@ enum Verb {
     },
     /// List a volume's changes of owner, target and placement, with the reason for each
     History { name: String },
-    /// Create a volume from a raw or qcow2 image, or from a chain of backups
+    /// Create a volume from an image (raw, qcow2, vmdk, vhdx, vhd or vdi), or from a chain of backups
     Import(image::Import),
     /// Write a volume that is not attached to a raw or qcow2 image
     ///
@@ -183,7 +186,7 @@ impl Verb {
                 let meant = Meant { snapshot: Some(api.snapshot(&to).await?.id), ..volume.meant() };
                 out.one(api.meaning(meant).revert(&name, &to).await?)
             }
-            Self::List => out.list(api.all::<Volume>().await?),
+            Self::List { matching } => out.list(api.matching::<Volume>(matching).await?),
             Self::Show { name } => out.show(&api.volume(&name).await?, describe),
             Self::Delete { name } => {
                 match if_found(api.volume(&name).await)? {

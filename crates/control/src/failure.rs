@@ -32,7 +32,10 @@ pub enum Failure {
     #[error("salvage loses acknowledged writes. {0}. To go ahead, set accept_data_loss")]
     LossNotAccepted(String),
 
-    #[error("send one of the controller's tokens, as `Authorization: Bearer TOKEN`")]
+    #[error(
+        "the token is missing or wrong: send one of `admin_tokens` or `read_tokens` in the controller's \
+         config, as `Authorization: Bearer TOKEN`"
+    )]
     Unauthorized,
     #[error("this token may only read: use an admin token")]
     ReadOnly,
@@ -41,9 +44,9 @@ pub enum Failure {
 
     #[error("there is no such call: /v1/openapi.json lists them")]
     NoSuchCall,
-    #[error("there is no {0} named {1}: check the name against GET /v1/{0}s")]
+    #[error("there is no {0} named {1}: check the name against `baton {0} list`, or GET /v1/{0}s")]
     Unknown(&'static str, String),
-    #[error("no node is in rack {0}: check the name against GET /v1/nodes")]
+    #[error("no node is in rack {0}: check the name against `baton node list`, or GET /v1/nodes")]
     NoSuchRack(String),
     #[error("there is no authority {0}: GET /v1/authority gives the number")]
     NoSuchAuthority(u32),
@@ -171,9 +174,9 @@ pub enum Failure {
     LastCopies(String),
     #[error(
         "volume {volume} would lose its majority: wait until its replicas on other nodes than \
-         {node} are current and in touch, and none of those is drained, full or failing"
+         {node} are current and in touch, and none of those is drained, full or failing{obstacles}"
     )]
-    WouldLoseMajority { node: String, volume: String },
+    WouldLoseMajority { node: String, volume: String, obstacles: String },
     #[error(
         "no other node can take the replicas of {0}: add one first, in the same rack if there \
          are only three"

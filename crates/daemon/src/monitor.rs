@@ -29,7 +29,7 @@ impl Response {
         Self { status: 200, content_type: "application/json", body }
     }
 
-    fn metrics(registry: &Registry) -> Self {
+    pub fn metrics(registry: &Registry) -> Self {
         let mut body = String::new();
         prometheus_client::encoding::text::encode(&mut body, registry)
             .expect("writing to a string can't fail");

@@ -22,6 +22,7 @@ mod server;
 mod slots;
 mod sockets;
 mod usage;
+mod volume_metrics;
 
 use std::io;
 use std::net::SocketAddr;

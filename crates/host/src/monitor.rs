@@ -1,4 +1,4 @@
-//! The monitoring port: `/metrics`, `/ready` and `/targets`.
+//! The monitoring port: `/metrics`, `/metrics/volumes`, `/ready` and `/targets`.
 
 use std::io;
 use std::net::SocketAddr;
@@ -12,10 +12,36 @@ use baton_net::Directory;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 
+use crate::frontend::Frontend;
+
+type Question = Box<dyn FnOnce(&Agent, &Frontend) + Send>;
+
 /// The I/O thread's end of it.
 pub struct Monitor {
     is_ready: Arc<AtomicBool>,
-    questions: Receiver<Sender<Vec<TargetRow>>>,
+    questions: Receiver<Question>,
+}
+
+/// The other end.
+struct Asker<Wake> {
+    questions: Sender<Question>,
+    wake: Wake,
+}
+
+impl<Wake: Fn()> Asker<Wake> {
+    /// Only `look` runs on the I/O thread.
+    fn ask<T: Send + 'static>(
+        &self,
+        look: fn(&Agent, &Frontend) -> T,
+        show: impl FnOnce(T) -> Response,
+    ) -> Response {
+        let (answer, answered) = mpsc::channel();
+        self.questions
+            .send(Box::new(move |agent, frontend| drop(answer.send(look(agent, frontend)))))
+            .ok();
+        (self.wake)();
+        answered.recv().map_or_else(|_| Response::text(503, "the agent is stopping\n"), show)
+    }
 }
 
 /// Times are `CLOCK_MONOTONIC`.
@@ -38,20 +64,32 @@ impl Monitor {
         directory: Directory,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (ask, questions) = mpsc::channel();
-        let targets = move |_: &str| {
-            let (answer, answered) = mpsc::channel::<Vec<TargetRow>>();
-            ask.send(answer).ok();
-            wake();
-            match answered.recv() {
-                Ok(rows) => Response::json(to_json(rows, &directory)),
-                Err(_) => Response::text(503, "the agent is stopping\n"),
+        let (sender, questions) = mpsc::channel();
+        let asker = Arc::new(Asker { questions: sender, wake });
+        let targets = {
+            let asker = asker.clone();
+            move |_: &str| {
+                asker.ask(
+                    |agent, _| agent.targets().cloned().collect(),
+                    |rows| Response::json(to_json(rows, &directory)),
+                )
             }
+        };
+        let volumes = move |_: &str| {
+            asker.ask(
+                |agent, frontend| frontend.volume_metrics(baton_net::now(), agent),
+                |metrics| {
+                    let mut registry = Registry::with_prefix("baton_volume");
+                    registry.register_collector(Box::new(metrics));
+                    Response::metrics(&registry)
+                },
+            )
         };
         let is_ready = Arc::new(AtomicBool::new(false));
         let monitor = Self { is_ready: is_ready.clone(), questions };
         baton_daemon::Monitor::new(registry, move || is_ready.load(Ordering::Relaxed))
             .route("GET", "/targets", targets)
+            .route("GET", "/metrics/volumes", volumes)
             .serve(address)?;
         Ok(monitor)
     }
@@ -60,10 +98,8 @@ impl Monitor {
         self.is_ready.store(is_ready, Ordering::Relaxed);
     }
 
-    pub fn answer_questions(&self, agent: &Agent) {
-        for answer in self.questions.try_iter() {
-            answer.send(agent.targets().cloned().collect()).ok();
-        }
+    pub fn answer_questions(&self, agent: &Agent, frontend: &Frontend) {
+        self.questions.try_iter().for_each(|answer| answer(agent, frontend));
     }
 }
 

@@ -218,7 +218,7 @@ impl Server {
             if event.token() == WAKER {
                 is_woken = true;
                 self.exports.take_in_news(&mut self.frontend)?;
-                self.monitor.answer_questions(&self.agent);
+                self.monitor.answer_questions(&self.agent, &self.frontend);
             } else if !self.endpoint.handle_ready(event) {
                 self.frontend.handle_ready(event);
             }

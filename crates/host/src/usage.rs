@@ -13,9 +13,17 @@ use rustc_hash::FxHashMap;
 
 use crate::latency;
 use crate::nbd::{Command, Request};
+use crate::volume_metrics::{Totals, VolumeMetrics, VolumeRow};
 
 #[derive(Default)]
-pub struct Meters(FxHashMap<DiskKey, Lately<Tally>>);
+pub struct Meters(FxHashMap<DiskKey, Meter>);
+
+#[derive(Default)]
+struct Meter {
+    lately: Lately<Tally>,
+    reads: Totals,
+    writes: Totals,
+}
 
 /// The meters at one moment, of the disks that are in use.
 pub struct Reading {
@@ -33,11 +41,42 @@ struct Tally {
 
 impl Meters {
     pub fn record(&mut self, now: Time, key: DiskKey, request: &Request, latency: Duration) {
-        let tally = self.0.entry(key).or_default().current(now);
-        tally.requests += u64::from(tally.time(request.command, latency));
-        if matches!(request.command, Command::Read | Command::Write) {
-            tally.bytes += u64::from(request.length);
+        let Meter { lately, reads, writes } = self.0.entry(key).or_default();
+        let tally = lately.current(now);
+        if !tally.time(request.command, latency) {
+            return;
         }
+        let (totals, bytes) = match request.command {
+            Command::Read => (reads, request.length.into()),
+            Command::Write => (writes, request.length.into()),
+            _ => (writes, 0),
+        };
+        tally.requests += 1;
+        tally.bytes += bytes;
+        totals.requests += 1;
+        totals.bytes += bytes;
+        totals.waited_us += latency.as_micros() as u64;
+    }
+
+    pub fn by_volume(&self, now: Time, agent: &Agent) -> VolumeMetrics {
+        let mut disks: Vec<_> = disks_of_vms(agent).collect();
+        // An earlier generation's export may have yet to be closed.
+        disks.sort_by_key(|(_, key, _)| (key.volume, std::cmp::Reverse(key.generation)));
+        disks.dedup_by_key(|(_, key, _)| key.volume);
+        let row = |(vm, key, volume): (_, _, ExportedVolume)| {
+            let (reads, writes) =
+                self.0.get(&key).map(|it| (it.reads, it.writes)).unwrap_or_default();
+            let throttled =
+                agent.throttled_lately(now, key).div_duration_f64(Lately::<Tally>::span(now));
+            VolumeRow {
+                volume: volume.name,
+                vm,
+                reads,
+                writes,
+                throttled_share: throttled.min(1.0),
+            }
+        };
+        VolumeMetrics(disks.into_iter().map(row).collect())
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(DiskKey) -> bool) {
@@ -52,7 +91,7 @@ impl Meters {
     ) -> Reading {
         let mut disks = FxHashMap::<_, Tally>::default();
         for (&key, meter) in &self.0 {
-            meter.parts(now).for_each(|part| disks.entry(key).or_default().add(part));
+            meter.lately.parts(now).for_each(|part| disks.entry(key).or_default().add(part));
         }
         for (key, command, since) in unanswered {
             disks.entry(key).or_default().time(command, now - since);

@@ -421,7 +421,7 @@ impl Progress for Bar {
     }
 }
 
-fn parse_time(text: &str) -> Result<Duration, String> {
+pub fn parse_time(text: &str) -> Result<Duration, String> {
     let length = text
         .trim()
         .parse()

@@ -144,7 +144,7 @@ Example:
   baton join m2:node+host@10.0.0.1:7400/5b0e19c2/c7a4f03d --rack r2")]
 pub struct Join {
     /// From `baton invite`; other users can read it here, but not in the environment
-    #[arg(env = "BATON_JOIN_TOKEN", hide_env_values = true)]
+    #[arg(env = "BATON_JOIN_TOKEN", hide_env_values = true, value_parser = crate::pasted::join_token)]
     token: JoinToken,
     /// The address at which the other machines reach this one [default: its route to the controller]
     #[arg(long)]

@@ -347,6 +347,15 @@ fn the_api_wants_a_token_and_lets_a_reader_only_read() {
     assert_eq!(fetch(&format!("{url}/v1/status")), None);
     cluster.baton("status --token wrong").failed(5, "token");
 
+    // As they are pasted, or saved on Windows.
+    let (token, file) = (cluster.token(), tempfile::NamedTempFile::new().unwrap());
+    cluster.baton(&format!("status --token “{token}” --api {url}/#token=x,")).ok();
+    cluster.baton(&format!("status --token {token}…")).failed(2, "has '…' in it");
+    std::fs::write(&file, format!("\u{feff}Bearer {token}\r\n")).unwrap();
+    cluster.baton(&format!("status --token wrong --token-file {}", file.path().display())).ok();
+    cluster.baton("status --token-file=~/token").failed(2, "no shell has expanded");
+    cluster.baton("status --ca “ca.pem”").failed(2, "has quotes");
+
     let reader = Api::new(&url, &cluster.manifest().read_token);
     assert_eq!(reader.volume("disk"), volume);
     let changes = [

@@ -8,6 +8,7 @@ use std::process::Command;
 use baton_api::{Attachment, Status};
 use baton_nbd_client::Client;
 use rustix::process::Signal;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -322,6 +323,15 @@ fn a_leader_that_reaches_only_etcd_gives_way() {
     let leader = leaders[0];
     site.cut(&format!("c{leader}"), "10.0.0.0/16");
     wait_until("another led", || (1..=3).any(|n| n != leader && leads(&n)));
+
+    // Each controller's live page shows the whole cluster, over HTTPS.
+    site.heal(&format!("c{leader}"));
+    let mut tab = crate::page::Tab::launch(site.desk.command("sh -c"));
+    for n in 1..=3 {
+        tab.visit(&format!("https://10.0.0.{n}:7400/#token={}", site.token));
+        tab.wait_for("#figures", "Nodes up 3 of 3 Hosts up 1 of 1");
+        tab.wait_for("#capacity", "rack n3");
+    }
 }
 
 #[test]
@@ -395,16 +405,33 @@ fn the_alerts_fire_when_they_should() {
 }
 
 #[test]
-fn every_metric_that_an_alert_uses_is_served() {
+fn every_metric_that_an_alert_or_the_dashboard_uses_is_served() {
     let cluster = TestCluster::start();
     cluster.api.vm("vm", "h1", &["disk"], GIB);
     let scrape = |name| fetch(&cluster.process(name).url("/metrics")).unwrap();
-    let served = ["c1", "n1", "h1"].map(scrape).concat();
+    let mut served = ["c1", "n1", "h1"].map(scrape).concat();
+    assert!(!served.contains("volume=\""), "a series for each volume is served unasked");
+    served += &fetch(&cluster.process("h1").url("/metrics/volumes")).unwrap();
     let series = served.lines().filter(|line| !line.starts_with('#'));
     let names: Vec<_> = series.filter_map(|line| line.split(['{', ' ']).next()).collect();
     assert!(names.iter().all(|name| name.starts_with("baton_")), "{served}");
 
-    let rules = fs::read_to_string(format!("{DEPLOY}/prometheus/alerts.yml")).unwrap();
+    // The dashboard's queries are made into rules, so that Prometheus can parse them.
+    let dashboard = fs::read_to_string(format!("{DEPLOY}/grafana/baton.json")).unwrap();
+    let dashboard: Value =
+        serde_json::from_str(&dashboard.replace("$__rate_interval", "1m")).unwrap();
+    let queries = dashboard["panels"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .flat_map(|it| it["targets"].as_array().unwrap());
+    let rules = Vec::from_iter(queries.map(|it| json!({ "record": "panel", "expr": it["expr"] })));
+    let mut rules = json!({ "groups": [{ "name": "dashboard", "rules": rules }] }).to_string();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, &rules).unwrap();
+    run(&format!("promtool check rules --lint=none {}", file.path().display())).ok();
+
+    rules += &fs::read_to_string(format!("{DEPLOY}/prometheus/alerts.yml")).unwrap();
     let words = rules.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     let used: Vec<_> = words.filter(|word| word.starts_with("baton_")).collect();
     assert!(!used.is_empty());

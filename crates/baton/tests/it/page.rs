@@ -18,14 +18,17 @@ use crate::harness::{
 fn make_headless<'a>(chromium: &'a mut Command, profile: &Path) -> &'a mut Command {
     chromium.args(["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server"]);
     chromium.args(["--disable-background-networking", "--disable-component-update"]);
-    chromium.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*");
+    chromium.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE 10.0.0.*");
+    chromium.args(["--disable-quic", "--disable-sync"]);
+    // Each test's cluster has an authority of its own.
+    chromium.arg("--ignore-certificate-errors");
     // Chromium's sandbox refuses to start for root.
     chromium.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
     chromium.arg(format!("--user-data-dir={}", profile.display()))
 }
 
 /// A page that is left open. It is read by the DevTools protocol, on descriptors 3 and 4.
-struct Tab {
+pub struct Tab {
     pipe: BufReader<UnixStream>,
     session: Option<Value>,
     _browser: Background,
@@ -34,19 +37,29 @@ struct Tab {
 
 impl Tab {
     fn open(cluster: &TestCluster, volume: &str) -> Self {
+        let (mut tab, manifest) = (Self::launch(Background::command("sh -c")), cluster.manifest());
+        tab.visit(&format!("{}/#token={}&volume={volume}", manifest.api, manifest.read_token));
+        tab
+    }
+
+    /// `command` is a `sh -c`, on the machine that is to run the browser.
+    pub fn launch(mut command: Command) -> Self {
         let (profile, (ours, theirs)) = (temporary_folder(), UnixStream::pair().unwrap());
         ours.set_read_timeout(Some(PATIENCE)).unwrap();
-        let mut command = Background::command("sh -c");
-        command.args([r#"exec chromium --remote-debugging-pipe "$@" 3<&0 4>&0"#, "sh"]);
+        // Any user is root in a namespace of its own.
+        let script = r#"[ "$(id -u)" = 0 ] && set -- "$@" --no-sandbox
+            exec chromium --remote-debugging-pipe "$@" 3<&0 4>&0"#;
+        command.args([script, "sh"]);
         make_headless(&mut command, profile.path()).stdin(OwnedFd::from(theirs));
         let (pipe, browser) = (BufReader::new(ours), Background::spawn(&mut command));
-        let mut tab = Self { pipe, session: None, _browser: browser, _profile: profile };
-        let manifest = cluster.manifest();
-        let url = format!("{}/#token={}&volume={volume}", manifest.api, manifest.read_token);
-        let mut target = tab.call("Target.createTarget", json!({ "url": url }));
+        Self { pipe, session: None, _browser: browser, _profile: profile }
+    }
+
+    pub fn visit(&mut self, url: &str) {
+        self.session = None;
+        let mut target = self.call("Target.createTarget", json!({ "url": url }));
         target["flatten"] = true.into();
-        tab.session = Some(tab.call("Target.attachToTarget", target)["sessionId"].take());
-        tab
+        self.session = Some(self.call("Target.attachToTarget", target)["sessionId"].take());
     }
 
     fn call(&mut self, method: &str, params: Value) -> Value {
@@ -61,16 +74,28 @@ impl Tab {
         messages.find(|it| it["id"] == 1).expect("the browser has gone")["result"].take()
     }
 
+    /// Evaluates a member of an element, if there is one.
+    fn on(&mut self, selector: &str, member: &str) -> Value {
+        let expression = format!("document.querySelector({selector:?})?.{member}");
+        self.call("Runtime.evaluate", json!({ "expression": expression }))["result"]["value"]
+            .clone()
+    }
+
+    fn submit(&mut self, form: &str, text: &str) {
+        ["focus()", "select()"].iter().for_each(|it| drop(self.on(&format!("{form} input"), it)));
+        self.call("Input.insertText", json!({ "text": text }));
+        self.on(form, "requestSubmit()");
+    }
+
     /// The words that a reader sees in an element, with a space between each two and at both ends.
     fn text(&mut self, selector: &str) -> String {
-        let expression = format!("document.querySelector({selector:?})?.innerText");
-        let answer = self.call("Runtime.evaluate", json!({ "expression": expression }));
-        let words = answer["result"]["value"].as_str().unwrap_or_default().split_whitespace();
+        let answer = self.on(selector, "innerText");
+        let words = answer.as_str().unwrap_or_default().split_whitespace();
         format!(" {} ", Vec::from_iter(words).join(" "))
     }
 
     #[track_caller]
-    fn wait_for(&mut self, selector: &str, words: &str) {
+    pub fn wait_for(&mut self, selector: &str, words: &str) {
         wait_until(&format!("{selector} said {words:?}"), || self.text(selector).contains(words));
     }
 }
@@ -126,7 +151,35 @@ fn the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are() {
     ] {
         assert!(page.contains(expected), "{expected} is not in {page}");
     }
-    assert!(page.matches('<').count() < 1000, "the page grows with the volumes");
+    assert!(page.matches('<').count() < 1250, "the page grows with the volumes");
+
+    let long = "x".repeat(128);
+    cluster.api.vm(&long, "h1", &["disk-7"], GIB);
+    let mut tab = Tab::open(&cluster, "disk-7");
+    let screen = json!({ "width": 900, "height": 900, "deviceScaleFactor": 1, "mobile": false });
+    tab.call("Emulation.setDeviceMetricsOverride", screen);
+    tab.wait_for("#figures", "Nodes up");
+    tab.wait_for("#volume", &long);
+    assert_eq!(tab.on("#browser", "scrollWidth"), tab.on("#browser", "clientWidth"));
+    for (text, found) in
+        [("WEB", "disk-999"), ("xxx", "disk-7"), ("h2", "disk-999"), (" “k-1199” ", "disk-1199")]
+    {
+        tab.submit("#find-volumes", text);
+        tab.wait_for("#volumes", &format!("Cloned from {found} "));
+        assert_eq!(tab.on("#volumes table", "rows.length"), 2, "{text}");
+    }
+    tab.submit("#find-volumes", "<b>nosuch</b>");
+    tab.wait_for("#volumes", "No match for <b>nosuch</b>");
+    tab.submit("#find-volumes", "99");
+    tab.wait_for("#volumes", "Cloned from disk-1099 ");
+    for (button, first) in [("#next-volumes", "disk-99"), ("#previous-volumes", "disk-1099")] {
+        tab.on(button, "click()");
+        tab.wait_for("#volumes", &format!("Cloned from {first} "));
+    }
+    for (text, found) in [("disk-7", "No match"), ("999", "nightly")] {
+        tab.submit("#find-snapshots", text);
+        tab.wait_for("#snapshots", found);
+    }
 }
 
 #[test]
@@ -144,6 +197,10 @@ fn the_latency_shown_is_what_vms_wait_and_none_while_they_are_idle() {
     let page = render(&cluster, &format!("token={}", cluster.manifest().read_token));
     let (_, median) = page.split_once("id=\"writes\"").unwrap().1.split_once(">median ").unwrap();
     assert!(median.split_once(" ms").unwrap().0.parse::<u64>().unwrap() >= DELAY_MS, "{page}");
+    let mut tab = Tab::open(&cluster, "disk");
+    tab.wait_for("#top", "Throttled disk vm h1 ");
+    tab.wait_for("#waits", "Where it waits h1 ");
+    tab.wait_for("#capacity", "no other node for 1 volumes");
 
     load.stop();
     wait_until("no latency showed", || writes().is_none());
@@ -169,6 +226,15 @@ fn without_a_good_token_the_page_asks_for_one_and_shows_nothing() {
         let page = render(&cluster, fragment);
         assert!(page.contains("<form id=\"login\">") && !page.contains("data-node"), "{page}");
     }
+    let mut tab = Tab::launch(Background::command("sh -c"));
+    tab.visit(&cluster.manifest().api);
+    tab.wait_for("#login:not([hidden])", "read_tokens");
+    for (token, complaint) in [("wrong", "That token is wrong"), ("cut…", "has \"…\" in it")] {
+        tab.submit("#login", token);
+        tab.wait_for("#login:not([hidden])", complaint);
+    }
+    tab.submit("#login", &format!("“{}” ", cluster.manifest().read_token));
+    tab.wait_for("#figures", "Nodes up 3");
 }
 
 /// W89, W95
@@ -209,6 +275,13 @@ fn nothing_on_the_page_says_that_all_is_well_while_its_controller_is_frozen_or_d
     lose_it_by(&|| controller.pause().unwrap());
     controller.resume().unwrap();
     lose_it_by(&|| controller.kill().unwrap());
+    tab.wait_for("#health", "is down or out of reach");
+
+    // A node is not called down until it has had time to report.
+    cluster.process("n3").pause().unwrap();
+    controller.start().unwrap();
+    tab.wait_for("#health", "waiting for reports");
+    tab.wait_for("#problems", "node n3 in rack r3 has been down");
 }
 
 /// W95

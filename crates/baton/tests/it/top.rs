@@ -3,7 +3,7 @@
 use baton_api::{Top, VmWaits, WaitsFor};
 
 use crate::control_edges::kill;
-use crate::harness::{GIB, Load, TestCluster, post, wait_until};
+use crate::harness::{GIB, Load, TestCluster, fetch, post, wait_until};
 
 fn top(cluster: &TestCluster, query: &str) -> Top {
     cluster.api.get(&format!("top{query}")).ok()
@@ -32,6 +32,22 @@ fn a_busy_vm_and_a_throttled_one_are_named_and_so_is_a_silent_host() {
     let table = cluster.baton("top vms --limit 1").ok();
     assert!(table.contains("busy") && !table.contains("held"), "{table}");
     assert!(cluster.baton("why held").ok().contains("its limit held it"));
+    assert!(cluster.baton("why b").ok().contains("its limit held it"));
+    let metrics = fetch(&cluster.process("h2").url("/metrics/volumes")).unwrap();
+    let [writes, bytes, seconds, throttled] =
+        ["writes_total", "written_bytes_total", "write_seconds_total", "throttled_ratio"].map(
+            |name| {
+                let series = format!("baton_volume_{name}{{volume=\"b\",vm=\"held\"}} ");
+                metrics
+                    .lines()
+                    .find_map(|it| it.strip_prefix(&series)?.parse::<f64>().ok())
+                    .expect(&metrics)
+            },
+        );
+    assert!(
+        writes > 0.0 && bytes >= 512.0 * writes && seconds > 0.1 && throttled > 0.0,
+        "{metrics}"
+    );
     cluster.baton("why nosuch").failed(3, "nosuch");
     cluster.baton("top disks").failed(2, "volumes");
     cluster.api.get("top?limit=0").refused(400, "limit");

@@ -133,10 +133,13 @@ async fn create_volume(
 }
 
 /// Lists the volumes.
-#[utoipa::path(get, path = "/v1/volumes", params(Paging),
+#[utoipa::path(get, path = "/v1/volumes", params(Search),
     responses((status = OK, body = Page<Volume>)))]
-async fn volumes(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Volume>>> {
-    repeat(|| control.volume_views.page(&paging)).await.map(Json)
+async fn volumes(
+    State(control): Control,
+    Filtered(search): Filtered<Search>,
+) -> Result<Json<Page<Volume>>> {
+    repeat(|| control.volume_views.page(&search)).await.map(Json)
 }
 
 /// Describes a volume, as its replicas have it.
@@ -302,10 +305,13 @@ async fn take_snapshot(
 }
 
 /// Lists the snapshots.
-#[utoipa::path(get, path = "/v1/snapshots", params(Paging),
+#[utoipa::path(get, path = "/v1/snapshots", params(Search),
     responses((status = OK, body = Page<Snapshot>)))]
-async fn snapshots(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Snapshot>>> {
-    repeat(|| control.snapshots.page(&paging)).await.map(Json)
+async fn snapshots(
+    State(control): Control,
+    Filtered(search): Filtered<Search>,
+) -> Result<Json<Page<Snapshot>>> {
+    repeat(|| control.snapshots.page(&search)).await.map(Json)
 }
 
 /// Gives a snapshot, with its exports and the space that it holds alone.

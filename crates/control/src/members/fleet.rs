@@ -193,6 +193,16 @@ impl Fleet {
         }
     }
 
+    /// Members that are running may have yet to find this controller.
+    pub fn is_new(&self) -> bool {
+        self.inner.lock().started.elapsed() < 2 * ADMISSION_TIME
+    }
+
+    /// Whether it is too early to call the node down.
+    pub fn is_awaited(&self, node: &Node) -> bool {
+        self.is_new() && node.running_shards().any(|shard| self.sighting(shard).is_none())
+    }
+
     /// A drain is done when the node shows no targets, so no earlier report may be shown: it may
     /// be from before the node had any. Likewise, after a restart, for other nodes' reports of
     /// what it still lacks.

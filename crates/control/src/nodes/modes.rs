@@ -116,6 +116,19 @@ impl NodeModes {
                 has_room: health.is_none_or(|it| it.space == Space::Ample),
             }
         };
+        let obstacle = |shard: ShardId| {
+            let other = roster.nodes.get(&shard.node).filter(|it| it.name != node.name)?;
+            let name = &other.name;
+            match other.mode {
+                _ if others.contains(&shard.node) => {
+                    Some(format!(". It is on {name} too, so stop those two apart"))
+                }
+                NodeMode::Draining => {
+                    Some(format!(". It is on {name} too, which is drained: undrain that first"))
+                }
+                _ => None,
+            }
+        };
         let check = async |stake: &Stake| {
             let deadline = Instant::now() + SETTLING_TIME;
             while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
@@ -132,7 +145,8 @@ impl NodeModes {
                 if is_last_look {
                     let (node, volume) = (node.name.clone(), volume.name);
                     tracing::info!(node, volume, ?replicas, "refused a drain");
-                    return Err(Failure::WouldLoseMajority { node, volume });
+                    let obstacles = placed.into_iter().filter_map(obstacle).collect();
+                    return Err(Failure::WouldLoseMajority { node, volume, obstacles });
                 }
                 tokio::time::sleep(SETTLING_TIME / 4).await;
             }

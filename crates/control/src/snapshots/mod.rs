@@ -20,7 +20,7 @@ pub mod keepers;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use baton_api::{self as api, Meant, Page, Paging};
+use baton_api::{self as api, Meant, Page};
 use baton_proto::admin::{Command, Deletion};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
@@ -110,9 +110,12 @@ impl Snapshots {
         Ok(shown(snapshot, &held))
     }
 
-    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Snapshot>> {
+    pub async fn page(&self, search: &api::Search) -> Result<Page<api::Snapshot>> {
         let Page { mut items, next } =
-            crate::paging::page::<Snapshot>(&self.catalog, paging).await?;
+            crate::paging::search(&self.catalog, search, |it: &Snapshot, has_text| {
+                has_text(&it.name) || it.disks.iter().any(|disk| has_text(&disk.volume))
+            })
+            .await?;
         items.retain(|snapshot| snapshot.is_taken);
         let held = self.held_alone(&items).await;
         Ok(Page { items: items.into_iter().map(|it| shown(it, &held)).collect(), next })

@@ -99,7 +99,10 @@ impl Status {
         let is_partial = rebuilding.is_none() || migrations.is_none();
         let (migrations, more_migrations) = migrations.unwrap_or_default();
         let (hosts, absent_hosts) = self.hosts.count_and_absentees(&roster);
+        let is_unconfirmed = self.continuity.state() == CatalogState::Unconfirmed;
         let mut status = api::Status {
+            waiting_for_reports: self.fleet.is_new() && is_unconfirmed
+                || roster.nodes_in_use().any(|it| self.fleet.is_awaited(it)),
             health: Severity::Ok,
             problems: Vec::new(),
             catalog: self.continuity.state(),

@@ -49,7 +49,15 @@ impl NodeProblems {
                 let is_absent = self.write_offs.of(node.id()).is_none();
                 problems.extend(is_absent.then(|| self.absence(node)));
             } else if *mode == NodeMode::Draining {
-                let advice = format!("After its maintenance: `baton node undrain {name}`.");
+                let row = roster.nodes.get(&baton_proto::NodeId::named(name));
+                let advice = match row.filter(|it| it.window_left_s() > 0) {
+                    Some(it) => format!(
+                        "Its window ends in {} s. After its maintenance: `baton rack undrain {}`.",
+                        it.window_left_s(),
+                        it.rack
+                    ),
+                    None => format!("After its maintenance: `baton node undrain {name}`."),
+                };
                 problems.push(warning(format!("node {name} is drained"), advice));
             }
         }
@@ -115,6 +123,12 @@ impl NodeProblems {
         let is_starting = away_s >= START_S
             && self.versions.is_connected(&Identity::new(Role::Node, name))
             && node.running_shards().any(|shard| !self.links.is_up(Party::Shard(shard)));
+        if !is_starting && self.fleet.is_awaited(node) {
+            return warning(
+                format!("waiting for reports from node {name} in rack {}", node.rack),
+                "This controller has just started. Ask again in a few seconds.",
+            );
+        }
         let (state, remedy) = match is_starting {
             true => (
                 "has connected, but has not reported",

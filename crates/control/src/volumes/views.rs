@@ -1,16 +1,16 @@
 //! Volumes, as the API shows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_api::{self as api, Page, Paging, ReplicaState, VolumeHealth};
+use baton_api::{self as api, Page, ReplicaState, Search, VolumeHealth};
 use baton_plan::cluster::Stranded;
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
-use baton_proto::{Condition, Description, Epoch, Party};
+use baton_proto::{Condition, Description, Epoch, HostId, Party};
 use futures_util::future::join_all;
 
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Happening, Volume, is_nameless};
+use crate::catalog::rows::{Exported, Happening, Volume, is_nameless};
 use crate::copies::extent_bytes;
 use crate::failure::{Failure, Result, check_name};
 use crate::members::{Described, Fleet, Links, Registrar, Targets};
@@ -33,8 +33,18 @@ impl VolumeViews {
         Ok(self.show(self.catalog.known("volume", name).await?).await)
     }
 
-    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Volume>> {
-        let Page { mut items, mut next } = paging::page::<Volume>(&self.catalog, paging).await?;
+    pub async fn page(&self, search: &Search) -> Result<Page<api::Volume>> {
+        let mut on_host = BTreeSet::new();
+        if let Some(host) = &search.matching {
+            let exports =
+                self.catalog.all::<Exported>(&format!("{}/", HostId::named(host))).await?;
+            on_host.extend(exports.into_iter().map(|it| it.attachment));
+        }
+        let found = paging::search(&self.catalog, search, |it: &Volume, has_text| {
+            has_text(&it.name)
+                || it.attachment.iter().any(|vm| has_text(vm) || on_host.contains(vm))
+        });
+        let Page { mut items, mut next } = found.await?;
         items.retain(|volume| !is_nameless(&volume.name));
         next.take_if(|last| is_nameless(last));
         Ok(Page { items: join_all(items.into_iter().map(|it| self.show(it))).await, next })

@@ -29,6 +29,7 @@ use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
 use crate::sockets::Sockets;
 use crate::usage::{Meters, Reading};
+use crate::volume_metrics::VolumeMetrics;
 
 /// One read takes a batch of small requests. It must hold any of the handshake's options.
 const READ_BYTES: usize = 64 * 1024;
@@ -350,6 +351,10 @@ impl Frontend {
     pub fn read_meters(&self, now: Time) -> Reading {
         let pending = self.requests.pending.values();
         self.meters.read(now, pending.map(|it| (it.key, it.request.command, it.received_at)))
+    }
+
+    pub fn volume_metrics(&self, now: Time, agent: &Agent) -> VolumeMetrics {
+        self.meters.by_volume(now, agent)
     }
 
     pub fn send(&mut self) {
