@@ -1152,6 +1152,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The simulator's judge of demotions (seed 4023493) | It took a heartbeat that echoed a shard's earlier run for an answer. Two shards that had started 13 ms before had had none, and the run demoted with no delay. | In runs with no delay, such an echo is no answer. Other runs are judged as before. | Model-reviewed: **looser until a restarted shard has its first answer,** and only in runs with no delay. A shard counts no such echo either. |
-| `a_volume_that_cannot_be_healed…` | It restarted a node under a grace time of 3 s ([T42](bugs/T42-moves-off-a-half-full-node.md)), and could pass without any balancing. | It sets that time after the restart, and asserts that nothing has moved by then. Its mark is gone. | |
-| The store's wide model | Its stand-in for a shard repaired nothing once space was scarce ([H89](bugs/H89-damage-waits-for-room.md)). | It takes the patches that need no room, as a shard does. Its demands are the same. | |
-| `the_page_shows_what_is_wrong_and_stays_small…` | The page gained three sections of a fixed size, and so passed 1,000 tags. | It allows 1,250. Listing its 1,200 volumes would add 2,400. | |
+
+## The live page's size
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `the_page_shows_what_is_wrong_and_stays_small…` | The page gained three sections of a fixed size, and so passed 1,000 tags. | It allows 1,250. Listing its 1,200 volumes would add 2,400. | Model-reviewed: a higher limit, but as strict for its purpose. One element for each volume still fails it. |
