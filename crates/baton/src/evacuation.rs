@@ -25,6 +25,7 @@ const CANCEL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Evacuate {
+    /// The hosts to empty
     #[arg(required = true, value_delimiter = ',')]
     hosts: Vec<String>,
     /// Each VM goes to the one of these that has the fewest
