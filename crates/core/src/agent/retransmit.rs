@@ -177,6 +177,7 @@ impl<T> RetransmitQueue<T> {
         self.flight_bytes += weight(&op);
         self.turn.1 += weight(&op);
         self.flight_cost += cost(weight(&op));
+        self.allowance.note_sent(cost(weight(&op)));
         let (number, sent_at) = (self.next_number, Time(0));
         self.flights.push_back(Flight {
             number,

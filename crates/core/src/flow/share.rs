@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use super::credit::PATIENCE_MIN;
 use super::queue::LARGE_BYTES;
-use crate::tuning::JITTER;
+use crate::tuning::{JITTER, STALL_MAX};
 
 /// A request costs a CPU about as much as this many bytes of data do.
 pub const REQUEST_COST_BYTES: usize = 16 * 1024;
@@ -35,6 +35,14 @@ const LIGHTER: u32 = 4;
 const SHARE_MIN: f32 = 16.0;
 /// A share that has grown to this is lifted.
 const SHARE_MAX: f32 = 256.0;
+/// A disk that has fallen behind may go at this many times its usual rate,
+const CATCH_UP_RATE: f32 = 2.0;
+/// with up to this many shares in flight. That about doubles its neighbours' longest waits.
+const CATCH_UP_SHARES: f32 = 2.5;
+/// A disk that wants no more than this in flight, on average, is given all that its VM asks for.
+const CALM_DEMAND: f32 = 1.5 * SHARE_MIN;
+/// A usual rate fades over this long, in which the longest stall is made up for.
+const USUAL_FOR: Duration = STALL_MAX.saturating_mul(6);
 
 /// What a request with so much data costs. A small one costs 1.
 pub fn cost(bytes: usize) -> u32 {
@@ -110,13 +118,18 @@ impl Sharing {
 
 /// A host's side, for one disk. A burst passes whole, and so does the backlog of a hiccup. Only a disk
 /// that keeps wanting more than its share is held to it.
+///
+/// One that has merely fallen behind wants more too. When round trips are long, a share carries less than
+/// its VM goes on asking for, so it would never catch up. Its [`UsualRate`] tells it from a greedy one.
 #[derive(Default)]
 pub struct Allowance {
     share: Option<u32>,
     /// The time for which it has wanted more, less that for which it has not.
     excess: Duration,
     wants_more: bool,
+    demand: u32,
     noted_at: Time,
+    usual: UsualRate,
 }
 
 impl Allowance {
@@ -135,12 +148,57 @@ impl Allowance {
             true => HICCUP.min(self.excess + span.min(JITTER)),
             false => self.excess.saturating_sub(span),
         };
+        self.usual.pass(span, std::mem::replace(&mut self.demand, cost));
         self.wants_more = self.share.is_some_and(|share| cost > share);
+    }
+
+    pub fn note_sent(&mut self, cost: u32) {
+        self.usual.note_sent(cost);
     }
 
     /// Whether another request may follow those in flight.
     pub fn has_room(&self, flight_cost: u32) -> bool {
-        self.excess < HICCUP / 2 || self.share.is_none_or(|share| flight_cost < share)
+        let shares = if self.usual.allows_more() { CATCH_UP_SHARES } else { 1.0 };
+        self.excess < HICCUP / 2
+            || self.share.is_none_or(|share| flight_cost < (share as f32 * shares) as u32)
+    }
+}
+
+/// The highest cost per second that a disk has lately sent while it had no standing queue.
+#[derive(Default)]
+struct UsualRate {
+    per_s: f32,
+    /// The cost that it may send beyond its share.
+    tokens: f32,
+    /// The sample under way: its length, the cost sent, and the demand summed over its seconds.
+    span: Duration,
+    sent: f32,
+    demand_s: f32,
+}
+
+impl UsualRate {
+    /// The disk has had this demand for this long.
+    fn pass(&mut self, span: Duration, demand: u32) {
+        let (seconds, rate) = (span.as_secs_f32(), CATCH_UP_RATE * self.per_s);
+        self.tokens = (self.tokens + rate * seconds).min(rate * HICCUP.as_secs_f32());
+        self.demand_s += demand as f32 * seconds;
+        self.span += span;
+        if self.span >= HICCUP / 2 {
+            let seconds = self.span.as_secs_f32();
+            let faded = self.per_s * (1.0 - self.span.div_duration_f32(USUAL_FOR));
+            let is_calm = self.demand_s <= CALM_DEMAND * seconds;
+            let per_s = faded.max(if is_calm { self.sent / seconds } else { 0.0 });
+            *self = Self { per_s, tokens: self.tokens, ..Self::default() };
+        }
+    }
+
+    fn note_sent(&mut self, cost: u32) {
+        self.sent += cost as f32;
+        self.tokens = (self.tokens - cost as f32).max(0.0);
+    }
+
+    fn allows_more(&self) -> bool {
+        self.tokens >= 1.0
     }
 }
 
@@ -193,5 +251,54 @@ mod tests {
         assert!(!has_room_after(100, 200, 1));
         assert!(!has_room_after(0, 2, 1), "all of its requests may be answered at once");
         assert!(has_room_after(1, 200, 1));
+    }
+
+    /// A VM's disk with a share of 16, whose requests all take the same time.
+    #[derive(Default)]
+    struct Disk {
+        allowance: Allowance,
+        now: Time,
+        answers_at: std::collections::VecDeque<Time>,
+        backlog: u32,
+    }
+
+    impl Disk {
+        /// Returns how many requests it has sent each second.
+        fn run(&mut self, per_ms: u32, round_trip_ms: u64, seconds: u32) -> u32 {
+            self.allowance.set_share(Some(16), Duration::ZERO);
+            let mut sent = 0;
+            for _ in 0..1000 * seconds {
+                self.now = self.now + Duration::from_millis(1);
+                self.answers_at.retain(|at| *at > self.now);
+                self.backlog += per_ms;
+                while self.backlog > 0 && self.allowance.has_room(self.answers_at.len() as u32) {
+                    self.answers_at.push_back(self.now + Duration::from_millis(round_trip_ms));
+                    self.allowance.note_sent(1);
+                    (self.backlog, sent) = (self.backlog - 1, sent + 1);
+                }
+                self.allowance.note_demand(self.now, self.answers_at.len() as u32 + self.backlog);
+            }
+            sent / seconds
+        }
+    }
+
+    /// T41. At 4 ms its share carries only four fifths of what it needs.
+    #[test]
+    fn a_busy_disk_that_has_fallen_behind_catches_up() {
+        let mut disk = Disk::default();
+        disk.run(5, 2, 1);
+        disk.run(5, 40, 5);
+        assert!(disk.backlog > 10_000);
+        disk.run(5, 4, 6);
+        assert_eq!(disk.backlog, 0);
+    }
+
+    #[test]
+    fn a_disk_that_turns_greedy_gets_twice_its_usual_rate_at_most_and_then_its_share() {
+        let (mut idle, mut busy) = (Disk::default(), Disk::default());
+        idle.run(0, 2, 1);
+        busy.run(5, 2, 1);
+        let rates = [&mut idle, &mut busy].map(|disk| [1, 1, 60, 1].map(|s| disk.run(50, 4, s)));
+        assert!(matches!(rates, [[_, 4000, 4000, 4000], [_, 9000..=10_000, _, 4000]]), "{rates:?}");
     }
 }
