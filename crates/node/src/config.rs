@@ -32,7 +32,8 @@ pub struct Config {
     /// In one run it cut the read p99 from 3.8 to 3.0 ms, and left the write p99 as it was
     /// (journal/the-tail.md). It is off since only the operator knows which CPUs are free, and a
     /// shard that can't leave a busy one loses its targets (journal/storm.md). Set it where all
-    /// other work is kept off those CPUs.
+    /// other work is kept off those CPUs. Without it, a shard keeps to one CPU only while it is busy
+    /// and is not kept waiting there (journal/the-wide-peak.md).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
     /// The longest wait that a shard spins through, while all of its waits are short. The default is

@@ -31,6 +31,7 @@ type Shard = baton_core::shard::Shard<Store>;
 const DISK: Token = Token(FIRST_TOKEN);
 const UPLINK: Token = Token(FIRST_TOKEN + 1);
 const EVENTS_PER_TURN: usize = 1024;
+pub const NICE: i32 = -10;
 
 pub struct Driver {
     id: ShardId,
@@ -169,7 +170,7 @@ impl Driver {
     /// Each wait for a core is in some write's latency, and a long one loses the shard its targets.
     fn take_core(&self) -> Result<(), Error> {
         // Without the privilege to go first, it takes its chance.
-        let _ = rustix::process::nice(-10);
+        let _ = rustix::process::nice(NICE);
         let Some(cpu) = self.cpu else { return Ok(()) };
         let mut own = CpuSet::new();
         own.set(cpu);

@@ -4,6 +4,7 @@
 //! and `driver` joins those to the protocol. They take their space from one pool of `drives`, and
 //! share one `uplink` to the controllers.
 
+mod affinity;
 mod approval;
 mod bookmark;
 mod config;
@@ -112,11 +113,20 @@ pub fn run(config: Config) -> Result<(), Error> {
     })?;
     spawn("memory".into(), &ends, move || memory::keep_ready(&gauges))?;
     spawn("uplink".into(), &ends, || Ok(uplink.run().map(drop)?))?;
+    let (unpinned, watched) = mpsc::channel();
+    spawn("affinity".into(), &ends, || affinity::keep(watched))?;
+    let unpinned = config.cpus.is_empty().then_some(unpinned);
     let threads = Arc::new(Threads::new(drivers.iter().map(Driver::registry))?);
-    let stops = std::iter::repeat_n(stop, drivers.len());
-    for (index, ((driver, store), stop)) in drivers.into_iter().zip(stores).zip(stops).enumerate() {
+    let stops = std::iter::repeat_n((stop, unpinned), drivers.len());
+    for (index, ((driver, store), (stop, unpinned))) in
+        drivers.into_iter().zip(stores).zip(stops).enumerate()
+    {
         let threads = threads.clone();
-        let run = move || threads.run(index, driver.start(store, stop)?).map(drop);
+        let run = move || {
+            let running = driver.start(store, stop)?;
+            let _ = unpinned.map(|it| it.send(rustix::thread::gettid()));
+            threads.run(index, running).map(drop)
+        };
         spawn(format!("shard-{index}"), &ends, run)?;
     }
     first_end.recv().expect("this thread holds a sender")
