@@ -23,7 +23,6 @@ use std::net::{IpAddr, SocketAddr};
 use baton_daemon::ClusterVersion;
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
-use baton_proto::limits::BULK_BYTES_MIN;
 use baton_proto::peer::PeerMessage;
 use baton_proto::roster::Certified;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time, Version};
@@ -373,10 +372,6 @@ impl Endpoint {
     pub fn flush(&mut self, now: Time) {
         self.now = now;
         let mut writable = mem::take(&mut self.writable);
-        // Sealing and sending a large write takes as long as a dozen answers.
-        writable.sort_by_key(|token| {
-            self.lines.get(token).map(|line| line.connection.backlog_bytes() / BULK_BYTES_MIN)
-        });
         for token in writable.drain(..) {
             let Some(line) = self.lines.get_mut(&token) else { continue };
             line.to_write = false;

@@ -21,8 +21,6 @@ const SLICE: u64 = 48;
 /// One that has gets this much for each block, which is about what the block will cost later. So the
 /// background keeps up however long turns become, and takes a like share of each.
 const PER_BLOCK: u64 = 2 * (EXTENT_COST + BLOCK_COST);
-/// That is spread over about this many turns, since one with a large write is long enough already.
-const SPREAD: u64 = 8;
 /// One gets this much more while writes wait for the background.
 const URGENT: u64 = 20 * SLICE;
 
@@ -32,19 +30,17 @@ pub type Pressure = f64;
 #[derive(Default)]
 pub struct Budget {
     left: u64,
-    /// What blocks have earned, and no turn has been given yet.
-    earned: u64,
     /// The store's count of blocks written, as of the last turn.
     written_blocks: u64,
 }
 
 impl Budget {
     pub fn begin_turn(&mut self, written_blocks: u64, pressure: Pressure) {
-        let blocks = written_blocks - std::mem::replace(&mut self.written_blocks, written_blocks);
-        self.earned += PER_BLOCK * blocks;
-        let part = self.earned / SPREAD;
-        self.earned -= part;
-        let usual = if blocks == 0 { SLICE.max(part) } else { SLICE / 4 + part };
+        let usual =
+            match written_blocks - std::mem::replace(&mut self.written_blocks, written_blocks) {
+                0 => SLICE,
+                blocks => SLICE / 4 + PER_BLOCK * blocks,
+            };
         self.left = usual + (URGENT as f64 * pressure * pressure) as u64;
     }
 
