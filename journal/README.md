@@ -254,4 +254,4 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T26](bugs/T26-a-slow-transfer-and-a-second-fault.md), [T27](bugs/T27-a-long-queue-is-still-paced.md), [T28](bugs/T28-an-abandoned-join-stops-renewals.md),
   [T29](bugs/T29-held-writes-need-a-controller.md), [T30](bugs/T30-a-starved-agent-and-long-reads.md), [T31](bugs/T31-a-slow-connection-to-libvirt.md),
   [T32](bugs/T32-patches-push-each-other-out.md),
-  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T39](bugs/T39-a-storm-without-cpu.md), [T40](bugs/T40-an-election-that-cannot-end.md), [T42](bugs/T42-moves-off-a-half-full-node.md).
+  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T39](bugs/T39-a-storm-without-cpu.md), [T40](bugs/T40-an-election-that-cannot-end.md), [T42](bugs/T42-moves-off-a-half-full-node.md), [T43](bugs/T43-a-write-off-on-a-full-node.md).

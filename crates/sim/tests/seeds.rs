@@ -29,6 +29,12 @@ fn a_thousand_seeds_keep_the_ten_seconds_while_faults_last() {
     assert_all_hold(Clusters::Calm, seeds);
 }
 
+#[test]
+fn a_write_ends_beside_a_stalled_node_and_a_full_one_that_loses_a_drive() {
+    baton_known_bug::known_bug!("T43" may fail with "a request waits beside a majority");
+    assert_all_hold(Clusters::Any, [4_034_994].into_par_iter());
+}
+
 fn listed(text: &str) -> impl ParallelIterator<Item = u64> {
     let lists = text.lines().filter(|line| !line.starts_with('#'));
     let seeds = lists.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
