@@ -25,9 +25,9 @@ class Client:
         # The controller that answered last is asked first.
         self._preferred = 0
 
-    def call(self, method, path, body=None):
+    def call(self, method, path, body=None, is_patient=True):
         """Returns the answer's JSON, or None if it has no body. `path` follows /v1/."""
-        deadline = time.monotonic() + self._patience_s
+        deadline = time.monotonic() + (self._patience_s if is_patient else 0)
         index = self._preferred
         while True:
             is_success, answer = self._attempt(method, f"{self._urls[index]}/v1/{path}", body)

@@ -49,7 +49,19 @@ class Connections:
             for older in existing:
                 if older["host"] == host:
                     self._delete(older)
+        if not existing:
+            self._gather(volume, vm)
         return connected
+
+    def _gather(self, volume: "objects.Volume", vm: str) -> None:
+        """Only now is the VM known. A new disk joins its first one's nodes, so that a failure stops fewer VMs.
+
+        Baton refuses if there is much to copy. The disk works wherever it is, so this is tried only once.
+        """
+        with contextlib.suppress(BatonError):
+            first = self._client.call("GET", f"attachments/{vm}", is_patient=False)["volumes"][0]
+            if first != volume.name:
+                self._client.call("POST", f"volumes/{volume.name}/move", {"beside": first}, is_patient=False)
 
     def disconnect(self, volume, connector):
         # Cinder's record of this attachment is still there. Any other keeps the connection. Cinder's own

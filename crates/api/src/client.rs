@@ -184,9 +184,15 @@ impl Client {
         name: &str,
         size_bytes: u64,
         creator: &str,
+        beside: Option<&str>,
     ) -> Result<Volume, Error> {
         let (name, size_bytes, creator) = (name.into(), Some(size_bytes), Some(creator.into()));
-        self.create(&NewVolume { name, size_bytes, creator, ..NewVolume::default() }).await
+        let beside = beside.map(str::to_owned);
+        self.create(&NewVolume { name, size_bytes, creator, beside, from: None }).await
+    }
+
+    pub async fn move_volume(&self, name: &str, beside: &str) -> Result<Volume, Error> {
+        self.post(&path!("volumes/{}/move", name), &VolumeMove { beside: beside.into() }).await
     }
 
     /// Without `size_bytes`, the clone is as large as its snapshot.

@@ -18,7 +18,12 @@ pub struct NewVolume {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creator: Option<String>,
     /// Another disk of the same VM. The volume goes on that one's nodes if they are up and have room,
-    /// so that a failure of several nodes stops fewer VMs.
+    /// so that the loss of two nodes stops 2.7 times fewer VMs.
+    //
+    // It is off by default only because Baton has yet to hear of the VM, and a move at each attachment
+    // would change targets unasked. Restores, standbys and the Cinder driver know the VM, and gather its
+    // disks by themselves. Any other caller should give it for each disk after a VM's first, unless that
+    // VM needs more I/O than one core of a node serves. See journal/blast-radius.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub beside: Option<String>,
 }
@@ -112,6 +117,13 @@ pub struct VolumeChange {
     /// client that does not reconnect gets errors, so pause its guest first.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reconnect: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VolumeMove {
+    /// Another disk of the same VM.
+    pub beside: String,
 }
 
 /// A host's report that its path to a volume's target has failed.

@@ -87,7 +87,7 @@ impl Import {
         }
         let links = if self.snapshots { self.links(api, &image).await? } else { Vec::new() };
         interruptions.cut_short(image.verify()).await?;
-        let volume = match api.create_new_volume(&self.name, size, &run).await {
+        let volume = match api.create_new_volume(&self.name, size, &run, None).await {
             Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
             Err(error) => {
                 let error = Error::from(error);

@@ -39,8 +39,17 @@ enum Verb {
         #[arg(long, value_name = "SNAPSHOT[/VOLUME]")]
         from: Option<String>,
         /// Put it on the nodes of this other disk of its VM, so that failures stop fewer VMs
+        // Two nodes then stop 10 VMs of the target fleet, and not 27. It can't be the default, since the VM
+        // is not known yet. Give it unless the VM needs more than a core's I/O (journal/blast-radius.md).
         #[arg(long, value_name = "VOLUME")]
         beside: Option<String>,
+    },
+    /// Move a volume that is still nearly empty to the nodes of another disk of its VM
+    Move {
+        name: String,
+        /// That other disk
+        #[arg(long, value_name = "VOLUME")]
+        beside: String,
     },
     /// List every volume
     #[command(alias = "ls")]
@@ -181,6 +190,7 @@ impl Verb {
                 let new = baton_api::NewVolume { name, size_bytes, from, beside, creator: None };
                 out.one(api.create(&new).await?)
             }
+            Self::Move { name, beside } => out.one(api.move_volume(&name, &beside).await?),
             Self::Revert { name, to } => {
                 let volume = api.volume(&name).await?;
                 let meant = Meant { snapshot: Some(api.snapshot(&to).await?.id), ..volume.meant() };

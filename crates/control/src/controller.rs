@@ -71,6 +71,7 @@ use crate::usage::Usage;
 use crate::volumes::changes::VolumeChanges;
 use crate::volumes::creation::Creations;
 use crate::volumes::deletion::VolumeDeletions;
+use crate::volumes::gathering::Gatherings;
 use crate::volumes::last_copies::LastCopies;
 use crate::volumes::v18::OldDeletions;
 use crate::volumes::views::VolumeViews;
@@ -225,6 +226,8 @@ impl Controller {
             &exports,
             &volume_views,
         );
+        let gatherings =
+            Gatherings::new(&catalog, &targets, &fleet, &stakes, &exports, &volume_views);
         let volume_problems =
             VolumeProblems::new(&upkeep, &catalog, &targets, &fleet, &volume_views);
         let last_copies = LastCopies::new(&catalog, &targets, &fleet, &volume_views);
@@ -385,6 +388,7 @@ impl Controller {
             status,
             usage,
             versions: versions.clone(),
+            gatherings,
             volume_changes,
             volume_deletions,
             volume_views,

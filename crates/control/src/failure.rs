@@ -100,6 +100,8 @@ pub enum Failure {
     Shrinks(u64),
     #[error("{0} is the attachment's first volume, which stays until it is detached")]
     LeadDisk(String),
+    #[error("{0} stays where it is: {1}")]
+    Stays(String, &'static str),
     #[error(
         "attachment {0} is on {1}: connect its other volumes to this host first, or disconnect them"
     )]
@@ -428,7 +430,7 @@ impl Failure {
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
-            NoStake(..) | RevokesNamesake(..) => Code::Conflict,
+            NoStake(..) | RevokesNamesake(..) | Stays(..) => Code::Conflict,
             WriteOffNotAccepted(_) => Code::Malformed,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
             Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {

@@ -73,7 +73,8 @@ impl Restore {
         let (mut interruptions, mut left) = (Interruptions::catch()?, Vec::new());
         let copied = async {
             for (name, disk) in names.iter().zip(&disks) {
-                let volume = api.create_new_volume(name, disk.size_bytes, &run).await;
+                let first = made.first().map(|it| it.name.as_str());
+                let volume = api.create_new_volume(name, disk.size_bytes, &run, first).await;
                 if volume
                     .as_ref()
                     .is_err_and(|it| it.code().is_none_or(|it| it == Code::Unavailable))

@@ -246,7 +246,8 @@ impl<'a> Turn<'a> {
 
         let mut held = Vec::new();
         for disk in &manifest.disks {
-            let is_new = self.prepare(disk).await?;
+            let first = Some(manifest.disks[0].volume.as_str()).filter(|it| *it != disk.volume);
+            let is_new = self.prepare(disk, first).await?;
             let old = before.and_then(|it| it.disk(&disk.volume));
             held.push(if is_new {
                 Before::Zeros
@@ -282,7 +283,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Sees that the disk has a volume of its size. Returns whether that is new.
-    async fn prepare(&mut self, disk: &Disk) -> Result<bool, Error> {
+    async fn prepare(&mut self, disk: &Disk, beside: Option<&str>) -> Result<bool, Error> {
         let Disk { volume: name, size_bytes, .. } = disk;
         match self.volume(name).await? {
             Some(volume) if volume.size_bytes == *size_bytes => Ok(false),
@@ -299,13 +300,15 @@ impl<'a> Turn<'a> {
                 "{name} has been replaced by a smaller volume: run `baton standby delete {}`, and follow afresh",
                 self.record.name
             ))),
-            None => match self.api.create_new_volume(name, *size_bytes, &self.record.id).await {
-                Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),
-                volume => {
-                    self.record.volumes.insert(name.clone(), volume?.id);
-                    Ok(true)
+            None => {
+                match self.api.create_new_volume(name, *size_bytes, &self.record.id, beside).await {
+                    Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),
+                    volume => {
+                        self.record.volumes.insert(name.clone(), volume?.id);
+                        Ok(true)
+                    }
                 }
-            },
+            }
         }
     }
 

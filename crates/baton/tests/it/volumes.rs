@@ -47,6 +47,29 @@ fn a_volume_that_is_created_beside_another_shares_its_nodes_unless_one_is_draine
 }
 
 #[test]
+fn a_disk_that_is_being_written_moves_beside_another_unless_it_has_had_a_snapshot() {
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let nodes = |name: &str| {
+        BTreeSet::from_iter(cluster.api.volume(name).replicas.into_iter().map(|it| it.node))
+    };
+    for name in ["root", "data"] {
+        cluster.baton(&format!("volume create {name} --size 16M")).ok();
+    }
+    cluster.baton("volume create old --size 16M --beside data").ok();
+    assert!(nodes("root").is_disjoint(&nodes("data")));
+    let uri = &cluster.api.vm("vm", "h1", &["root", "data"], 16 * MIB).exports["data"];
+    let load = Load::start(uri);
+
+    (0..2).for_each(|_| _ = cluster.baton("volume move data --beside root").ok());
+    wait_until("the disks are together", || nodes("data") == nodes("root"));
+    load.stop().assert_on(uri);
+
+    cluster.baton("snapshot create kept old").ok();
+    let ran = cluster.baton("volume move old --beside root");
+    assert!(ran.code != Some(0) && ran.stderr.contains("stays where it is"), "{ran:?}");
+}
+
+#[test]
 fn growing_a_volume_succeeds_only_once_its_host_serves_the_new_size() {
     let cluster = TestCluster::start();
     let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];

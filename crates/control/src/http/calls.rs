@@ -36,6 +36,7 @@ use crate::usage::Usage;
 use crate::volumes::changes::VolumeChanges;
 use crate::volumes::creation::Creations;
 use crate::volumes::deletion::VolumeDeletions;
+use crate::volumes::gathering::Gatherings;
 use crate::volumes::last_copies::LastCopies;
 use crate::volumes::views::VolumeViews;
 
@@ -49,6 +50,7 @@ pub struct Calls {
     pub doubts: Arc<Doubts>,
     pub drives: Arc<Drives>,
     pub votes: Arc<Votes>,
+    pub gatherings: Arc<Gatherings>,
     pub hosts: Arc<Hosts>,
     pub keys: Arc<Keys>,
     pub last_copies: Arc<LastCopies>,

@@ -37,6 +37,7 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
         OpenApiRouter::with_openapi(<Document as utoipa::OpenApi>::openapi())
             .routes(routes!(create_volume, volumes))
             .routes(routes!(volume, change_volume, delete_volume))
+            .routes(routes!(move_volume))
             .routes(routes!(republish))
             .routes(routes!(salvage, plan_salvage))
             .routes(routes!(copies))
@@ -174,6 +175,17 @@ async fn delete_volume(
     repeat(|| control.volume_deletions.delete(&name, &intent))
         .await
         .map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Begins to move a volume that is nearly empty to the nodes of another disk of its VM.
+#[utoipa::path(post, path = "/v1/volumes/{name}/move", params(("name" = String, Path)),
+    request_body = VolumeMove, responses((status = OK, body = Volume)))]
+async fn move_volume(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<VolumeMove>,
+) -> Result<Json<Volume>> {
+    repeat(|| control.gatherings.move_beside(&name, &body)).await.map(Json)
 }
 
 /// Answers a path-failure report with the current target, and moves nothing.

@@ -3,6 +3,7 @@
 pub mod changes;
 pub mod creation;
 pub mod deletion;
+pub mod gathering;
 pub mod last_copies;
 pub mod v18;
 pub mod views;
