@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use crate::failure::{CONTENDED, Failure, Result};
 
 /// A call that has not ended by now is answered as retryable.
-const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 const CONTENTION_PAUSE_MAX_MS: u64 = 64;
 
 /// Runs a call, and again from its start whenever another has got in its way. To give up on it

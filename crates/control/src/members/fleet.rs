@@ -282,6 +282,11 @@ impl Fleet {
         self.inner.lock().last_generation
     }
 
+    /// When a shard last came or went, or a target last failed.
+    pub fn unsettled_at(&self) -> Instant {
+        self.inner.lock().unsettled
+    }
+
     pub fn is_up(&self, shard: ShardId) -> bool {
         self.away_for(shard).is_none()
     }

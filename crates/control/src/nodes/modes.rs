@@ -1,6 +1,6 @@
 //! Draining and removing nodes: what an operator may ask for. The leader does the moving.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,8 +8,9 @@ use baton_api::{self as api, NodeMode};
 use baton_plan::drain::{self, Fitness};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
-use baton_proto::{NodeId, ShardId, Since};
+use baton_proto::{NodeId, ShardId, Since, VolumeId};
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, Volume};
@@ -21,10 +22,23 @@ use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
 use crate::nodes::views::NodeViews;
 use crate::part::part;
 use crate::problems::STUCK_FLUSH_US;
+use crate::repeat::CALL_TIMEOUT;
 
 /// A volume that is just being created, deleted or handed over has no current follower for a
 /// moment, which is no reason to refuse a drain.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
+/// After this long, a check leaves the other volumes to the call's repeat.
+const ASKING_TIME: Duration = CALL_TIMEOUT.checked_div(2).unwrap();
+/// That repeat may come by way of two other controllers.
+const RESUMED_WITHIN: Duration = CALL_TIMEOUT.saturating_mul(2);
+
+/// How far a check has come, on a node with more volumes than one call can ask.
+struct Progress {
+    next: VolumeId,
+    at: Instant,
+    /// It counts only while no member has changed, and nothing has failed.
+    cluster: (Option<RosterVersion>, Instant),
+}
 
 part! {
     pub struct NodeModes {
@@ -35,6 +49,9 @@ part! {
         stakes: Arc<Stakes>,
         drives: Arc<Drives>,
         node_views: Arc<NodeViews>,
+    }
+    owns {
+        unfinished: Mutex<BTreeMap<(NodeId, BTreeSet<NodeId>), Progress>>,
     }
 }
 
@@ -152,7 +169,19 @@ impl NodeModes {
             }
             Ok(())
         };
-        for some in self.stakes.of(node).await?.chunks(ASKED_AT_ONCE) {
+        let (key, cluster) =
+            ((node.id(), others.clone()), (roster.version, self.fleet.unsettled_at()));
+        self.unfinished
+            .lock()
+            .retain(|_, it| it.cluster == cluster && it.at.elapsed() < RESUMED_WITHIN);
+        let first = self.unfinished.lock().remove(&key).map(|it| it.next).unwrap_or_default();
+        let (stakes, began) = (self.stakes.of(node).await?, Instant::now());
+        for some in stakes[stakes.partition_point(|it| it.id < first)..].chunks(ASKED_AT_ONCE) {
+            if began.elapsed() > ASKING_TIME {
+                let progress = Progress { next: some[0].id, at: Instant::now(), cluster };
+                self.unfinished.lock().insert(key, progress);
+                return Err(Failure::TimedOut);
+            }
             let checks: Vec<_> = some.iter().map(check).collect();
             try_join_all(checks).await?;
         }
