@@ -25,6 +25,7 @@ const DISKS: [usize; 3] = [3, 3, 2];
 const DISK_BYTES: u64 = 100 << 30;
 /// How often a quick call is made. Its median counts.
 const REPEATS: usize = 101;
+const DEMOTIONS: &str = "baton_node_demotions_total";
 const REST: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -35,6 +36,8 @@ pub enum Step {
     Drain,
     NodeLoss,
     RackLoss,
+    /// For long enough to lose all of its votes.
+    NodeAbsence,
     ColdStart,
     Audit,
     Catalog,
@@ -140,6 +143,23 @@ impl Fleet {
             }
             Step::NodeLoss => self.lose("a node", &rack("r1")[..1]).await?,
             Step::RackLoss => self.lose("a rack", &rack("r2")).await?,
+            Step::NodeAbsence => {
+                let node = rack("r3")[1];
+                let others = || cluster.with_role(Role::Node).filter(|it| it.name() != node.name());
+                let demotions = || others().filter_map(|it| metric(it, DEMOTIONS)).sum::<f64>();
+                let all = demotions() + api.node(node.name()).await?.replicas as f64;
+                node.kill()?;
+                self.time(
+                    "a node is away, until all is demoted",
+                    until(async || Ok(demotions() >= all)),
+                )
+                .await?;
+                let back = async {
+                    node.start()?;
+                    rig.until_healthy(self.volumes).await
+                };
+                self.time("it returns, until all are healthy", back).await?;
+            }
             Step::ColdStart => {
                 cluster.processes().iter().try_for_each(Process::kill)?;
                 let start = async {
@@ -237,9 +257,8 @@ impl Fleet {
                 .await
         };
         self.time(&format!("lose {what}, until all are served"), loss).await?;
-        // Only once, or the nodes could be away for long enough to be demoted.
-        let status = async { Ok(self.rig.api.status().await.map(drop)?) };
-        self.time(&format!("status without {what}"), status).await?;
+        self.repeat(&format!("status without {what}"), async |_| self.rig.api.status().await)
+            .await?;
         let back = async {
             nodes.iter().try_for_each(|it| it.start())?;
             self.rig.until_healthy(self.volumes).await
