@@ -70,12 +70,17 @@ impl Rewrite {
         rows: &[R],
         how: fn(&mut Transaction, &R),
     ) -> Result<()> {
-        for wave in rows.chunks(COMMITS_AT_ONCE * ROWS_AT_ONCE) {
-            let commit = async |some: &[R]| -> Result<()> {
+        // In the order of their keys, a wave's rows share a few of the database's pages.
+        let mut keys = Vec::from_iter(rows.iter().map(Row::key).zip(0..));
+        keys.sort_unstable();
+        for wave in keys.chunks(COMMITS_AT_ONCE * ROWS_AT_ONCE) {
+            let commit = async |some: &[(String, usize)]| -> Result<()> {
                 let mut transaction = self.transaction().await?;
                 // So that a new row gets its signpost, and a late copy of this commit does nothing.
-                transaction.get_each::<R>(&some.iter().map(Row::key).collect::<Vec<_>>()).await?;
-                some.iter().for_each(|row| how(&mut transaction, row));
+                transaction
+                    .get_each::<R>(&Vec::from_iter(some.iter().map(|it| it.0.clone())))
+                    .await?;
+                some.iter().for_each(|(_, at)| how(&mut transaction, &rows[*at]));
                 Ok(transaction.commit().await?)
             };
             try_join_all(wave.chunks(ROWS_AT_ONCE).map(commit).collect::<Vec<_>>()).await?;

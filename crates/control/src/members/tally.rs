@@ -1,11 +1,11 @@
 //! Counting volumes from the shards' reports. Up to three replicas speak of each volume, and two
 //! targets for a moment after a handover. So every figure is the size of a set, and never a sum.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use baton_proto::VolumeId;
-use baton_proto::admin::{Report, Sample, Served};
+use baton_proto::admin::{Report, Sample};
 
 /// The latest report of each shard that is up, all taken at one instant.
 pub struct Reports(Vec<Arc<Report>>);
@@ -23,6 +23,26 @@ pub struct Service {
     pub filling: u64,
     pub degraded: Tally,
     pub unavailable: Tally,
+}
+
+/// A bit for each id. Those are given out in runs, so a whole fleet's stay in a core's cache.
+#[derive(Default)]
+struct Ids(HashMap<u64, u64>);
+
+impl Ids {
+    /// Returns whether it is new.
+    fn insert(&mut self, VolumeId(id): VolumeId) -> bool {
+        let (word, bit) = (self.0.entry(id / 64).or_default(), 1 << (id % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    fn contains(&self, VolumeId(id): VolumeId) -> bool {
+        self.0.get(&(id / 64)).is_some_and(|word| word & (1 << (id % 64)) != 0)
+    }
+
+    fn count(&self) -> u64 {
+        self.0.values().map(|word| u64::from(word.count_ones())).sum()
+    }
 }
 
 impl From<BTreeSet<VolumeId>> for Tally {
@@ -68,22 +88,21 @@ impl Reports {
         let mut degraded = self.by_targets(|it| &it.degraded);
         let miscounted = degraded.listed.extract_if(.., |it| waiting.contains(it)).count() as u64;
 
-        let served = self.0.iter().flat_map(|report| &report.served.0);
-        let served = served.filter(|it| !waiting.contains(&it.volume));
-        let served: BTreeMap<_, _> = served.map(|it| (it.volume, it)).collect();
-        let total = |of: fn(&Served) -> u32, sum: fn(&Report) -> u32| {
-            let listed: u64 = served.values().map(|it| u64::from(of(it))).sum();
-            listed + v18::total(self, sum)
-        };
+        let (mut served, mut snapshots, mut filling) = (Ids::default(), 0, 0);
+        for it in self.0.iter().flat_map(|report| &report.served.0) {
+            if !waiting.contains(&it.volume) && served.insert(it.volume) {
+                snapshots += u64::from(it.snapshots);
+                filling += u64::from(it.is_filling);
+            }
+        }
         // A replica that is cut off, or left over from a move, knows of no target though there is one.
         let mut lost = BTreeSet::from_iter(self.listed(|it| &it.leaderless).chain(unheld));
-        lost.retain(|it| !served.contains_key(it) && !degraded.listed.contains(it));
+        lost.retain(|it| !served.contains(*it) && !degraded.listed.contains(it));
         lost.extend(waiting);
         Service {
-            served: served.len() as u64
-                + v18::total(self, |it| it.targets).saturating_sub(miscounted),
-            snapshots: total(|it| it.snapshots, |it| it.snapshots),
-            filling: total(|it| it.is_filling.into(), |it| it.filling),
+            served: served.count() + v18::total(self, |it| it.targets).saturating_sub(miscounted),
+            snapshots: snapshots + v18::total(self, |it| it.snapshots),
+            filling: filling + v18::total(self, |it| it.filling),
             degraded,
             unavailable: v18::at_least(lost, self.0.iter().map(|it| &it.leaderless)),
         }
@@ -122,6 +141,8 @@ mod v18 {
 
 #[cfg(test)]
 mod tests {
+    use baton_proto::admin::Served;
+
     use super::*;
 
     const VOLUMES: u64 = 40_000;

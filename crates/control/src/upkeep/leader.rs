@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
@@ -49,19 +50,28 @@ impl Leadership {
     /// Does the leader's work for ever. A lone controller calls this with no election.
     pub async fn lead(self: Arc<Self>) {
         let _leading = self.metrics.lead();
-        tokio::join!(
-            self.mover.clone().run(),
-            self.auditor.run(),
-            self.confirmations.run(),
-            self.lost_disks.run(),
-            self.absentees.run(),
-            self.removals.run(),
-            self.room.watch(&self.metrics),
-            self.room.watch_capacity(&self.metrics),
-            self.drains.run(),
-            self.approvals.run(),
-            self.votes.run(),
-        );
+        // Each has a task of its own, so that one which reads a whole table holds up no other.
+        let mut duties = JoinSet::new();
+        macro_rules! spawn {
+            (|$this:ident| $($duty:expr,)*) => {$({
+                let $this = self.clone();
+                duties.spawn(async move { $duty.await });
+            })*};
+        }
+        spawn! { |this|
+            this.mover.clone().run(),
+            this.auditor.run(),
+            this.confirmations.run(),
+            this.lost_disks.run(),
+            this.absentees.run(),
+            this.removals.run(),
+            this.room.watch(&this.metrics),
+            this.room.watch_capacity(&this.metrics),
+            this.drains.run(),
+            this.approvals.run(),
+            this.votes.run(),
+        }
+        duties.join_all().await;
     }
 
     /// Leads whenever no other controller does.

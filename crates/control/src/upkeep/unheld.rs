@@ -1,7 +1,7 @@
 //! Finding the volumes that no running shard holds. No report tells of those, so each controller
 //! compares the catalog with the shards that are down, and with those that have just come up.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -83,11 +83,13 @@ impl Unheld {
     }
 
     async fn confirm(&self, lacking: &HashMap<ShardId, Lacking>) -> BTreeSet<VolumeId> {
-        let mut lacks = BTreeMap::<_, usize>::new();
+        let mut lacks = HashMap::default();
         for placed in lacking.values().flat_map(|known| &known.volumes) {
-            *lacks.entry((placed.id, placed.name.clone())).or_default() += 1;
+            lacks.entry(placed.id).or_insert((&placed.name, 0)).1 += 1;
         }
-        lacks.retain(|_, count| *count >= REPLICAS);
+        lacks.retain(|_, (_, count)| *count >= REPLICAS);
+        let lacks =
+            BTreeSet::from_iter(lacks.into_iter().map(|(id, (name, _))| (id, name.clone())));
         let confirm = async |(rank, (id, name)): (usize, (VolumeId, String))| {
             if rank < ASKED_MAX {
                 let volume = self.catalog.get::<Volume>(&name).await.ok()??;
@@ -98,7 +100,7 @@ impl Unheld {
             }
             Some(id)
         };
-        let confirmed: Vec<_> = lacks.into_keys().enumerate().map(confirm).collect();
+        let confirmed: Vec<_> = lacks.into_iter().enumerate().map(confirm).collect();
         join_all(confirmed).await.into_iter().flatten().collect()
     }
 
