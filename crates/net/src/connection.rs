@@ -203,15 +203,15 @@ impl Connection {
         self.framer.retain(keep);
     }
 
-    /// Writes until all or enough is sent, or the socket is full, and returns how many bytes.
-    pub fn write(&mut self, scratch: &mut Scratch, enough_bytes: usize) -> Result<usize, Fault> {
+    /// Writes until all is sent or the socket is full, and returns how many bytes.
+    pub fn write(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
         let mut total = 0;
         if self.writable && !self.unsent.is_empty() {
             total += write_once(&self.stream, &self.unsent)?;
             self.unsent = self.unsent.split_off(total);
             self.writable = self.unsent.is_empty();
         }
-        while self.writable && !self.framer.is_empty() && total < enough_bytes {
+        while self.writable && !self.framer.is_empty() {
             let write = |to: &mut Sealer| self.framer.take(BATCH_BYTES, to);
             let sealed = self.tls.records()?.seal(&mut scratch.bytes, write);
             let count = write_once(&self.stream, sealed)?;

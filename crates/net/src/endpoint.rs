@@ -371,58 +371,24 @@ impl Endpoint {
     /// Ends a turn, with one write for each connection that has something to send.
     pub fn flush(&mut self, now: Time) {
         self.now = now;
-        static ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("T_NOSEND").is_err());
         let mut writable = mem::take(&mut self.writable);
-        // A shard's long answers to hosts go last, and within a budget. A host that has fallen behind
-        // takes megabytes at once, and to seal those would hold up everyone's writes.
-        writable.retain(|&token| {
-            let is_long = |line: &Line| line.connection.backlog_bytes() >= BATCH_BYTES / 4;
-            let waits = *ON
-                && self.lines.get(&token).is_some_and(|it| is_long(it))
-                && self.hosts.has(token);
-            if !waits {
-                self.write(token, usize::MAX);
-            }
-            waits
-        });
-        let (mut budget, mut served) = (HOST_BYTES_PER_TURN, 0);
-        while budget > 0
-            && let Some(&token) = writable.get(served)
-        {
-            budget = budget.saturating_sub(self.write(token, budget));
-            served += 1;
-            if let Some(line) =
-                self.lines.get_mut(&token).filter(|it| budget == 0 && it.connection.can_write())
-            {
-                line.to_write = true;
-                writable.push(token);
-            }
-        }
-        writable.drain(..served);
-        self.writable = writable;
-    }
-
-    /// Returns how many bytes the socket took.
-    fn write(&mut self, token: Token, enough_bytes: usize) -> usize {
-        let Some(line) = self.lines.get_mut(&token) else { return 0 };
-        line.to_write = false;
-        match line.connection.write(&mut self.scratch, enough_bytes) {
-            Ok(count) => {
-                if count > 0 && line.party().is_none() {
-                    line.since = self.now;
+        for token in writable.drain(..) {
+            let Some(line) = self.lines.get_mut(&token) else { continue };
+            line.to_write = false;
+            match line.connection.write(&mut self.scratch) {
+                Ok(count) => {
+                    if count > 0 && line.party().is_none() {
+                        line.since = now;
+                    }
+                    self.hosts.note_backlog(now, token, line.connection.backlog_bytes());
+                    self.stats.bytes_sent += count as u64;
+                    self.stats.batches_sent += u64::from(count > 0);
+                    self.watch(token);
                 }
-                self.hosts.note_backlog(self.now, token, line.connection.backlog_bytes());
-                self.stats.bytes_sent += count as u64;
-                self.stats.batches_sent += u64::from(count > 0);
-                self.watch(token);
-                count
-            }
-            Err(fault) => {
-                self.close(token, fault);
-                0
+                Err(fault) => self.close(token, fault),
             }
         }
+        self.writable = writable;
     }
 
     /// While paused, hosts' messages aren't read or handed out, and hosts that are kept waiting get `Pong`s.

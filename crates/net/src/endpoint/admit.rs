@@ -321,7 +321,7 @@ impl Endpoint {
             let (version, refused) = (self.version.spoken(), Greeting::Refused(refusal));
             let _ = line.connection.greet(version, refused, false, &mut self.scratch);
         }
-        let _ = line.connection.write(&mut self.scratch, usize::MAX);
+        let _ = line.connection.write(&mut self.scratch);
     }
 
     fn report(&mut self, line: &Line, fault: &Fault) {

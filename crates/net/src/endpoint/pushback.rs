@@ -86,10 +86,6 @@ impl Hosts {
         }
     }
 
-    pub fn has(&self, token: Token) -> bool {
-        self.lines.contains_key(&token)
-    }
-
     /// Whether its socket must be left unread.
     pub fn is_held(&self, token: Token) -> bool {
         self.lines.get(&token).is_some_and(|line| line.is_held)
