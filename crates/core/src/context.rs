@@ -15,7 +15,9 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::absences::Absences;
 use crate::agenda::Agenda;
-use crate::flow::{Backlogs, Budget, DeferredCopies, FarEnd, Memory, Repairs, Scheduler, Sharing};
+use crate::flow::{
+    Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, Repairs, Scheduler, Sharing,
+};
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
 use crate::outlook::Outlook;
@@ -27,6 +29,8 @@ use crate::tuning::{HISTORY_MAX, LIST_MAX};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
     pub reads: u64,
+    /// Turns that volumes have waited for to begin a long read.
+    pub paced_reads: u64,
     pub writes: u64,
     pub fenced_writes: u64,
     pub relayed: u64,
@@ -85,6 +89,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub absences: Absences,
     pub outlook: Outlook,
     pub sharing: Sharing,
+    pub long_reads: LongReads,
     pub stats: Stats,
     pub deferred_copies: DeferredCopies,
     scheduler: Scheduler,
@@ -125,6 +130,7 @@ impl<S: Store> Context<S> {
             absences: Absences::new(now),
             outlook: Outlook::default(),
             sharing: Sharing::new(now),
+            long_reads: LongReads::default(),
             budget: Budget::new(memory),
             backlogs: Backlogs::new(memory),
             repairs: Repairs::default(),

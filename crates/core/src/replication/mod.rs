@@ -516,7 +516,7 @@ impl Replica {
         }
     }
 
-    fn settle(&mut self, cx: &mut Context) {
+    pub fn settle(&mut self, cx: &mut Context) {
         if self.group.fate != Fate::Lives || !self.is_active() {
             return;
         }

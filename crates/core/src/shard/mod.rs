@@ -184,6 +184,10 @@ impl<S: Store + 'static> Shard<S> {
             self.do_chores();
         }
         self.call_queues();
+        while let Some(volume) = self.cx.long_reads.call(self.cx.now) {
+            self.cx.stats.paced_reads += 1;
+            self.with(volume, Replica::settle);
+        }
         while let Some(volume) = self.cx.agenda.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
@@ -224,10 +228,15 @@ impl<S: Store + 'static> Shard<S> {
         let chore = cx.agenda.quiet_until().unwrap_or_else(|| self.next_chore());
         debug_assert!(chore <= self.next_chore().max(cx.now), "a chore has not stirred the agenda");
         let call = cx.may_call().then_some(cx.now);
-        [call, cx.deferred_copies.poll_timeout(), cx.store.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .fold(chore, Time::min)
+        [
+            call,
+            cx.long_reads.poll_timeout(),
+            cx.deferred_copies.poll_timeout(),
+            cx.store.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(chore, Time::min)
     }
 
     /// While this is false, the driver leaves hosts' requests in their sockets.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use baton_proto::Time;
-use baton_sim::{Fault, Verb};
+use baton_sim::{Fault, Plan, Verb};
 use baton_store::Config;
 
 use super::*;
@@ -186,4 +186,32 @@ fn a_shard_that_was_stopped_catches_up_beside_greedy_vms() -> Verdict {
         LIGHT,
         Class { vms: 3, writes_per_s: SMALL_WRITES_PER_S, kib: 4, depth: 128 },
     ])
+}
+
+#[test]
+fn long_reads_that_wait_their_turn_are_answered_rightly_through_a_migration_and_a_failover() {
+    tell(|world| {
+        let storm = |world: &mut World| -> Verdict {
+            for _ in 0..100 {
+                for volume in Vec::from_iter(world.volumes()) {
+                    if world.accepts(volume) {
+                        world.request(Verb::Read, volume, 0..512);
+                    }
+                }
+                world.run_for(ms(1))?;
+            }
+            Ok(())
+        };
+        storm(world)?;
+        assert!(world.shard(TARGET).expect("it runs").stats().paced_reads > 0);
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(20), abort_after: None });
+        storm(world)?;
+        world.inflict(Fault::Pause(TARGET), ms(700));
+        storm(world)?;
+        world.run_for(ms(2000))?;
+        assert_eq!(world.home(0), Some(DESTINATION));
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, ms(1000));
+        Ok(())
+    });
 }

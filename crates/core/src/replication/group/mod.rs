@@ -400,6 +400,7 @@ impl Group {
             }
             if let Record::Write { blocks, .. } = entry.record {
                 cx.note_request(self.volume, blocks.bytes());
+                cx.long_reads.note_other(cx.now, blocks.bytes());
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             Tripwire::cross(self.volume, self.me);

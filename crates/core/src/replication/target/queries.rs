@@ -231,6 +231,9 @@ impl Target {
         result: Result<Payload, Flawed>,
     ) {
         self.queries.overtaken.take_if(|it| *it == ticket);
+        if let Ok(payload) = &result {
+            cx.long_reads.note_read(group.volume, payload.data.len());
+        }
         let found = self.queries.pending.iter_mut().find_map(|query| match query.work {
             Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
             _ => None,
@@ -365,6 +368,11 @@ impl Target {
         let mut begun = self.queries.pending.partition_point(|q| !matches!(q.work, Work::NotBegun));
         while begun < self.queries.pending.len() && self.may_begin(group) {
             let question = self.queries.pending[begun].question;
+            if let Question::Read { blocks, .. } = question
+                && !cx.long_reads.admit(cx.now, group.volume, blocks.bytes())
+            {
+                break;
+            }
             if self.queries.overtaken.is_some()
                 && question.extent().is_some()
                 && has_quicker(cx, group)
