@@ -34,10 +34,19 @@ If two nodes are gone for good, the VMs that they stop need a salvage, and may l
 Together is better. It touches 2.7 times fewer VMs, which is the number of disks that a VM has, and a rebuild is shared as widely.
 The price is load. But the busiest shard then logs about 8,000 writes a second at the fleet's peak, far below what a core carries, and spreading acts from 1.5 times the mean.
 
-A volume is created before Baton hears of its VM, so the caller must name a sibling: `beside`. Moving disks together at each attachment was not built. It would copy data for a volume that is passed between VMs.
+A volume is created before Baton hears of its VM, so whoever knows the VM names a sibling: `beside`.
+
+| Who | How |
+| --- | --- |
+| A restore or a standby | Each disk is created beside the first. Its disks then share one core of each node while they are written, which was not timed. |
+| Cinder | It learns of the VM only as it attaches. The driver then asks for a [move](../crates/control/src/volumes/gathering.rs), which is refused from 64 MiB of data up, or after a snapshot. To delete an empty volume and create it again was ruled out: a crash between the two loses it. |
+| Anyone else | `volume create --beside`, or `volume move --beside`. |
+
+A move at every attachment was not built. Each VM would change targets in its first seconds, and callers are promised that targets don't move without cause.
 
 ## What is left
 
-- **It is not the default.** The Cinder driver and the benchmark don't pass `beside`.
+- The benchmark's disks stay spread, since 0.1.0 must run the same workloads. So no tail has been measured with disks together.
+- Through Cinder, a further disk that already has data stays where it is.
 - The catalog does not remember it. Each move or rebuild places its replica alone, so a VM's disks drift apart as nodes are replaced.
 - More shards mean more copysets: sixteen triple the chance that three nodes lose something, against four. They also double the nodes that share a rebuild.
