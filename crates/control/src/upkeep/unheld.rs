@@ -83,7 +83,7 @@ impl Unheld {
     }
 
     async fn confirm(&self, lacking: &HashMap<ShardId, Lacking>) -> BTreeSet<VolumeId> {
-        let mut lacks = HashMap::default();
+        let mut lacks = HashMap::new();
         for placed in lacking.values().flat_map(|known| &known.volumes) {
             lacks.entry(placed.id).or_insert((&placed.name, 0)).1 += 1;
         }
