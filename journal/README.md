@@ -74,7 +74,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
 - [The host and the wire](the-wire.md): TLS records in place, and why pools and a faster cipher lost.
 - [One huge page](one-huge-page.md) for an agent, and stacks of freed blocks for every thread.
-- [The wide peak](the-wide-peak.md): its hottest volumes fall behind when CPU is stolen.
+- [The wide peak](the-wide-peak.md): a busy shard keeps to one CPU, and a disk that is behind may exceed its share.
 - [Prefetching](prefetching.md) what a message needs of its volume.
 - [Few, full threads](few-full-threads.md): shards share a thread while their load is light.
 - [Spaced turns](spaced-turns.md): a busy shard leaves gaps between its looks at the network.

@@ -32,7 +32,7 @@ The floor is the calm drain's 1.7 ms. A write meets about five turns, and each s
 
 - [Each shard sets a share](../crates/core/src/flow/share.rs): what a volume may keep in flight, where a request costs as much as 16 KiB. It falls only while the CPU is busy,
   heavy volumes are most of the load, and the wait for a turn is longer than the time between two light requests. So a hot volume that is alone has none.
-- Heartbeats carry it to targets, and replies to hosts, from version 19. A host applies it only to a disk that has wanted more for 125 ms.
+- Heartbeats carry it to targets, and replies to hosts, from version 19. A host applies it only to a disk that has wanted more for 125 ms, and [lets one that is behind catch up](the-wide-peak.md).
 - While small requests fill the CPU, large writes are due at once too, and all share a path by cost, light users first.
 - [A shard that uses a whole core](../crates/core/src/health/cpu.rs) leaves its own turns out of its health.
 

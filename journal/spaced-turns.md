@@ -30,6 +30,41 @@ Here a round trip between two threads costs 7 µs of CPU on one core, and 45 µs
 | Up to 250 µs, above a share of 0.55 | 4,022; 1.4; 5.2 | 4,251; 1.2; 2.5 | 4,237; 1.2; 2.6 |
 | Up to 350 µs, above 0.45 | 3,699; 2.2; 7.5 | 4,448; 1.5; 2.7 | 4,301; 1.5; 3.0 |
 
+### What the slowest writes wait for
+
+A trial build stamped each message of `peak.toml` for 3 s. As agents saw them, writes had a p50 of 1.4 ms and a p99 of 2.4. Their VMs saw 0.25 and 0.4 ms more.
+
+| Mean, µs | To the target | In it | To a follower | Its commit | Back | In the target | To the agent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All | 295 | 94 | 305 | 230 | 254 | 51 | 144 |
+| From the p98 to the p99.8 | 511 | 236 | 492 | 447 | 417 | 96 | 209 |
+
+No stage stands out. A shard has about 160 turns a second of over 400 µs, and a profile of such turns shows mostly large writes being decrypted, copied, sealed and sent. Only 9 to 19 are over 800 µs.
+So the tail is three gaps, and a queue behind large writes on cores that are three fifths busy.
+
+Each of these changes is by itself, in one binary with switches, for 7 or 8 s. Its profile was partly stale.
+
+| | IOPS for each busy core | Write p99, ms |
+| --- | --- | --- |
+| As it is | 4,266, 4,336 | 2.89, 2.88 |
+| No gaps, with the stamps | 3,675 | 2.45 |
+| Gaps of 200 µs | 4,054 | 2.42 |
+| A second look when a commit ends | 4,140 | 2.58 |
+| CUBIC in place of BBR | 4,336 | 2.83 |
+| Third copies deferred up to 10 ms | 4,353 | 2.84 |
+| Yielding when a turn leaves no gap | 4,429 | 2.79 |
+| Slices of 300 µs | 4,384 | 2.76 |
+| **Another machine:** short messages sent first (696cc958), and a large write's background work spread over eight turns (69669a1e) | 4,420 | 2.76 |
+| Those, with the slices, as in all rows below | 4,234, 4,269 | 2.93, 2.91 |
+| Without the spreading; without either | 4,288; 4,225 | 2.91; 2.93 |
+| Yielding | 4,380, 4,267 | 2.80, 2.88 |
+| Reads confirmed by a follower that is being sent an append | 4,254, 4,256 | 2.97, 2.92 |
+| No deferred copies | 4,072 | 2.84 |
+| Gaps of 300 µs | 4,184 | 2.62 |
+
+None was kept. What lowers the p99 beyond the noise pays for it in CPU, at about 1.3% for 0.1 ms. **A p99 of 2.2 ms at 4,500 IOPS for each core is missed.**
+It needs over a tenth of the work removed. The largest parts left, in µs of a request's 230: agents 87, io_uring's workers 21, AES 12, and allocating the cold log's new space 6.
+
 ## Decision
 
 The gap grows to 400 µs while a thread that serves many works for over 0.45 of its time. It ends early for no message, but a drive is heard at once, and work that is due is never put off.
