@@ -8,7 +8,7 @@ Three nodes were 88% full, and each flush took a second. The outside check saw w
 
 It was not the CPU itself. With idle cores, and durable writes that took 40 ms, the longest wait was 15.8 s. Busy cores had only made the checker's durable writes slow.
 
-A nearly full node has short logs, so writes wait for each batch of write-back. [A batch](../../crates/store/src/io/mod.rs) avoids a slow flush by making each write durable, if that is quicker.
+A nearly full node has short logs, so writes wait for each batch of write-back. [A batch](../../crates/store/src/io.rs) avoids a slow flush by making each write durable, if that is quicker.
 It reckoned as if those went one after another, and so chose the flush unless a durable write took only a few milliseconds. Each few MiB of log then cost a second.
 
 ## Fix

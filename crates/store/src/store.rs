@@ -171,9 +171,7 @@ impl<Q: Queue> ShardStore<Q> {
             }
             Purpose::Provision => engine.lease_mut().finish_provision(&done),
             Purpose::Prezero => self.prezero.finish(engine, &done),
-            Purpose::Job(number) | Purpose::Gather(number) => {
-                self.jobs.finish(engine, number, done)
-            }
+            Purpose::Job(number) => self.jobs.finish(engine, number, done),
             Purpose::WriteBack(number) => {
                 self.write_back.finish(self.engine.sum_key(), number, done)
             }
@@ -635,7 +633,7 @@ impl<Q: Queue> Turns for ShardStore<Q> {
         }
         let gives_way = self.engine.is_calm() && self.engine.log().is_awaited();
         let upkeep_at = self.upkeep_at.max(if gives_way { now + COMMIT_PATIENCE } else { now });
-        self.wake_at = self.engine.submit().map_or(upkeep_at, |at| at.min(upkeep_at));
+        self.wake_at = self.engine.submit(now).map_or(upkeep_at, |at| at.min(upkeep_at));
     }
 
     fn poll_timeout(&self) -> Option<Time> {

@@ -259,15 +259,12 @@ impl ExtentFetch {
                 *it = FromMembers { want, applied, held_up_to, ..Default::default() };
             }
         }
-        let is_awaited = is_awaited || role.holds_up_volume;
-        let all = match !is_awaited && is_being_built(env.cx, volume) {
-            true => sources::members_in_turn(env, volume, self.extent),
-            false => sources::members(env, volume),
-        };
+        let all = sources::members(env, volume);
         let next = more.map(|(source, _)| source).or(it.round.unasked(&all).next());
         let Some(next @ Source::Member(shard, source)) = next else {
             return Some(self.judge_members(env.cx, findings, all));
         };
+        let is_awaited = is_awaited || role.holds_up_volume;
         it.round.note_asked(env.cx.now, next, is_awaited);
         let view = View::Versions(Members { asker: role.id, source });
         let step = Step::Get { want: it.question(), is_awaited };
@@ -481,11 +478,6 @@ impl FromOrigin {
 
 fn applied(cx: &Context, volume: VolumeId) -> Index {
     cx.store.state(volume).map_or(0, |state| state.applied.index)
-}
-
-fn is_being_built(cx: &Context, volume: VolumeId) -> bool {
-    let me = cx.store.state(volume).and_then(|state| state.member(cx.store.vote(volume).me));
-    me.is_some_and(|me| !me.is_voter())
 }
 
 fn is_clone_of_remnant(cx: &Context, volume: VolumeId) -> bool {

@@ -1,7 +1,7 @@
 //! Who may have a block, the order in which they are asked, and what their answers add up to.
 
 use baton_proto::limits::{HICCUP, REPLICAS};
-use baton_proto::{Extent, Member, MemberRole, ReplicaId, ShardId, Time, VolumeId};
+use baton_proto::{Member, MemberRole, ReplicaId, ShardId, Time, VolumeId};
 
 use super::Env;
 use crate::context::Context;
@@ -58,15 +58,6 @@ pub struct Candidate {
 /// The volume's other members, any of which may hold the last good copy of a block. Of the healthy
 /// voters the target comes first, since it is the surest to have applied all that we lack.
 pub fn members(env: &Env, volume: VolumeId) -> Vec<Candidate> {
-    ranked_members(env, volume, true)
-}
-
-/// The same for a rebuild, which takes half of its extents from a follower.
-pub fn members_in_turn(env: &Env, volume: VolumeId, extent: Extent) -> Vec<Candidate> {
-    ranked_members(env, volume, extent.count_ones().is_multiple_of(2))
-}
-
-fn ranked_members(env: &Env, volume: VolumeId, prefers_target: bool) -> Vec<Candidate> {
     let cx = &*env.cx;
     let (Some(role), Some(state)) = (env.copies.replica(volume), cx.store.state(volume)) else {
         return Vec::new();
@@ -74,8 +65,7 @@ fn ranked_members(env: &Env, volume: VolumeId, prefers_target: bool) -> Vec<Cand
     let is_learner = |it: &Member| it.role == MemberRole::Learner;
     let is_slow = |it: &Member| cx.peers.reach(it).is_some_and(|peer| peer.verdict().is_slow());
     let mut others: Vec<_> = state.members.iter().filter(|it| it.id != role.id).collect();
-    let is_preferred = |it: &Member| (role.target == Some(it.id)) == prefers_target;
-    others.sort_by_key(|it| (is_learner(it), is_slow(it), !is_preferred(it)));
+    others.sort_by_key(|it| (is_learner(it), is_slow(it), role.target != Some(it.id)));
     let candidate = |it: &Member| {
         let is_away = cx.peers.reach(it).is_none();
         let is_leaving = is_away && !state.placement.shards.contains(&it.shard);

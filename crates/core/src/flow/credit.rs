@@ -213,13 +213,8 @@ impl Credit {
         if self.backoff.strikes(now) > 1 { self.backoff.queue } else { Duration::ZERO }
     }
 
-    /// Whether even a message that waits for no drive takes long.
-    pub fn is_link_slow(&self) -> bool {
-        self.far_end.link > QUEUED
-    }
-
     /// Whether a round trip of this length has stood in a queue for longer than `patience`.
-    pub fn is_late(&self, round_trip: Duration, patience: Duration) -> bool {
+    fn is_late(&self, round_trip: Duration, patience: Duration) -> bool {
         round_trip > self.round_trip(patience)
     }
 

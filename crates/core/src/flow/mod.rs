@@ -33,6 +33,6 @@ pub use self::estimate::Estimate;
 pub use self::limit::RateLimit;
 pub use self::long_reads::LongReads;
 pub use self::queue::{Class, Demand, LARGE_BYTES};
-pub use self::repairs::{FETCHES_PER_SHARD, Repairs};
+pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};
 pub use self::share::{Allowance, REQUEST_COST_BYTES, Sharing, cost};

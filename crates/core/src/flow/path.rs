@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::credit::{Credit, FarEnd, PATIENCE};
+use super::credit::{Credit, FarEnd};
 use super::deferred_copies::Promptness;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
 
@@ -197,11 +197,6 @@ impl Path {
     /// Called at each heartbeat.
     pub fn tick(&mut self, now: Time, slack: Duration, ignores_size: bool) {
         self.queue.set_ignores_size(ignores_size);
-        self.queue.note_lateness(now, self.pipe.credit.is_late(self.delay(now), PATIENCE));
-        // A link carries no more for having a queue.
-        if self.pipe.credit.is_link_slow() {
-            self.queue.note_overload(now);
-        }
         if let Some((_, claim)) = self.queue.next(now)
             && !self.pipe.grants(now, slack, claim)
         {

@@ -6,11 +6,7 @@
 //! | [`Class::Write`] | Light users first | Grows as they wait |
 //! | [`Class::ThirdCopy`], then [`Class::Repair`] | When no write waits; and each has a small share | Little |
 //!
-//! A write is due at once, unless the path is overloaded: its writes have long been late, or some VM's
-//! large ones have fallen behind. A short queue is no such sign, since it makes commits larger, and many
-//! drives then carry more.
-//!
-//! On an overloaded path a large write is due some time after the volume's last, and until then
+//! A small write is due at once. A large one is due some time after the volume's last, and until then
 //! goes only if the path has little queue. So when a path is just too slow, bulk writers wait and small
 //! writes don't. A volume has one place in the queue, and goes to the back after each turn. So in deep
 //! overload all get equal turns, which is what P4 needs: a VM queues so many requests, not so many bytes.
@@ -26,14 +22,12 @@ use baton_proto::{Time, VolumeId};
 
 use super::credit::{PATIENCE, PATIENCE_MAX, QUEUED};
 use super::share::REQUEST_COST_BYTES;
-use crate::tuning::{LASTING, OVERDUE_AFTER};
+use crate::tuning::OVERDUE_AFTER;
 
 /// A request of this size is large.
 pub const LARGE_BYTES: usize = 32 * 1024;
 /// A volume's large writes are due this far apart, and sixteen times as often once its VM is overdue.
 const LARGE_INTERVAL: Duration = PATIENCE.saturating_mul(4);
-/// A VM has fallen behind once it has had requests waiting for this long.
-const BEHIND_AFTER: Duration = LARGE_INTERVAL.saturating_mul(2);
 /// How much of its share a volume may save up, to go ahead with.
 const SAVED_BYTES_MAX: u64 = 4 * REQUEST_COST_BYTES as u64;
 /// Each background class is sure of one byte for every so many that the classes above it send.
@@ -174,9 +168,6 @@ pub struct Queue {
     patch_bytes: Option<usize>,
     tickets: u64,
     ignores_size: bool,
-    /// Until then, large writes make way.
-    overloaded_until: Time,
-    late_since: Option<Time>,
 }
 
 struct Waiter {
@@ -203,18 +194,6 @@ impl Queue {
         self.ignores_size = ignores_size;
     }
 
-    /// Called at each heartbeat, with whether writes take longer than is their due.
-    pub fn note_lateness(&mut self, now: Time, is_late: bool) {
-        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        if self.late_since.is_some_and(|since| now - since >= BEHIND_AFTER) {
-            self.note_overload(now);
-        }
-    }
-
-    pub fn note_overload(&mut self, now: Time) {
-        self.overloaded_until = now + LASTING;
-    }
-
     pub fn has_waiting(&self, class: Class) -> bool {
         match class {
             Class::Write => !self.writes.is_empty(),
@@ -236,10 +215,7 @@ impl Queue {
             Stage::Waiting(_, class) if class <= demand.class => return false,
             _ => {}
         }
-        if demand.bytes >= LARGE_BYTES && now - demand.backlogged_since >= BEHIND_AFTER {
-            self.note_overload(now);
-        }
-        let urgency = place.urgency(now, demand, self.ignores_size || now >= self.overloaded_until);
+        let urgency = place.urgency(now, demand, self.ignores_size);
         let may_pass = match demand.class {
             Class::Write => {
                 self.first().is_none_or(|first| urgency.due < first.due)
@@ -371,17 +347,13 @@ mod tests {
         let mut now = START;
         let mut places: Vec<_> = volumes.iter().map(|_| Place::default()).collect();
         let mut turns = vec![0; volumes.len()];
-        let demand = |at: usize, now: Time| {
+        let demand = |at: usize, now| {
             let (volume, (class, bytes)) = (VolumeId(at as u64), volumes[at]);
             Demand {
                 volume,
                 class,
                 bytes,
-                backlogged_since: if has_backlog {
-                    Time(0)
-                } else {
-                    now.saturating_sub(BEHIND_AFTER)
-                },
+                backlogged_since: if has_backlog { Time(0) } else { now },
             }
         };
         for _ in 0..1000 {
@@ -403,25 +375,6 @@ mod tests {
         let volumes = [(Class::Write, SMALL), (Class::Write, LARGE_BYTES)];
         assert_eq!(turns(&volumes, Duration::from_millis(1), false), [995, 5]);
         assert!((65..=80).contains(&turns(&volumes, Duration::from_millis(1), true)[1]));
-    }
-
-    #[test]
-    fn large_writes_are_due_at_once_unless_some_have_lately_fallen_behind() {
-        let (mut queue, volume) = (Queue::default(), VolumeId(1));
-        let mut is_due = |now: Time, backlog| {
-            let backlogged_since = now.saturating_sub(backlog);
-            let demand =
-                Demand { volume, class: Class::Write, bytes: LARGE_BYTES, backlogged_since };
-            let mut place = Place { large_sent_at: now, ..Place::default() };
-            queue.ask(now, &mut place, &demand, |_| false);
-            let next = queue.next(now);
-            queue.pop(Class::Write);
-            matches!(next, Some((_, Claim::Due { .. })))
-        };
-        assert!(is_due(START, BEHIND_AFTER / 2));
-        assert!(!is_due(START, BEHIND_AFTER));
-        assert!(!is_due(START + LASTING / 2, Duration::ZERO));
-        assert!(is_due(START + LASTING, Duration::ZERO));
     }
 
     #[test]

@@ -10,9 +10,6 @@ use baton_proto::limits::REPLICAS;
 
 /// How many extents one volume fetches at once. Each may come to hold its size in memory.
 pub const FETCHES_PER_VOLUME: usize = 8;
-/// The same while others wait, unless it is down to one copy. A source sends little more than one patch
-/// at a time on each path, so many volumes, with their many sources, go faster than a few.
-const FETCHES_PER_VOLUME_OF_MANY: usize = 2;
 /// The same for a shard. A few volumes go at once, so that one slow source doesn't hold up the rest.
 pub const FETCHES_PER_SHARD: usize = 3 * FETCHES_PER_VOLUME;
 
@@ -41,14 +38,6 @@ impl Repairs {
     pub fn pop(&mut self) -> Option<VolumeId> {
         let has_room = self.running < FETCHES_PER_SHARD;
         self.waiting.iter_mut().filter(|_| has_room).find_map(VecDeque::pop_front)
-    }
-
-    /// How many extents a volume with this many copies may fetch at once.
-    pub fn width(&self, copies: usize) -> usize {
-        match copies < REPLICAS - 1 || self.waiting.iter().all(VecDeque::is_empty) {
-            true => FETCHES_PER_VOLUME,
-            false => FETCHES_PER_VOLUME_OF_MANY,
-        }
     }
 
     pub fn note_started(&mut self) {

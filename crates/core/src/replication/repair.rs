@@ -10,6 +10,7 @@ use baton_proto::{Entry, Extent, Member, MemberRole, Record, ShardId, Time};
 use super::group::Group;
 use crate::blocks::{Fetched, Verdict};
 use crate::context::Context;
+use crate::flow::FETCHES_PER_VOLUME;
 use crate::need::{Cause, Need};
 use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME, RETRY_HOPELESS_AFTER};
 
@@ -180,7 +181,7 @@ impl Repair {
 
     fn resume_pass(&mut self, cx: &mut Context, group: &Group) {
         if let Pass::Full(next) = self.pass
-            && self.fetching.len() < cx.repairs().width(copies(cx, group))
+            && self.fetching.len() < FETCHES_PER_VOLUME
         {
             self.pass = Pass::At(next);
             enqueue(cx, group, true);
@@ -224,13 +225,9 @@ fn is_learner(member: &Member) -> bool {
     member.role == MemberRole::Learner
 }
 
-fn copies(cx: &Context, group: &Group) -> usize {
-    let is_copy = |source: &&Member| !is_learner(source) && cx.peers.reach(source).is_some();
-    sources(group).filter(is_copy).count()
-}
-
 /// Volumes with the fewest copies are repaired first.
 fn enqueue(cx: &mut Context, group: &Group, has_begun: bool) {
-    let copies = copies(cx, group);
+    let is_copy = |source: &&Member| !is_learner(source) && cx.peers.reach(source).is_some();
+    let copies = sources(group).filter(is_copy).count();
     cx.repairs_mut().push(group.volume, copies, has_begun);
 }

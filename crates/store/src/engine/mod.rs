@@ -906,8 +906,9 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// Ends a turn. Returns when the log wants another.
-    pub fn submit(&mut self) -> Option<Time> {
-        self.io.submit().into_iter().chain(self.log.timeout()).min()
+    pub fn submit(&mut self, now: Time) -> Option<Time> {
+        self.io.submit();
+        self.io.has_refusals().then_some(now).or(self.log.timeout())
     }
 
     fn record_with(

@@ -813,8 +813,7 @@ impl Jobs {
             engine.stats_mut().client_read_bytes += count * BLOCK_BYTES as u64;
         }
         job.reads += 1;
-        let purpose = if let Task::Gather(..) = job.task { Purpose::Gather } else { Purpose::Job };
-        engine.io_mut().read(purpose(self.fetches.insert(fetch)), start, count);
+        engine.io_mut().read(Purpose::Job(self.fetches.insert(fetch)), start, count);
     }
 
     fn take_blocks<Q: Queue>(

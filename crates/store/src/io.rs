@@ -4,8 +4,6 @@
 //! of it is then *abandoned*: reported as failed, although it may yet be done. So that a late write
 //! overtakes nothing, its space stays busy, and the drive is asked nothing new until it has answered.
 
-mod trickle;
-
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -17,10 +15,9 @@ use baton_proto::planted::Bug;
 use bytes::Bytes;
 use slab::Slab;
 
-use self::trickle::Trickle;
 use crate::DriveCounts;
 use crate::bits::Bits;
-use crate::drive::{Aligned, Buffer, Completion, Device, Operation, Queue, Tag};
+use crate::drive::{Aligned, Buffer, Completion, Device, Operation, Queue};
 use crate::layout::{DriveId, DriveNumber, Location, blocks, bytes};
 
 /// The longest read or write in the background. A longer one would keep the drive from commits.
@@ -53,8 +50,6 @@ pub enum Purpose {
     Provision,
     Prezero,
     Job(usize),
-    /// A job's read for another replica, which [makes way](trickle) for this one's requests.
-    Gather(usize),
     WriteBack(usize),
     Fold(usize),
     Probe,
@@ -127,8 +122,6 @@ pub struct Io<Q: Queue> {
     unsubmitted: Vec<usize>,
     /// Operations for drives that are hung, or have left the pool. They fail at once.
     refused: VecDeque<Completion>,
-    /// They count as pending, so their space is not reused meanwhile.
-    trickle: Trickle<(Tag, Q::Device, Operation)>,
     watchdog: Watchdog,
     refusals: BTreeMap<DriveId, Refusals>,
     now: Time,
@@ -155,7 +148,6 @@ impl<Q: Queue> Io<Q> {
             pending,
             unsubmitted,
             refused,
-            trickle: Trickle::default(),
             watchdog,
             refusals: BTreeMap::new(),
             now,
@@ -193,9 +185,6 @@ impl<Q: Queue> Io<Q> {
             started_up: self.watchdog.uptime,
             is_abandoned: false,
         }) as u64;
-        if let (Purpose::Gather(_), Some((id, device))) = (purpose, device) {
-            return self.trickle.push(self.now, *id, (tag, device.clone(), operation));
-        }
         self.unsubmitted.push(tag as usize);
         match device {
             Some((_, device)) => self.queue.push(tag, device, operation),
@@ -218,12 +207,7 @@ impl<Q: Queue> Io<Q> {
         );
     }
 
-    /// Returns when to be called again, other than for an operation's end.
-    pub fn submit(&mut self) -> Option<Time> {
-        while let Some((tag, device, operation)) = self.trickle.pop(self.now) {
-            self.unsubmitted.push(tag as usize);
-            self.queue.push(tag, &device, operation);
-        }
+    pub fn submit(&mut self) {
         for tag in self.unsubmitted.drain(..) {
             self.pending
                 .get_mut(tag)
@@ -231,7 +215,6 @@ impl<Q: Queue> Io<Q> {
                 .for_each(|pending| pending.started = Some(self.now));
         }
         self.queue.submit();
-        self.has_refusals().then_some(self.now).or_else(|| self.trickle.timeout())
     }
 
     /// Returns when to be called again.
@@ -295,11 +278,7 @@ impl<Q: Queue> Io<Q> {
         }
         loop {
             let done = self.refused.pop_front().or_else(|| self.queue.poll())?;
-            let pending = self.pending.remove(done.tag as usize);
-            if let (Purpose::Gather(_), Some(id)) = (pending.purpose, pending.drive_id) {
-                self.trickle.finish(id);
-            }
-            match pending {
+            match self.pending.remove(done.tag as usize) {
                 Pending { is_abandoned: true, drive_id: Some(id), .. } => {
                     self.watchdog.hung.entry(id).and_modify(|left| *left -= 1);
                     self.watchdog.hung.retain(|_, left| *left > 0);
@@ -357,7 +336,7 @@ impl<Q: Queue> Io<Q> {
     }
 
     /// Whether there is something to poll that the queue knows nothing of.
-    fn has_refusals(&self) -> bool {
+    pub fn has_refusals(&self) -> bool {
         !self.refused.is_empty() || !self.watchdog.abandoned.is_empty()
     }
 
