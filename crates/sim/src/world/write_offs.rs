@@ -113,9 +113,10 @@ impl World {
             });
             next = others.add(found.collect());
             if let Some((source, shards)) = &mut next
-                && let Some(source) = self.controller.catalog().volumes.get(source)
+                && let Some(row) = self.controller.catalog().volumes.get(source)
             {
-                shards.extend(source.placement.shards);
+                let members = self.state(*source).into_iter().flat_map(|state| &state.members);
+                shards.extend(members.map(|it| it.shard).chain(row.placement.shards));
             }
         }
         if may_release(copy, &others) == Err(Wait::Unknown) {
