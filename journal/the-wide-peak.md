@@ -77,7 +77,7 @@ At 93 the large writes' p99 was 5.1 and 5.9 s, and the databases' 7.8 and 7.9. N
 
 ## Decision
 
-- **[A busy shard keeps to the CPU that it is on,](../crates/node/src/affinity.rs)** with its workers, unless `cpus` is set. Another thread looks every 100 ms, and lets it go if it is kept waiting,
+- **[A busy shard keeps to the CPU that it is on,](../crates/node/src/affinity.rs)** with its workers, unless `cpus` is set. Another thread looks every 50 ms, and lets it go if it is kept waiting,
   has little to do, or needs more than one CPU. No two keep to one core.
 - **[A disk may exceed its share](../crates/core/src/flow/share.rs) up to twice the rate that it had while calm.** That rate fades over a minute, and a disk that was greedy from the start has none.
   The runs above allowed it four shares in flight. It now has 2.5, which is the 40 that was measured.
@@ -88,6 +88,7 @@ At 93 the large writes' p99 was 5.1 and 5.9 s, and the databases' 7.8 and 7.9. N
 A small copy with two hot VMs, on the busy machine, settled nothing. The databases' p99 was 61 and 21 ms with no shares, 81 and 338 with 8, 293 and 3,826 with 16, and 68 and 3,842 with 32.
 The two worst ran one after the other, and we had not sampled the stolen time.
 
+- The tables' runs looked every 100 ms. Eight busy loops on a kept shard's CPU then stalled writes for up to 104 ms, which is too near the silence that moves targets.
 - We suspected spaced turns. Without them it was no better.
 - Short slices help agents, and we expected them to help shards. Most runs with them were worse.
 - A disk that has had no calm 125 ms since it was attached has no usual rate, and is still held to its share.

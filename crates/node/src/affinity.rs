@@ -20,8 +20,10 @@ const BUSY: f64 = 0.25;
 /// One that needs more than this with its workers is quicker on several.
 const FULL: f64 = 0.95;
 /// The time between two looks while any thread is busy, and while none is.
-const WATCH: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
-const REST: Duration = WATCH.saturating_mul(10);
+const WATCH: Duration = HEARTBEAT_INTERVAL;
+const REST: Duration = WATCH.saturating_mul(20);
+// A thread is let go at the second look at the latest, and so before its peers take it for silent.
+const _: () = assert!(2 * WATCH.as_millis() < baton_proto::limits::SILENCE.as_millis());
 
 /// Watches the threads that report to `shards`. It goes on until the process ends.
 pub fn keep(shards: Receiver<Pid>) -> ! {
