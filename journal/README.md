@@ -32,6 +32,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
 - [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [Shared bases](shared-bases.md): a shard stores an image once for all of its clones, and only the store knows.
+- [Boot storms](boot-storms.md): long reads take turns, so that a bystander waits less.
 - [One way to fetch](one-way-to-fetch.md): one request and one resolver for repairs, fills and reads.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
 - [The order of elections](order-of-elections.md): where the time goes when a node dies under load.

@@ -47,6 +47,7 @@ A move at every attachment was not built. Each VM would change targets in its fi
 ## What is left
 
 - The benchmark's disks stay spread, since 0.1.0 must run the same workloads. So no tail has been measured with disks together.
+- That move replaces up to three replicas in one step. If all three new nodes die as it begins, a clone that is made meanwhile waits until they are back or replaced.
 - Through Cinder, a further disk that already has data stays where it is.
 - The catalog does not remember it. Each move or rebuild places its replica alone, so a VM's disks drift apart as nodes are replaced.
 - More shards mean more copysets: sixteen triple the chance that three nodes lose something, against four. They also double the nodes that share a rebuild.

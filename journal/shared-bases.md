@@ -52,7 +52,7 @@ From `compare/clones.py`: six nodes in memory and an image of 64 MiB. Nodes, hos
 
 The storm reads local drives alone. What it runs out of is CPU: each reader is within its [share](cpu-shares.md), and one turn serves them all.
 Beginning only 256 KiB of long reads in a turn (24020ed3, since removed) took that p99 from 42 to 22 ms, and the storm from 2.4 to 1.7 GiB/s, in one run each.
-That machine could not tell long turns from its own want of cores, so try it again on a quiet one.
+That machine could not tell long turns from its own want of cores, and [it was the turns](boot-storms.md).
 
 Plain volumes took 335, 346 and 334 µs of CPU for a request at 888f33a9, and 346, 343 and 333 at its parent, run side by side.
 

@@ -57,12 +57,68 @@ Descriptors never changed, and a node's data stayed within 111 to 115 MiB. A vol
 - The audit removes 32 leftovers at a time. No step times that.
 - A drain asks only the shard's targets to hand over, and a removal's progress is counted without decoding its rows. **Both came after these runs, and are not timed.**
 
+## A second round
+
+**The node's return had compared two different things.** At 400,000, timing `status` had kept the node away for long enough to be [demoted](demotion.md), and a shard gives back only 250 votes a second.
+The benchmark now times both cases at both sizes.
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| `status` counts served volumes in one pass | It built a tree of them for each call. | From 51 ms at 150,000 to 9 ms at 400,000, with a hash set. A bit for each id followed: 0.8 ms at 80,000. |
+| A drain's check goes on in the call's repeat | It began anew after 6 s, so a large enough node could never be drained. It resumes only while no shard has come or gone, no target has failed, and the roster is the same. | Not timed alone. Only the run at 400,000 is large enough to reach it, and no test is. |
+| A rebuild writes rows in the order of their keys | A commit then changes fewer pages. | Next to nothing: 134 µs of the controller's CPU for a volume at 150,000 before, and 123 at 400,000 after. |
+| Each of the leader's duties has its own task | Reads of the embedded catalog never yield, so the capacity gauge held up moves and drains while it read every volume. Found by reading. | Not timed alone. |
+
+Again each figure is one run. The first three columns had **three times as much other work as cores,** and the last had eight cores to itself.
+
+| Wall time | 40,000 | 400,000 | Ratio (of the controller's CPU) | From 6,000 or 8,000 to ten times that |
+| --- | --- | --- | --- | --- |
+| Create every volume | 41 s | 356 s | 8.8 (9.9) | 9.9, 10.9 |
+| `status`; with a node down; a rack | 1.1; 4.0; 6.3 ms | 8.7; 19; 30 ms | 8.1; 4.7; 4.7 | 2.0 |
+| Drain a node | 3.0 s | 15 s | 5.1 (12.2) | |
+| A node is lost; it returns | 1.7; 1.8 s | 1.3; 6.7 s | 0.8; 3.6 | |
+| A rack is lost; it returns | 1.9; 3.0 s | 3.4; 10 s | 1.8; 3.4 | |
+| A node is away until all is demoted; it returns | 53; 25 s | 302; 282 s | 5.7; 11.4 | |
+| A cold start | 7.8 s | 32 s | 4.1 | |
+| A new leader's audit | 3.2 s | 36 s | 11.2 (15.8) | |
+| Rebuild the catalog | 22 s | 232 s | 10.4 (10.9) | |
+| Remove a running node | 15 s | 177 s | **12.1** (10.7) | 6.5 |
+| Rebuild a dead node | 7.3 s | 108 s | **14.9** (12.8) | 4.8 |
+| Remove a rack | 29 s | 569 s | **19.4** (13.8) | 10.3 |
+| Show a volume; attach it | 1.2; 6.9 ms | 3.5; 14 ms | **3.0; 2.1** | 0.9; 0.8 |
+| Seven other calls on one VM | 3 to 25 ms | 5 to 26 ms | 0.5 to 1.7 | 0.8 to 1.2 |
+
+### The year again
+
+The same year was run with caches a hundredth of their size. One node had jemalloc's heap profiler, and another was left as it ships.
+
+| | Day 15 | Day 30 | Day 365 |
+| --- | --- | --- | --- |
+| The first node's live heap, MiB | 20 to 24 in all 78 samples | | 22 |
+| The other's anonymous memory, KiB | 52,856 | 54,904 | 54,904 |
+| The controller; its catalog, MiB | 157; 72 | 212; 111 | 209; 154, as since day 60 |
+| A host, MiB | 26 | 26 | 29 |
+
+**So a node leaks nothing.** It grows for the first month, which is the life of a volume here. The 45 days that seemed to clear the caches had shown mostly that.
+
+With the usual caches, for 60 days, the live heap stayed at 32 to 35 MiB. The extra 12 were the log's cache. Anonymous memory crept from 68 to 74 MiB meanwhile, since a node [keeps its peak](node-memory.md).
+That cache may hold up to 576 MiB of a shard's log while the oldest segment is still needed. It is the likely cause of the one step of 30 MiB, which did not recur.
+
+### Tombstones stay
+
+A deleted volume leaves a row in the catalog, and a tombstone on each of its shards. By their sizes, a year of the target fleet with every VM replaced monthly adds about 40 MB to the catalog, and 20 KB to a shard.
+
+| Way to be rid of them | Why not |
+| --- | --- |
+| Drop them after some time, or once every node has been audited | A disk can come back from a backup at any time. If the catalog is then rebuilt, only another shard's tombstone says that its copy was deleted, and a confirmed deletion would be undone. |
+| Keep a floor, below which all ids are deleted but for a list | It is sound, and bounded by the live volumes. But any of those may be moved to any shard, so each would list them all: more than its tombstones come to in fifty years. |
+| Join neighbouring tombstones into runs | It is sound, but a shard has neighbouring ids only in the smallest clusters. It is the one to build if such a cluster deletes millions. |
+
 ## What is left
 
-- **The node's return at 400,000 is not explained.** Timing `status` had kept it away for over 30 s, so it was probably being [demoted](demotion.md), and a shard begins only 250 such changes a second. The benchmark now brings it back sooner.
-- A node's memory rose by 18 MiB, ever more slowly, and once by 30. It rose as fast for 45 days with caches a hundredth of the size, so it is not those.
-- A deleted volume leaves a row in the catalog and a tombstone on each of its shards, for good. Replicas are erased only on that row's word.
-- A drain must hear from all of the node's volumes within one call of 6 s. That worked with 50,000 replicas, and must fail at some larger number.
+- Removals and rebuilds at 400,000. Their cost for each replica is level up to 60,000 on quiet cores, and the full size has not been run on those.
+- Each second a shard visits all of its replicas, and reports all that it serves. So the nodes' CPU over a long operation grows faster than the fleet: 15 to 40 times for most steps above.
+- A host gained 3 MiB in the year, in both runs. It was not profiled.
 - After a cold start the nodes had 0 to 38,000 targets each. Only busy ones are spread again.
 
 ## What went wrong
