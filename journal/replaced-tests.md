@@ -1124,6 +1124,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- |
 | 888f33a9, the simulator's judges | Judges the bases after each act, and at the end. | Model-reviewed: stricter. No other judge has changed. |
 | c91c24da, `check/silences.rs` | A shard that has restarted counts as missing each peer until that answers. | Model-reviewed: **looser for that one round trip,** and only in runs that demote with no wait. The answer itself already gave the same excuse. |
+| eba9d4e1, the simulated leader | For a write-off it asks every member of a clone's source. | Model-reviewed: no judge has changed. It goes by the true members, where the real leader goes by the catalog's list of both ends of a move. |
 | 29a20b64, `shard/heartbeat.rs` | Only a witness's last mark vouches for a disk. No test changed. | Model-reviewed: sound, and tested since d96a61da. A disk that runs version 18's build still answers the first. The review found [L73](bugs/L71-hearsay-hid-an-old-disk.md) beside it. |
 
 ## Expulsions
