@@ -89,6 +89,7 @@ A small copy with two hot VMs, on the busy machine, settled nothing. The databas
 The two worst ran one after the other, and we had not sampled the stolen time.
 
 - The tables' runs looked every 100 ms. Eight busy loops on a kept shard's CPU then stalled writes for up to 104 ms, which is too near the silence that moves targets.
+  At 50 ms the stall was 58 ms, and the nodes took 129 and 126 µs a request, against 133 and 129. No target moved in either.
 - We suspected spaced turns. Without them it was no better.
 - Short slices help agents, and we expected them to help shards. Most runs with them were worse.
 - A disk that has had no calm 125 ms since it was attached has no usual rate, and is still held to its share.
