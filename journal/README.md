@@ -57,6 +57,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
 - [The benchmark's disk](the-write-cache.md): what brings on a shared virtual disk's slow spells.
+- [Slow spells](slow-spells.md) decide the drain on a virtual disk, for d2047c4 too.
 - [One trip for a cold read](one-trip.md): a block is read beside its page, and the index is packed.
 - [Emulated drives](emulated-drives.md): a set latency, bandwidth and IOPS under the real node.
 - [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.

@@ -45,7 +45,19 @@ It wrote 1.23, put off 0.07, and read back 0.10. The write p99 was 6.4 ms, again
 
 In folders on disk, in turns on those cores, the write p99 was 4.8 and **3,629** ms, against 27 and 6.1 for d2047c4. The bad run began in the slow spell that follows the fill, and the disk stayed slower for most of it.
 `large-full.toml` ran beside all of these on eight other cores, in memory, with no violation. Its median second's write p99 was 5.0 ms in the first minute, 2.0 to 3.0 in the next eight, and **13** in the last.
-That minute fell in the bad run. The machine lost 551 s of CPU to its host, at times that we did not record. That may explain both, and both need running again.
+That minute fell in the bad run. The machine lost 551 s of CPU to its host, at times that we did not record. That may explain both, and both were run again.
+
+- The drain on disk has [an entry of its own](slow-spells.md).
+- `baton bench workloads/large-full.toml --dir /dev/shm`, once on eight cores with little steal, had no violation. Its median second's write p99 was 2.5 ms in the first minute, 2.4 in the last, and 2.1 to 2.6 between.
+  The build was f01b9670 with [trials B and D of rebuilds](full-rebuilds.md).
+
+d2047c4 has no emulated drives, so a throwaway patch gave its queue the same model. The load was a quarter of the drain with half its working sets, on three nodes of one shard and 68 MiB/s, for 45 s.
+Each row is one run on eight cores of a busy machine. The older build had no link-time optimisation, and the newer run lost 31 s of CPU to the host.
+
+| | Write p50; p99, ms | Written; put off |
+| --- | --- | --- |
+| d2047c4 | 9.8; 49 | 1.47; not counted |
+| 4c050ba8 | 2.8; 20 | 1.14; 0.17 |
 
 ## Decision
 

@@ -70,7 +70,18 @@ so that the four hold a fifth of the space. The old index opened the same stores
 
 Later, 1 TB in order on eight shards kept to that slope: 216 to 223 MiB in three restarts of 0.6 to 0.7 s, which replayed 643 MiB for 2.3 to 2.6 s of CPU. Its peak under writes was 708 MiB.
 
-So 100 TB would restart in about 12 s on 16 cores, or 36 s with such snapshots, against an aim of 10. **With such snapshots on every volume it does not fit in 32 GiB.** What is left to try:
+A fill of 5 TB (`--example scale -- fill FOLDER --terabytes 5 --shards 24`, in memory on 32 cores) was cut off after 190 s, at 2.17 TB. One of 1 TB was cut off at 0.54.
+Neither had reached its overwrites, so these three restarts of each are not at the worst moment.
+
+| | 0.54 TB | 2.17 TB |
+| --- | --- | --- |
+| A restart, s; its CPU, s | 0.28 to 0.31; 3.7 to 3.8 | 1.20 to 1.25; 12.5 to 13.1 |
+| Replayed, MiB | 207 | 803 |
+| Peak memory, MiB | 269 to 280 | 791 to 804 |
+
+Both grow about as the data does. That slope is 31 GiB for 100 TB, twice the one above, and we did not find out why.
+
+By the first table, 100 TB would restart in about 12 s on 16 cores, or 36 s with such snapshots, against an aim of 10. **With such snapshots on every volume it does not fit in 32 GiB.** What is left to try:
 
 - The budget of deltas is two for each row, frozen or not. By the data it would be about 6 GiB less there.
 - A checkpoint's frozen copy doubles each chunk that is written meanwhile. That is our guess at why the peak under writes is so much higher.
