@@ -120,5 +120,9 @@ Long sweeps go on finding bugs after each large change:
 | 60,000 from 7000000 | 58b0e35 | 1 |
 | 100,000 from 8000000 | 72ac69d | 3, from two bugs in [the pool](pool-of-drives.md) |
 | 100,000 from 9000000 | bdca099 | 0 |
+| 41,000 from 4000000 | Nine, from 4c050ba8 to eba9d4e1 | 9 |
+
+Those nine were [W117](bugs/W117-a-kept-block-outranked-a-trim.md), [H92](bugs/H92-a-resignation-missed-a-new-voter.md), [H93](bugs/H93-a-write-off-missed-a-moved-source.md) twice, [T43](bugs/T43-a-write-off-on-a-full-node.md), and four errors of the simulator's own.
+All but T43's pass now. None was among the first 17,000, so a short sweep that passes shows little.
 
 A minute of fuzzing for each target crashed nothing: NBD 1.1 million inputs, the wire 9.3 million, three live shards 84,000, and the log 38,000.

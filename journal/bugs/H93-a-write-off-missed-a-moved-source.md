@@ -25,3 +25,7 @@ Two reads of the catalog for each clone that is filling, while a write-off waits
 
 **L74:** the rule took any whole remnant that it was shown for a salvage's origin, since it had only ever been shown that one's shard. With this fix an older remnant elsewhere could stand in for one that was gone,
 and the only filled copy be written off unasked. A model found that in review, minutes later. The rule now names the shard: see `no_other_remnant_stands_in_for_the_one_that_a_clone_fills_from`.
+
+## What went wrong
+
+- The simulator's controller at first asked only where the source was placed, and not the shards that it was leaving (seed 4038194). The real one asked both.
