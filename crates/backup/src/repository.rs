@@ -24,7 +24,7 @@ const RECEIPT: &str = ".made";
 pub(crate) const HOLD: &str = ".hold";
 
 #[derive(Serialize, Deserialize)]
-struct Label {
+struct RepositoryLabel {
     format: u32,
     /// Present, but null if there is no key.
     #[serde(deserialize_with = "Option::deserialize")]
@@ -82,7 +82,7 @@ impl Repository {
     /// Sees that it is there, and has our format and key. A process that runs for long does so again.
     pub async fn check(&self, create: bool) -> Result<()> {
         let Shared { location, store, sealer, .. } = &*self.0;
-        let ours = json(&Label { format: FORMAT, key_id: sealer.key_id() });
+        let ours = json(&RepositoryLabel { format: FORMAT, key_id: sealer.key_id() });
         let damaged = |sign| {
             let text = String::from_utf8_lossy(&ours);
             Error::damaged(
@@ -101,7 +101,7 @@ impl Repository {
             label = self.0.get(LABEL).await?;
         }
         let label = label.ok_or_else(|| damaged(MISSING))?;
-        let Label { format, key_id } =
+        let RepositoryLabel { format, key_id } =
             serde_json::from_slice(&label).map_err(|_| damaged(CHANGED))?;
         let objection = match (key_id, sealer.key_id()) {
             _ if format != FORMAT => "is in the format of a later release of Baton",

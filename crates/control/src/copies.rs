@@ -188,7 +188,7 @@ impl Copies {
             verifying: copy.is_verifying,
             last_entry: copy.last.index,
             used_bytes: copy.used_bytes,
-            unreadable_bytes: extent_bytes(copy.flawed_extents),
+            unreadable_bytes: extent_bytes(copy.incomplete_extents),
             unfilled_bytes: extent_bytes(copy.unfilled_extents),
             ahead_bytes: extent_bytes(copy.ahead_extents),
         }

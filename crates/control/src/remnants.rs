@@ -111,7 +111,7 @@ impl Remnants {
         let rows = self.catalog.all::<RemnantOn>("").await?.into_iter().filter(|it| it.id == clone);
         for node in Vec::from_iter(rows.filter_map(|row| roster.nodes.get(&row.node))) {
             let lacks =
-                |it: &VolumeCopy| it.is_remnant && it.unfilled_extents + it.flawed_extents > 0;
+                |it: &VolumeCopy| it.is_remnant && it.unfilled_extents + it.incomplete_extents > 0;
             if self.copies_on(node, clone).await.is_none_or(|copies| copies.iter().any(lacks)) {
                 return Ok(true);
             }

@@ -71,7 +71,7 @@ impl Caller {
 }
 
 /// Something that may happen only once the store has flushed.
-pub enum Held {
+pub enum AfterFlush {
     /// A vote or an acknowledgement: a promise that a power cut must not take back.
     Send(ShardId, Envelope),
     /// A replica's own log is durable up to here.
@@ -101,7 +101,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     had_room_at: Time,
     outputs: VecDeque<Output>,
     /// What waits for the store to flush, in order of position.
-    held: VecDeque<(Position, Held)>,
+    held: VecDeque<(Position, AfterFlush)>,
     /// The latest messages to or from removed replicas, oldest first. See `send_farewell`.
     farewells: VecDeque<(ShardId, Envelope)>,
     takeovers: VecDeque<Takeover>,
@@ -302,7 +302,7 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     /// Something that was held until the store had flushed no further than this.
-    pub fn pop_held(&mut self, flushed: Position) -> Option<Held> {
+    pub fn pop_held(&mut self, flushed: Position) -> Option<AfterFlush> {
         self.held.pop_front_if(|(at, _)| *at <= flushed).map(|(_, held)| held)
     }
 
@@ -336,7 +336,7 @@ impl Context {
             // The asker's run may be that of a copy, whose original we must be able to tell.
             let position = self.identity.save_witnessed_runs(&mut self.store);
             if position > self.store.flushed() {
-                return self.hold(position, Held::Send(to, envelope));
+                return self.hold(position, AfterFlush::Send(to, envelope));
             }
         }
         self.send_peer(to, PeerMessage::Replica(envelope));
@@ -384,11 +384,11 @@ impl Context {
         if position <= self.store.flushed() {
             self.send_envelope(to, envelope);
         } else {
-            self.hold(position, Held::Send(to, envelope));
+            self.hold(position, AfterFlush::Send(to, envelope));
         }
     }
 
-    pub fn hold(&mut self, position: Position, held: Held) {
+    pub fn hold(&mut self, position: Position, held: AfterFlush) {
         if self.held.back().is_none_or(|(last, _)| *last <= position) {
             return self.held.push_back((position, held));
         }

@@ -18,7 +18,7 @@ pub enum Need {
 /// Why an extent is fetched. One fetch may serve several causes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
-    /// The background pass over flaws. It leaves an unfilled extent unfilled.
+    /// The background pass over missing blocks. It leaves an unfilled extent unfilled.
     Repair,
     /// The background pass over unfilled extents.
     Fill,

@@ -36,7 +36,7 @@ pub const RECENT: Duration = Duration::from_secs(10);
 pub const AWAY_FOR_GOOD: Duration = Duration::from_secs(30);
 /// A sickness is forgotten after this long, and the hold-down that follows a relapse doubles up to it.
 pub const HOLD_DOWN_MAX: Duration = Duration::from_secs(3600);
-/// When to go over a volume's flaws again, if every replica was asked and none could help.
+/// When to go over a volume's missing blocks again, if every replica was asked and none could help.
 pub const RETRY_HOPELESS_AFTER: Duration = Duration::from_secs(60);
 
 /// How many replicas one turn wakes, calls or counts, so that thousands of elections or repairs never

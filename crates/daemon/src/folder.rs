@@ -55,7 +55,7 @@ pub enum Problem {
 
 /// Says whose folder this is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Label {
+struct FolderLabel {
     /// The cluster's version.
     format: Version,
     #[serde(default)]
@@ -83,14 +83,14 @@ pub struct DataFolder {
 struct LabelFile {
     folder: PathBuf,
     /// The latest that was found, or is to be written. It is locked while the file is written.
-    label: Arc<Mutex<Label>>,
+    label: Arc<Mutex<FolderLabel>>,
 }
 
 impl DataFolder {
     /// Locks the folder and checks its label. A new folder is made, and nothing is written in it.
     pub fn claim(path: impl AsRef<Path>, cluster: &str, member: &str) -> Result<Self, FolderError> {
         let path = path.as_ref().to_owned();
-        let ours = Label {
+        let ours = FolderLabel {
             format: Version::OLDEST,
             edition: EDITION,
             cluster: cluster.into(),
@@ -98,7 +98,7 @@ impl DataFolder {
         };
         match lock(&path).and_then(|lock| Ok((check_label(&path, &ours)?, lock))) {
             Ok((found, lock)) => {
-                let label = Label { format: found.unwrap_or(ours.format), ..ours };
+                let label = FolderLabel { format: found.unwrap_or(ours.format), ..ours };
                 let file = LabelFile { folder: path, label: Arc::new(Mutex::new(label)) };
                 Ok(Self { file, found, _lock: lock })
             }
@@ -177,7 +177,7 @@ fn lock(path: &Path) -> Result<File, Problem> {
     }
 }
 
-fn check_label(folder: &Path, ours: &Label) -> Result<Option<Version>, Problem> {
+fn check_label(folder: &Path, ours: &FolderLabel) -> Result<Option<Version>, Problem> {
     let text = match fs::read(folder.join(LABEL_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         text => text?,
@@ -185,7 +185,7 @@ fn check_label(folder: &Path, ours: &Label) -> Result<Option<Version>, Problem> 
     let bad = |error: toml::de::Error| Problem::BadLabel(error.message().into());
     let Format { format } = toml::from_slice(&text).map_err(bad)?;
     format.check()?;
-    let found: Label = toml::from_slice(&text).map_err(bad)?;
+    let found: FolderLabel = toml::from_slice(&text).map_err(bad)?;
     if found.edition != ours.edition {
         return Err(Problem::OtherEdition);
     }

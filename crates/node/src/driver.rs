@@ -284,7 +284,7 @@ impl Driver {
             degraded: report.degraded.count,
             leaderless: report.leaderless.count,
             quarantined: report.quarantined.count,
-            flawed_extents: report.flawed_extents,
+            incomplete_extents: report.incomplete_extents,
         });
     }
 }

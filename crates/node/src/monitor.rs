@@ -49,7 +49,7 @@ pub struct Reading {
     pub degraded: u32,
     pub leaderless: u32,
     pub quarantined: u32,
-    pub flawed_extents: u64,
+    pub incomplete_extents: u64,
 }
 
 /// A shard's latest reading.
@@ -156,7 +156,7 @@ const COUNTERS: &[Metric] = &[
     ("cold_blocks", "Blocks moved to the cold log, and not to their homes", |r| r.store.cold_blocks as f64),
     ("adopted_segments", "Segments of the log that joined the cold log without a copy", |r| r.store.adopted_segments as f64),
     ("relogged_blocks", "Blocks that could not go home, and were logged again", |r| r.store.relogged_blocks as f64),
-    ("sunk_blocks", "Blocks copied in order to free deleted snapshots", |r| r.store.sunk_blocks as f64),
+    ("sunk_blocks", "Blocks copied in order to free deleted snapshots", |r| r.store.merged_blocks as f64),
     ("written_pages", "Map pages written", |r| r.store.pages_written as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
     ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
@@ -184,8 +184,8 @@ const GAUGES: &[Metric] = &[
     ("degraded_volumes", "Targets with a replica that is not current", |r| r.degraded.into()),
     ("leaderless_replicas", "Replicas that know of no working target", |r| r.leaderless.into()),
     ("quarantined_replicas", "Replicas kept from an old disk", |r| r.quarantined.into()),
-    ("flawed_extents", "Extents yet to be fetched", |r| r.flawed_extents as f64),
-    ("sinking_layers", "Deleted snapshots whose space is yet to be freed", |r| r.store.sinking_layers as f64),
+    ("flawed_extents", "Extents yet to be fetched", |r| r.incomplete_extents as f64),
+    ("sinking_layers", "Deleted snapshots whose space is yet to be freed", |r| r.store.merging_layers as f64),
     ("pending_blocks", "Blocks in the logs that have yet to be written home", |r| r.store.pending_blocks as f64),
     ("used_bytes", "Live data", |r| r.used_bytes as f64),
     ("reserved_bytes", "Room promised to rebuilds, moves and fills", |r| r.reserved_bytes as f64),

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::Held;
+use baton_proto::admin::HeldReplica;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Want;
 use baton_proto::{Index, NodeId, Origin, ShardId, Stamp, State, VolumeCopy, VolumeId};
@@ -78,7 +78,7 @@ impl AtStake {
         node: NodeId,
         volume: VolumeId,
         own: Option<&[VolumeCopy]>,
-        held: Option<&[Held]>,
+        held: Option<&[HeldReplica]>,
     ) -> Self {
         let described =
             own.into_iter().flatten().filter(|it| !it.is_remnant).map(Bar::of_copy).max();
@@ -151,7 +151,7 @@ fn can_become_whole(copy: &VolumeCopy, lineage: &[Vec<Found>]) -> bool {
     let is_usable =
         |it: &VolumeCopy| it.is_member && !it.is_verifying && it.ahead_extents == 0 && can_fill(it);
     is_usable(copy)
-        && (copy.flawed_extents == 0
+        && (copy.incomplete_extents == 0
             || members(found).any(|it| is_usable(it) && can_mend(it, copy)))
 }
 
@@ -172,15 +172,16 @@ fn is_kept(origin: &Origin, lineage: &[Vec<Found>]) -> bool {
     members(found).any(|it| has_snapshot(it) && can_become_whole(it, lineage))
 }
 
-/// Whether `source` has all that the flaws of `copy` stand for.
+/// Whether `source` has all that the missing blocks of `copy` stand for.
 fn can_mend(source: &VolumeCopy, copy: &VolumeCopy) -> bool {
     let needed = copy.gaps_end.map_or(copy.last.index, |end| end.saturating_sub(1));
-    let are_flaws_apart = flaws(source).zip(flaws(copy)).is_some_and(|(theirs, ours)| {
-        !ours.iter().any(|ours| theirs.iter().any(|theirs| may_overlap(ours, theirs)))
-    });
+    let are_missing_blocks_apart =
+        missing_blocks(source).zip(missing_blocks(copy)).is_some_and(|(theirs, ours)| {
+            !ours.iter().any(|ours| theirs.iter().any(|theirs| may_overlap(ours, theirs)))
+        });
     source.id.salvages() == copy.id.salvages()
         && needed <= agreed_up_to(source, copy)
-        && (source.flawed_extents == 0 || are_flaws_apart)
+        && (source.incomplete_extents == 0 || are_missing_blocks_apart)
 }
 
 /// A gap may stand for any block, and a damaged block may be of any version.
@@ -217,8 +218,8 @@ fn origin(copy: &VolumeCopy) -> Option<&Origin> {
     copy.detail.0.as_ref()?.origin.as_ref()
 }
 
-fn flaws(copy: &VolumeCopy) -> Option<&[Want]> {
-    copy.detail.0.as_ref()?.flaws.as_deref()
+fn missing_blocks(copy: &VolumeCopy) -> Option<&[Want]> {
+    copy.detail.0.as_ref()?.missing_blocks.as_deref()
 }
 
 /// Version 18 does not say where the voters are, but has never fewer than three while all have disks.

@@ -86,8 +86,8 @@ pub fn choose(
 /// those, the one that lacks least is best. What an origin has may still come from there, so among
 /// copies that lack only that, the latest is best.
 pub fn rank(copy: &VolumeCopy) -> impl Ord + use<> {
-    let torn = copy.ahead_extents + if copy.has_gaps { copy.flawed_extents.max(1) } else { 0 };
-    let lacks = (copy.flawed_extents + copy.unfilled_extents, copy.is_verifying);
+    let torn = copy.ahead_extents + if copy.has_gaps { copy.incomplete_extents.max(1) } else { 0 };
+    let lacks = (copy.incomplete_extents + copy.unfilled_extents, copy.is_verifying);
     (Reverse((torn, copy.is_part_built())), copy.last, Reverse(lacks), copy.was_voter)
 }
 
@@ -170,8 +170,8 @@ mod tests {
         VolumeCopy { id: ReplicaId(id), last, ..VolumeCopy::default() }
     }
 
-    fn part_built(id: u64, index: u64, flawed_extents: u64) -> VolumeCopy {
-        VolumeCopy { has_gaps: true, flawed_extents, ..whole(id, index) }
+    fn part_built(id: u64, index: u64, incomplete_extents: u64) -> VolumeCopy {
+        VolumeCopy { has_gaps: true, incomplete_extents, ..whole(id, index) }
     }
 
     fn on(node: u64) -> Filter {

@@ -203,14 +203,14 @@ pub struct WriteOff {
     pub what: String,
     /// From a node that has yet to start, and so can't be asked: all the volumes that it holds. `None`
     /// if a drive that may return has the rest of a log, or if it has a remnant.
-    pub held: Option<Vec<Held>>,
+    pub held: Option<Vec<HeldReplica>>,
     /// That lacks what was in a log that seems to have been destroyed.
     pub is_list_partial: bool,
 }
 
 /// A replica on a node that waits for a write-off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Held {
+pub struct HeldReplica {
     pub volume: VolumeId,
     pub salvages: u16,
     /// The last entry whose data the write-off may give up.
@@ -289,7 +289,8 @@ pub struct Report {
     #[serde(rename = "set_aside")]
     pub remnants: Sample,
     /// Extents that replicas here have yet to fetch.
-    pub flawed_extents: u64,
+    #[serde(rename = "flawed_extents")]
+    pub incomplete_extents: u64,
     /// How many they have lately repaired in a second.
     pub repairs_per_s: u32,
     /// The replicas here that have become targets since a controller was last told.

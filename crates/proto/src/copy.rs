@@ -25,14 +25,15 @@ pub struct VolumeCopy {
     /// It has yet to be sent some of the writes that its log speaks of.
     pub has_gaps: bool,
     /// Extents with such a gap, or with a block that is damaged or that its drive has failed to read.
-    pub flawed_extents: u64,
-    /// If all of those flaws are gaps: it lacks nothing from this entry on.
+    #[serde(rename = "flawed_extents")]
+    pub incomplete_extents: u64,
+    /// If all of those missing blocks are gaps: it lacks nothing from this entry on.
     pub gaps_end: Option<Index>,
     /// Extents that it has yet to copy from its origin.
     pub unfilled_extents: u64,
     /// Extents with a change from after `last`, which a repair or an early trim has made.
     pub ahead_extents: u64,
-    /// Its disk has gone back in time, and it may have flaws that are yet to be found.
+    /// Its disk has gone back in time, and it may have missing blocks that are yet to be found.
     pub is_verifying: bool,
     pub used_bytes: u64,
     pub highest: Generation,
@@ -49,8 +50,9 @@ pub struct CopyDetail {
     pub voters_as_of: Index,
     /// The last entry of each recent epoch in its log, oldest first.
     pub epoch_ends: Vec<Stamp>,
-    /// All of its flaws, unless there are more than [`Self::LIST_MAX`].
-    pub flaws: Option<Vec<Want>>,
+    /// All of its missing blocks, unless there are more than [`Self::LIST_MAX`].
+    #[serde(rename = "flaws")]
+    pub missing_blocks: Option<Vec<Want>>,
     /// What it fills from, unless a later entry of its log ends that.
     pub origin: Option<Origin>,
 }
@@ -65,7 +67,7 @@ impl VolumeCopy {
     /// This is the one meaning of "whole". No copy is erased, retired or written off on the strength
     /// of another that is less, unless an operator says so.
     pub fn is_whole(&self) -> bool {
-        !self.is_part_built() && self.flawed_extents == 0 && !self.is_verifying
+        !self.is_part_built() && self.incomplete_extents == 0 && !self.is_verifying
     }
 
     /// Whether it is no disk that there ever was, even with all of its blocks read.

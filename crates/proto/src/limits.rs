@@ -5,7 +5,8 @@ use std::time::Duration;
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
-/// The unit of checksums and versions. Nodes see only whole blocks; agents widen the rest.
+/// The unit of checksums and versions. Nodes see only whole blocks; agents read, modify and write the
+/// rest.
 pub const BLOCK_BYTES: usize = 4 * KIB;
 /// The unit of a volume's map, and of repair.
 pub const EXTENT_BLOCKS: u64 = 256;

@@ -9,8 +9,8 @@ use std::io;
 
 use baton_core::shard::{Bookmark, Memory, Shard};
 use baton_core::store::prelude::*;
-use baton_core::store::{Flawed, Store, StoreEvent};
-use baton_proto::admin::Held;
+use baton_core::store::{Incomplete, Store, StoreEvent};
+use baton_proto::admin::HeldReplica;
 use baton_proto::health::TcpSample;
 use baton_proto::planted::Tripwire;
 use baton_proto::{
@@ -90,7 +90,7 @@ pub struct Node {
     /// The roster and each shard's count of checkpoints, as this run's latest write-off found them.
     before_write_off: Option<(Roster, Vec<u64>)>,
     /// What it has listed in its request, while it stays down for a write-off.
-    held: Option<Vec<Held>>,
+    held: Option<Vec<HeldReplica>>,
     next_bay: Bay,
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
@@ -540,7 +540,7 @@ impl Node {
         drives.filter(|drive| drive.state != DriveState::Failed).any(|drive| drive.is_suspect)
     }
 
-    pub fn held(&self) -> Option<&[Held]> {
+    pub fn held(&self) -> Option<&[HeldReplica]> {
         self.held.as_deref()
     }
 
@@ -599,18 +599,25 @@ impl Node {
 
     // Reading behind a shard's back.
 
-    /// Whether these blocks' extent has a flaw, in a volume whose damage the shard was not told of.
-    pub fn has_just_found_flaw(&self, index: u16, volume: VolumeId, blocks: Blocks) -> bool {
-        let flaw = self.shard(index).and_then(|it| it.store().next_flaw(volume, blocks.extent()));
+    /// Whether these blocks' extent has a missing block, in a volume whose damage the shard was not
+    /// told of.
+    pub fn has_just_found_missing_block(
+        &self,
+        index: u16,
+        volume: VolumeId,
+        blocks: Blocks,
+    ) -> bool {
+        let missing_block =
+            self.shard(index).and_then(|it| it.store().next_missing_block(volume, blocks.extent()));
         self.damage_unheard.contains(&(index, volume))
-            && flaw.is_some_and(|it| it.extent == blocks.extent())
+            && missing_block.is_some_and(|it| it.extent == blocks.extent())
     }
 
-    /// Whether [`examine`](Self::examine) has left a flaw that its shard was not told of.
-    pub fn has_unheard_flaw(&self) -> bool {
+    /// Whether [`examine`](Self::examine) has left a missing block that its shard was not told of.
+    pub fn has_unheard_missing_block(&self) -> bool {
         self.damage_unheard.iter().any(|&(index, volume)| {
             let store = self.shard(index).map(|it| it.store());
-            store.is_some_and(|it| it.state(volume).is_some() && it.flawed_extents(volume) > 0)
+            store.is_some_and(|it| it.state(volume).is_some() && it.incomplete_extents(volume) > 0)
         })
     }
 
@@ -633,7 +640,7 @@ impl Node {
         volume: VolumeId,
         snapshot: Option<SnapshotId>,
         blocks: Blocks,
-    ) -> Result<Payload, Flawed> {
+    ) -> Result<Payload, Incomplete> {
         let store = self.shards[usize::from(index)].store_mut();
         match snapshot {
             Some(snapshot) => store.read_snapshot(OUR_TICKET, volume, snapshot, blocks),

@@ -4,11 +4,11 @@
 //! changes that follow it. The pieces are as small as the log's room allows, and ride on commits that
 //! happen anyway. Once its end is flushed, the root points to its start.
 //!
-//! That takes slabs, and so do the changes that come meanwhile, which nothing bounds. So a log that
-//! can get no slab for them *leaps*. It drops the frames that wait, none of which has data, and
-//! writes a whole checkpoint in their place, to slabs that the pool keeps for this. Once the root
-//! points there, all of those changes are flushed, and every segment without data is free. Until
-//! then nothing leads to it, so a crash costs no space.
+//! That takes slabs, and so do the changes that come meanwhile, which nothing bounds. So a log that can
+//! get no slab for them makes an *emergency checkpoint*. It drops the frames that wait, none of which
+//! has data, and writes a whole checkpoint in their place, to slabs that the pool keeps for this. Once
+//! the root points there, all of those changes are flushed, and every segment without data is free.
+//! Until then nothing leads to it, so a crash costs no space.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::engine::{CHECKPOINT_SPACING, Engine, ImageSize, METADATA_COST};
 use crate::index::Image;
 use crate::layout::{Address, blocks};
 use crate::log::Checkpoint;
-use crate::space::{ADMISSION_SLABS, LEAP_SLABS_MIN};
+use crate::space::{ADMISSION_SLABS, EMERGENCY_SLABS_MIN};
 
 /// A checkpoint that is in a hurry adds this much to each commit, and as much again as the commit before
 /// had of other changes, up to eight times this.
@@ -34,7 +34,8 @@ pub struct Checkpointer {
     stage: Stage,
     /// The start of the latest checkpoint that a durable root points to.
     start: Address,
-    /// The slabs that the pool last refused for a leap, and the image's estimated size at the time.
+    /// The slabs that the pool last refused for an emergency checkpoint, and the image's estimated size
+    /// at the time.
     refused: Option<(u64, u64)>,
 }
 
@@ -83,7 +84,7 @@ impl Checkpointer {
     ) -> Option<Time> {
         let geometry = engine.lease().geometry();
         if engine.log().is_starved() && !matches!(self.stage, Stage::Rooting { .. }) {
-            self.leap(engine, has_lost_writes);
+            self.emergency(engine, has_lost_writes);
         }
         leave_inactive_drives(engine);
         self.stage = match std::mem::take(&mut self.stage) {
@@ -134,14 +135,17 @@ impl Checkpointer {
     }
 
     /// It takes the place of any checkpoint that is under way.
-    fn leap<Q: Queue>(&mut self, engine: &mut Engine<Q>, has_lost_writes: bool) {
+    fn emergency<Q: Queue>(&mut self, engine: &mut Engine<Q>, has_lost_writes: bool) {
         // To measure a large image takes long, so that is not done at each turn of a wait.
         let estimate = engine.index().image_blocks() + 1;
         let guess = self.refused.map_or(0, |(slabs, then)| slabs * estimate / then);
-        if !engine.lease().may_leap(guess.max(LEAP_SLABS_MIN), engine.freed_by_leap()) {
+        if !engine
+            .lease()
+            .allows_emergency(guess.max(EMERGENCY_SLABS_MIN), engine.freed_by_emergency())
+        {
             return;
         }
-        match engine.leap() {
+        match engine.emergency() {
             Ok((start, last)) => {
                 (self.stage, self.refused) =
                     (Stage::Flushing { start, last, has_lost_writes }, None)

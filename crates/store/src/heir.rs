@@ -1,8 +1,8 @@
 //! What a clone lacks because its base does.
 //!
-//! A gap of the base's is an unfilled extent to a clone that still has its origin, and a flaw to any
-//! other. A flaw counts only in blocks that the clone or one of its snapshots still inherits, so a
-//! guest can mend a lost block by writing it, as on any volume.
+//! A gap of the base's is an unfilled extent to a clone that still has its origin, and a missing block
+//! to any other. A missing block counts only in blocks that the clone or one of its snapshots still
+//! inherits, so a guest can mend a lost block by writing it, as on any volume.
 
 use baton_proto::peer::Want;
 use baton_proto::{Extent, INHERITED, Index, VolumeId};
@@ -41,7 +41,7 @@ impl<'a, Q: Queue> Heir<'a, Q> {
         if self.is_filling() { self.gaps().intersection_len(self.extents) } else { 0 }
     }
 
-    /// What it lacks of the extent, flawed or unfilled.
+    /// What it lacks of the extent, incomplete or unfilled.
     pub fn want(&self, extent: Extent) -> Want {
         let needed = self.clone.needed_of_base(extent);
         let fills = self.is_filling() && self.extents.contains(extent);
@@ -51,10 +51,10 @@ impl<'a, Q: Queue> Heir<'a, Q> {
         want
     }
 
-    /// The first flawed extent from this one on, if that comes before `end`.
-    pub fn next_flawed(&self, mut from: Extent, end: Option<Extent>) -> Option<Extent> {
+    /// The first incomplete extent from this one on, if that comes before `end`.
+    pub fn next_incomplete(&self, mut from: Extent, end: Option<Extent>) -> Option<Extent> {
         loop {
-            let damaged = self.base().replica().flaws.extents().range(from..).next();
+            let damaged = self.base().replica().missing_blocks.extents().range(from..).next();
             let unread = self.jobs.unreadable_extents(self.base_id, from).next();
             let gap = (!self.is_filling()).then(|| first_in_both(self.gaps(), self.extents, from));
             let next = [damaged, unread, gap.flatten()].into_iter().flatten().min();
@@ -66,21 +66,22 @@ impl<'a, Q: Queue> Heir<'a, Q> {
         }
     }
 
-    /// How many extents are flawed, apart from these.
-    pub fn flawed_beside(&self, counted: &RoaringBitmap) -> u64 {
-        let mut flawed = self.base().replica().flaws.extents().clone();
-        flawed.extend(self.jobs.unreadable_extents(self.base_id, 0));
+    /// How many extents are incomplete, apart from these.
+    pub fn incomplete_beside(&self, counted: &RoaringBitmap) -> u64 {
+        let mut incomplete = self.base().replica().missing_blocks.extents().clone();
+        incomplete.extend(self.jobs.unreadable_extents(self.base_id, 0));
         if !self.is_filling() {
-            flawed |= self.gaps();
+            incomplete |= self.gaps();
         }
-        ((flawed & self.extents) - counted).iter().filter(|it| self.is_lacking(*it)).count() as u64
+        ((incomplete & self.extents) - counted).iter().filter(|it| self.is_lacking(*it)).count()
+            as u64
     }
 
-    /// As [`Flaws::gaps_end`](baton_core::store::Flaws::gaps_end).
+    /// As [`MissingBlocks::gaps_end`](baton_core::store::MissingBlocks::gaps_end).
     pub fn gaps_end(&self) -> Option<Index> {
         let unread = self.jobs.unreadable_extents(self.base_id, 0);
-        let mut damaged = self.base().replica().flaws.extents().iter().chain(unread);
-        let end = self.next_flawed(0, None).map_or(0, |_| BASE_GAP.end);
+        let mut damaged = self.base().replica().missing_blocks.extents().iter().chain(unread);
+        let end = self.next_incomplete(0, None).map_or(0, |_| BASE_GAP.end);
         (!damaged.any(|it| self.is_lacking(it))).then_some(end)
     }
 
@@ -103,7 +104,7 @@ impl<'a, Q: Queue> Heir<'a, Q> {
     }
 
     fn gaps(&self) -> &'a RoaringBitmap {
-        self.base().replica().flaws.unfilled()
+        self.base().replica().missing_blocks.unfilled()
     }
 }
 

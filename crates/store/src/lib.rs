@@ -29,7 +29,7 @@
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
 //! | `heir` | What a clone lacks because the base that it shares does. |
-//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `sink`, `prezero`, `probe` | The background tasks. |
+//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `layer_merge`, `prezero`, `probe` | The background tasks. |
 //! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
 
 mod bits;
@@ -42,6 +42,7 @@ mod heir;
 mod index;
 mod io;
 mod jobs;
+mod layer_merge;
 mod layout;
 mod log;
 mod prezero;
@@ -51,7 +52,6 @@ mod rotation;
 #[cfg(test)]
 mod samples;
 mod scrub;
-mod sink;
 mod space;
 mod stats;
 mod store;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
-use baton_proto::admin::Held;
+use baton_proto::admin::HeldReplica;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Position, UnknownVersion, Version};
 use bytes::Bytes;
@@ -187,7 +187,7 @@ impl<D: Device> Replayed<D> {
 
     /// As in [`baton_proto::admin::WriteOff`]. If `has_all_drives`, no drive is away: each is in its
     /// place, though it may be empty or old. What those lack is then destroyed, and not at stake.
-    pub fn held(shards: &[Self], has_all_drives: bool) -> Option<Vec<Held>> {
+    pub fn held(shards: &[Self], has_all_drives: bool) -> Option<Vec<HeldReplica>> {
         let is_final = has_all_drives && !shards.iter().any(Self::has_failed_reads);
         let mut held = Vec::new();
         for shard in shards {
@@ -202,7 +202,7 @@ impl<D: Device> Replayed<D> {
                 // An unapplied entry that is intact stays in the log.
                 let last = last.filter(|_| !is_final && shard.recovery.damaged_entries > 0);
                 let at_stake = last.map_or(state.applied, |it| it.entry.stamp);
-                held.push(Held { volume, salvages: state.salvages(), at_stake });
+                held.push(HeldReplica { volume, salvages: state.salvages(), at_stake });
             }
         }
         Some(held)
@@ -329,7 +329,7 @@ impl<D: Device> Replayed<D> {
             self.recovery.replayed_bytes = bytes(end - checkpoint.start);
             (root.checkpoint, root.inherited, root.has_lost_writes) = (checkpoint, last, false);
             root.detours.retain(|(from, _)| (checkpoint.start..=end).contains(from));
-            // A leap's image is made before its first slab is known.
+            // An emergency checkpoint's image is made before its first slab is known.
             let first = self.lease.geometry().segment(checkpoint.start);
             let has_first = replay
                 .earlier_slabs

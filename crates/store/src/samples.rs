@@ -10,6 +10,6 @@ fn records_and_headers_match_the_samples() {
         sheet.add_fixed::<crate::log::Header>("header", Postcard);
         sheet.add_fixed::<crate::log::Root>("root", Postcard);
         sheet.add_fixed::<crate::probe::StoredMark>("mark", Postcard);
-        sheet.add_fixed::<crate::space::Label>("label", Postcard);
+        sheet.add_fixed::<crate::space::DriveLabel>("label", Postcard);
     });
 }

@@ -26,9 +26,9 @@ pub struct Stats {
     /// Blocks that could not go home, and were logged again.
     pub relogged_blocks: u64,
     /// Copied, in order to free a deleted snapshot's space.
-    pub sunk_blocks: u64,
+    pub merged_blocks: u64,
     /// Not a count, but how many deleted snapshots have yet to give up all of their space.
-    pub sinking_layers: u64,
+    pub merging_layers: u64,
     /// Not a count, but how much of the log is in memory once that has its full length.
     pub cache_bytes: u64,
     pub written_back_segments: u64,
@@ -37,7 +37,7 @@ pub struct Stats {
     /// Times that the log went on in another slab, because a write kept failing.
     pub detours: u64,
     /// Checkpoints that took the place of frames for which the pool had no slab.
-    pub leaps: u64,
+    pub emergencies: u64,
     /// Direct writes that failed, and were logged instead.
     pub rescues: u64,
     pub scrubbed_blocks: u64,

@@ -3,7 +3,9 @@
 use std::io;
 use std::time::Duration;
 
-use baton_core::store::{Capacity, Fills, Flaws, Logs, Reads, Room, ShardRecord, Turns, Volumes};
+use baton_core::store::{
+    Capacity, Fills, Logs, MissingBlocks, Reads, Room, ShardRecord, Turns, Volumes,
+};
 use baton_core::store::{DriveSample, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
@@ -23,12 +25,12 @@ use crate::heir::Heir;
 use crate::index::{Change, FOOTPRINT_BYTES_MAX, Loss, Volume, is_base, within};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
+use crate::layer_merge::LayerMerger;
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
 use crate::prezero::Prezero;
 use crate::probe::Probes;
 use crate::rotation::Rotation;
 use crate::scrub::Scrub;
-use crate::sink::Sinker;
 use crate::writeback::WriteBack;
 use crate::{Pool, Recovery, Replayed, Stats};
 
@@ -52,7 +54,7 @@ pub struct ShardStore<Q: Queue> {
     checkpointer: Checkpointer,
     rotation: Rotation,
     scrub: Scrub,
-    sinker: Sinker,
+    layer_merger: LayerMerger,
     prezero: Prezero,
     probes: Probes,
     recovery: Recovery,
@@ -90,7 +92,7 @@ impl<Q: Queue> ShardStore<Q> {
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
             rotation: Rotation::new(&mut engine),
             scrub,
-            sinker: Sinker::default(),
+            layer_merger: LayerMerger::default(),
             prezero: Prezero::default(),
             probes: Probes::new(engine.log_mut().sync()),
             recovery,
@@ -193,13 +195,15 @@ impl<Q: Queue> ShardStore<Q> {
         if self.engine.lease().have_drives_changed() {
             self.follow_drives();
         }
-        let Self { engine, jobs, write_back, fold, checkpointer, scrub, sinker, probes, .. } = self;
+        let Self {
+            engine, jobs, write_back, fold, checkpointer, scrub, layer_merger, probes, ..
+        } = self;
         jobs.step(engine, (now - std::mem::replace(&mut self.kept_up_at, now)).min(REST));
         engine.begin_background();
         let tasks = [
             engine.collect_garbage(now),
             scrub.step(now, engine, jobs, fold),
-            sinker.step(now, engine, jobs),
+            layer_merger.step(now, engine, jobs),
             fold.step(now, engine, jobs),
             write_back.step(now, engine, jobs),
             probes.step(now, engine),
@@ -230,11 +234,12 @@ impl<Q: Queue> ShardStore<Q> {
                 now.get(&{ page.unit.drive }).map(|it| it.id)
                     != before.get(&{ page.unit.drive }).map(|it| it.id)
             });
-            let flawed = self.engine.index().volumes().filter(|(id, it)| {
-                let flaws = &it.replica().flaws;
-                !flaws.extents().is_empty() || (is_base(*id) && flaws.has_any_gap())
+            let incomplete = self.engine.index().volumes().filter(|(id, it)| {
+                let missing_blocks = &it.replica().missing_blocks;
+                !missing_blocks.extents().is_empty()
+                    || (is_base(*id) && missing_blocks.has_any_gap())
             });
-            flawed.for_each(|(volume, _)| self.jobs.report_damage(volume));
+            incomplete.for_each(|(volume, _)| self.jobs.report_damage(volume));
         }
     }
 
@@ -252,7 +257,7 @@ impl<Q: Queue> ShardStore<Q> {
 
     fn patch_of_origin(&self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) -> Patch {
         let (version, needed) = self.volume(volume).needed_of_origin(extent);
-        let flaw = self.want(volume, extent);
+        let missing_block = self.want(volume, extent);
         let mut blocks: Vec<_> = (0..=u8::MAX)
             .zip(blocks)
             .filter(|(block, _)| needed.contains(*block))
@@ -262,9 +267,10 @@ impl<Q: Queue> ShardStore<Q> {
         // damaged block of it could outrank their good one.
         let is_good = |it: &PatchBlock| it.content != Content::Damaged;
         let closes_gap = self.is_unfilled(volume, extent)
-            || (flaw.gaps.iter().any(|gap| gap.contains(&version)) && blocks.iter().all(is_good));
+            || (missing_block.gaps.iter().any(|gap| gap.contains(&version))
+                && blocks.iter().all(is_good));
         if !closes_gap {
-            blocks.retain(|it| is_good(it) && flaw.damaged.contains(&it.block));
+            blocks.retain(|it| is_good(it) && missing_block.damaged.contains(&it.block));
         }
         let gaps = Vec::from_iter(closes_gap.then_some(version..version + 1));
         let want = Want { extent, gaps, ..Want::default() };
@@ -505,14 +511,14 @@ impl<Q: Queue> Fills for ShardStore<Q> {
 
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
         let volume = self.volume(volume);
-        let own = volume.replica().flaws.unfilled().range(from..).next();
+        let own = volume.replica().missing_blocks.unfilled().range(from..).next();
         own.or_else(|| self.heir(volume)?.next_unfilled(from))
     }
 
     fn unfilled_extents(&self, volume: VolumeId) -> u64 {
         let volume = self.volume(volume);
         let inherited = self.heir(volume).map_or(0, |it| it.unfilled_extents());
-        volume.replica().flaws.unfilled().len() + inherited
+        volume.replica().missing_blocks.unfilled().len() + inherited
     }
 
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
@@ -526,9 +532,9 @@ impl<Q: Queue> Fills for ShardStore<Q> {
     }
 }
 
-impl<Q: Queue> Flaws for ShardStore<Q> {
+impl<Q: Queue> MissingBlocks for ShardStore<Q> {
     fn has_gaps(&self, volume: VolumeId) -> bool {
-        let has_gaps = |it: &Volume| it.replica().flaws.has_any_gap();
+        let has_gaps = |it: &Volume| it.replica().missing_blocks.has_any_gap();
         has_gaps(self.volume(volume)) || self.base_of(volume).is_some_and(has_gaps)
     }
 
@@ -546,19 +552,19 @@ impl<Q: Queue> Flaws for ShardStore<Q> {
         self.volume(volume).written_since(index).len()
     }
 
-    fn flawed_extents(&self, volume: VolumeId) -> u64 {
+    fn incomplete_extents(&self, volume: VolumeId) -> u64 {
         let unreadable = RoaringBitmap::from_iter(self.jobs.unreadable_extents(volume, 0));
         let volume = self.volume(volume);
-        let flawed = volume.replica().flaws.extents();
-        flawed.union_len(&unreadable)
-            + self.heir(volume).map_or(0, |it| it.flawed_beside(&(unreadable | flawed)))
+        let incomplete = volume.replica().missing_blocks.extents();
+        incomplete.union_len(&unreadable)
+            + self.heir(volume).map_or(0, |it| it.incomplete_beside(&(unreadable | incomplete)))
     }
 
     fn gaps_end(&self, volume: VolumeId) -> Option<Index> {
         let is_read = self.jobs.unreadable_extents(volume, 0).next().is_none();
         let volume = self.volume(volume);
         let inherited = self.heir(volume).map_or(Some(0), |it| it.gaps_end())?;
-        Some(volume.replica().flaws.gaps_end().filter(|_| is_read)?.max(inherited))
+        Some(volume.replica().missing_blocks.gaps_end().filter(|_| is_read)?.max(inherited))
     }
 
     fn is_verifying(&self, volume: VolumeId) -> bool {
@@ -566,15 +572,16 @@ impl<Q: Queue> Flaws for ShardStore<Q> {
         is_verifying(self.volume(volume)) || self.base_of(volume).is_some_and(is_verifying)
     }
 
-    fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want> {
-        let flawed = self.volume(volume).replica().flaws.extents().range(from..).take(1);
-        let own = flawed.chain(self.jobs.unreadable_extents(volume, from).take(1)).min();
-        let inherited = self.heir(self.volume(volume)).and_then(|it| it.next_flawed(from, own));
+    fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want> {
+        let incomplete =
+            self.volume(volume).replica().missing_blocks.extents().range(from..).take(1);
+        let own = incomplete.chain(self.jobs.unreadable_extents(volume, from).take(1)).min();
+        let inherited = self.heir(self.volume(volume)).and_then(|it| it.next_incomplete(from, own));
         Some(self.want(volume, inherited.or(own)?))
     }
 
     fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
-        self.volume(volume).replica().flaws.next_only_damaged(from)
+        self.volume(volume).replica().missing_blocks.next_only_damaged(from)
     }
 
     fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {

@@ -357,7 +357,13 @@ impl WriteBack {
         let is_given_up = |it: &&&Survivor| {
             it.data.is_none()
                 && it.is_current(engine)
-                && engine.index().volume(key.0).replica().flaws.damaged(key.1).contains(it.block)
+                && engine
+                    .index()
+                    .volume(key.0)
+                    .replica()
+                    .missing_blocks
+                    .damaged(key.1)
+                    .contains(it.block)
                 && engine.is_leaving(engine.lease().geometry().segment(it.address))
         };
         let given_up = survivors.iter().filter(is_given_up);

@@ -29,12 +29,12 @@ wait_at after
 "#;
 
 /// A command whose qemu-img is held up.
-struct Held {
+struct Stalled {
     child: Child,
     dir: TempDir,
 }
 
-impl Held {
+impl Stalled {
     fn start(cluster: &TestCluster, words: &str) -> Self {
         Self::under("env --default-signal=HUP", cluster, words)
     }
@@ -122,7 +122,7 @@ fn assert_same(image: &str, other: &str) {
 fn a_backup_that_overlaps_another_never_names_the_others_file() {
     let (cluster, dir) = start();
     let back_up =
-        |host| Held::start(&cluster, &format!("snapshot backup s {dir}/out --host {host}"));
+        |host| Stalled::start(&cluster, &format!("snapshot backup s {dir}/out --host {host}"));
     let first = back_up("h1").run_to("after");
     let second = back_up("h2").run_to("before");
     assert_eq!(first.finish(), Some(0));
@@ -135,7 +135,7 @@ fn a_backup_that_overlaps_another_never_names_the_others_file() {
 #[test]
 fn two_backups_of_one_snapshot_on_one_host_take_turns() {
     let (cluster, dir) = start();
-    let back_up = |to| Held::start(&cluster, &format!("snapshot backup s {dir}/{to} --host h1"));
+    let back_up = |to| Stalled::start(&cluster, &format!("snapshot backup s {dir}/{to} --host h1"));
     let first = back_up("first").run_to("before");
     let mut second = back_up("second");
     second.settle();
@@ -150,7 +150,8 @@ fn two_backups_of_one_snapshot_on_one_host_take_turns() {
 #[test]
 fn of_two_exports_to_one_file_the_one_that_succeeds_has_it() {
     let (cluster, dir) = start();
-    let export = |it| Held::start(&cluster, &format!("volume export {it} {dir}/out.raw --host h1"));
+    let export =
+        |it| Stalled::start(&cluster, &format!("volume export {it} {dir}/out.raw --host h1"));
     let first = export("a").run_to("after");
     let second = export("b").run_to("after");
     assert_eq!([first.finish(), second.finish()], [Some(0), Some(4)]);
@@ -196,7 +197,7 @@ fn a_closed_terminal_leaves_no_half_made_volume_and_nothing_open() {
         format!("volume export a {dir}/out/a.raw --host h1"),
         format!("snapshot backup s {dir}/out --host h1"),
     ] {
-        let held = Held::start(&cluster, &words).run_to("before");
+        let held = Stalled::start(&cluster, &words).run_to("before");
         held.hang_up();
         assert_eq!(held.code(), Some(1), "{words}");
     }
@@ -206,7 +207,7 @@ fn a_closed_terminal_leaves_no_half_made_volume_and_nothing_open() {
     assert_eq!(fs::read_dir(format!("{dir}/out")).unwrap().count(), 0);
 
     let import = format!("volume import new {dir}/a.raw --host h1");
-    let held = Held::under("nohup", &cluster, &import).run_to("before");
+    let held = Stalled::under("nohup", &cluster, &import).run_to("before");
     held.hang_up();
     assert_eq!(held.finish(), Some(0));
 }
@@ -218,7 +219,7 @@ fn an_image_that_is_swapped_after_it_was_checked_makes_no_volume() {
     create(&format!("{dir}/upload.qcow2"));
     create(&format!("-F raw -b {dir}/b.raw {dir}/hostile.qcow2"));
     let import = format!("volume import new {dir}/upload.qcow2 --host h1");
-    let held = Held::start(&cluster, &import).run_to("before");
+    let held = Stalled::start(&cluster, &import).run_to("before");
     let upload = fs::File::options().write(true).open(format!("{dir}/upload.qcow2")).unwrap();
     let [honest, hostile] =
         ["upload", "hostile"].map(|it| fs::read(format!("{dir}/{it}.qcow2")).unwrap());

@@ -50,9 +50,9 @@ impl<S: Send + Sync, const N: usize> FromRequestParts<S> for Names<N> {
 }
 
 /// The one name in the path, which may be that of a volume that is deleted but held.
-pub struct Label(pub String);
+pub struct AnyName(pub String);
 
-impl<S: Send + Sync> FromRequestParts<S> for Label {
+impl<S: Send + Sync> FromRequestParts<S> for AnyName {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {

@@ -14,7 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::calls::Calls;
-use super::extract::{Body, Filtered, Label, Names, Options, Paged};
+use super::extract::{AnyName, Body, Filtered, Names, Options, Paged};
 use super::gate::Admin;
 use crate::failure::Result;
 use crate::intent::Intent;
@@ -202,7 +202,7 @@ async fn republish(
 /// Lists what the nodes hold of a volume: its replicas, and the remnants of it and of those that it replaced.
 #[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
     responses((status = OK, body = Copies)))]
-async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copies>> {
+async fn copies(State(control): Control, AnyName(name): AnyName) -> Result<Json<Copies>> {
     repeat(|| control.copies.list(&name)).await.map(Json)
 }
 
@@ -212,7 +212,7 @@ async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copi
 async fn discard(
     State(control): Control,
     intent: Intent,
-    Label(name): Label,
+    AnyName(name): AnyName,
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
     let intent = intent.taking(OF_VOLUME)?;
@@ -245,7 +245,7 @@ async fn unexport_remnant(
     params(("name" = String, Path), WriteOffKind), responses((status = OK, body = WriteOffPlan)))]
 async fn plan_volume_write_off(
     State(control): Control,
-    Label(name): Label,
+    AnyName(name): AnyName,
     Filtered(kind): Filtered<WriteOffKind>,
 ) -> Result<Json<WriteOffPlan>> {
     repeat(|| control.last_copies.plan(&name, kind.fill)).await.map(Json)
@@ -256,7 +256,7 @@ async fn plan_volume_write_off(
     request_body = VolumeWriteOff, responses((status = OK, body = Volume)))]
 async fn write_off_volume(
     State(control): Control,
-    Label(name): Label,
+    AnyName(name): AnyName,
     Body(body): Body<VolumeWriteOff>,
 ) -> Result<Json<Volume>> {
     control.last_copies.write_off(&name, &body).await.map(Json)
@@ -267,7 +267,7 @@ async fn write_off_volume(
     params(("name" = String, Path), CopyFilter), responses((status = OK, body = SalvagePlan)))]
 async fn plan_salvage(
     State(control): Control,
-    Label(name): Label,
+    AnyName(name): AnyName,
     Filtered(filter): Filtered,
 ) -> Result<Json<SalvagePlan>> {
     repeat(|| control.salvages.plan(&name, &filter)).await.map(Json)
@@ -279,7 +279,7 @@ async fn plan_salvage(
 async fn salvage(
     State(control): Control,
     intent: Intent,
-    Label(name): Label,
+    AnyName(name): AnyName,
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
     let intent = intent.taking(OF_VOLUME)?;

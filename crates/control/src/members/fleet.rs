@@ -370,7 +370,7 @@ impl Inner {
             ShardState {
                 load: Load { retiring: index >= node.cores(), ..load },
                 away: self.away_for(shard).map(|it| if is_excused { Duration::ZERO } else { it }),
-                missing_extents: sighting.map_or(0, |it| it.report.flawed_extents),
+                missing_extents: sighting.map_or(0, |it| it.report.incomplete_extents),
                 activity: sighting.map(|it| it.report.activity.clone()).unwrap_or_default(),
             }
         };

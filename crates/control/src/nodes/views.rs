@@ -122,7 +122,7 @@ impl NodeViews {
             sickness: sickness(live().map(|report| report.verdict)),
             degraded: live().map(|report| u64::from(report.degraded.count)).sum(),
             rebuilding_extents: live()
-                .map(|report| report.flawed_extents)
+                .map(|report| report.incomplete_extents)
                 .fold(0, u64::saturating_add),
             drives: self.drives.reported(node),
             problems: self.removal_problems(node),

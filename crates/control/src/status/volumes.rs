@@ -53,7 +53,8 @@ impl VolumeProblems {
             let cluster = self.fleet.recent_cluster(self.upkeep.policy());
             sightings.iter().filter(|(shard, _)| cluster.is_leaving(*shard)).collect()
         };
-        let mut extents = live().map(|report| report.flawed_extents).fold(0, u64::saturating_add);
+        let mut extents =
+            live().map(|report| report.incomplete_extents).fold(0, u64::saturating_add);
         for (shard, sighting) in leaving {
             let Report { used_bytes, replicas, .. } = *sighting.report;
             let unmoved = self.catalog.count::<Placed>(&format!("{shard}/")).await?;

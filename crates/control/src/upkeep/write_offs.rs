@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_plan::release::{AtStake, Others, Wait, may_release};
-use baton_proto::admin::Held;
+use baton_proto::admin::HeldReplica;
 use baton_proto::{NodeId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -124,7 +124,7 @@ impl Approvals {
         &self,
         stake: &Stake,
         node: NodeId,
-        held: Option<&[Held]>,
+        held: Option<&[HeldReplica]>,
         sound: &BTreeSet<NodeId>,
         patience: Duration,
     ) -> Result<(), Wait> {

@@ -124,7 +124,7 @@ pub struct Stats {
     pub relayed: u64,
     pub locates: u64,
     /// Blocks read in order to write part of them.
-    pub widening_reads: u64,
+    pub read_modify_writes: u64,
     /// Answers whose data failed its checksums.
     pub corrupt_reads: u64,
     /// How much of the agent's window is in use now.

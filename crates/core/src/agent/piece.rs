@@ -38,7 +38,7 @@ pub struct Partial {
 
 impl Partial {
     /// The whole block, given what it holds now. In both, `None` is a hole.
-    pub fn widen(&self, base: Option<&[u8]>) -> Option<Payload> {
+    pub fn whole_block(&self, base: Option<&[u8]>) -> Option<Payload> {
         let mut block = BytesMut::from(base.unwrap_or(&ZEROS[..BLOCK_BYTES]));
         block[self.at..][..self.data.len()].copy_from_slice(&self.data);
         let is_hole = self.may_leave_hole && block == ZEROS[..BLOCK_BYTES];

@@ -1,7 +1,7 @@
 //! The fetch of all that a copy lacks of one extent, and the storing of the answers.
 //!
 //! ```text
-//!  members, if it is flawed ──▶ the origin ──▶ members, for an origin that gives nothing
+//!  members, if it is incomplete ──▶ the origin ──▶ members, for an origin that gives nothing
 //! ```
 //!
 //! A member's answer is merged as it comes. The origin's are put together first, and merged with the
@@ -128,7 +128,7 @@ impl ExtentFetch {
             () if volume.is_remnant() => self.resolve_for_remnant(env, findings, image)?,
             () => self.resolve(env, findings, image)?,
         };
-        if env.cx.store.flaw(volume, extent).is_none() {
+        if env.cx.store.missing_block(volume, extent).is_none() {
             findings.members.set(extent, Verdict::Sound);
             findings.origin.set(extent, Verdict::Sound);
         }
@@ -189,10 +189,10 @@ impl ExtentFetch {
         image: Option<Image>,
     ) -> Option<Verdict> {
         let (volume, extent) = (self.volume, self.extent);
-        let flaw = env.cx.store.flaw(volume, extent);
+        let missing_block = env.cx.store.missing_block(volume, extent);
         let is_unfilled = env.cx.store.is_unfilled(volume, extent);
         let fills = is_unfilled && self.has(Cause::Fill);
-        if flaw.is_none() && !fills {
+        if missing_block.is_none() && !fills {
             return Some(Verdict::Sound);
         }
         // The replica must hear at once of damage that a fill has brought. A member may have those blocks.
@@ -201,7 +201,7 @@ impl ExtentFetch {
             return Some(Verdict::Sound);
         }
         let mut of_members = Verdict::Lost;
-        if let Some(want) = flaw.clone() {
+        if let Some(want) = missing_block.clone() {
             of_members = self.ask_members(env, findings, want)?;
             if of_members == Verdict::Lost && findings.members.get(extent) != Verdict::Lost {
                 tracing::error!(%volume, extent, "no replica has a good copy");
@@ -212,7 +212,7 @@ impl ExtentFetch {
         let Some(image) = image.filter(may_help) else { return Some(of_members) };
 
         // A wider gap is the members' to close, for as long as they may.
-        let has_damage = flaw.as_ref().is_some_and(|it| !it.damaged.is_empty());
+        let has_damage = missing_block.as_ref().is_some_and(|it| !it.damaged.is_empty());
         let is_due = (fills || has_damage || of_members.is_hopeless())
             && self.causes != [Cause::OlderSnapshot];
         let of_origin = match self.origin_verdict() {
@@ -225,7 +225,10 @@ impl ExtentFetch {
         // The other members may have filled it already.
         let is_overdue = findings.origin_silent_for(env.cx.now) >= RECENT
             && env.cx.store.has_room_to_fetch(volume, extent);
-        if flaw.is_none() && of_origin == Verdict::Away && (self.has(Cause::Read) || is_overdue) {
+        if missing_block.is_none()
+            && of_origin == Verdict::Away
+            && (self.has(Cause::Read) || is_overdue)
+        {
             let gaps = Vec::from_iter(Some(image.version..image.version + 1));
             of_members =
                 self.ask_members(env, findings, Want { extent, gaps, ..Want::default() })?;
@@ -414,14 +417,15 @@ impl ExtentFetch {
         takes_last_room: bool,
     ) -> bool {
         let (volume, extent, store) = (self.volume, self.extent, &cx.store);
-        let has_older_gap = |flaw: Want| flaw.gaps.iter().any(|gap| gap.start < version);
+        let has_older_gap =
+            |missing_block: Want| missing_block.gaps.iter().any(|gap| gap.start < version);
         !volume.is_remnant()
             && store.may_lack_origin(volume, extent, version)
             && match takes_last_room {
                 true => store.health(cx.now).space < Space::Exhausted,
                 false => store.has_room_to_fetch(volume, extent),
             }
-            && (!store.flaw(volume, extent).is_some_and(has_older_gap)
+            && (!store.missing_block(volume, extent).is_some_and(has_older_gap)
                 || findings.members.get(extent).is_hopeless())
     }
 

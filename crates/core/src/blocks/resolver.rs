@@ -178,14 +178,16 @@ impl Resolver {
     pub fn is_done_with_origin(&self, store: &dyn Store, volume: VolumeId) -> bool {
         let Some(image) = image_of(store, volume) else { return true };
         let findings = self.findings.get(&volume);
-        let next_flaw = |from| store.next_flaw(volume, from);
-        let mut flaws = std::iter::successors(next_flaw(0), |it| next_flaw(it.extent + 1));
-        let is_beyond_help = |flaw: Want| {
-            !flaw.may_be_of(image.version)
-                || findings.is_some_and(|it| it.of_origin(image, flaw.extent) == Verdict::Lost)
+        let next_missing_block = |from| store.next_missing_block(volume, from);
+        let mut missing_blocks =
+            std::iter::successors(next_missing_block(0), |it| next_missing_block(it.extent + 1));
+        let is_beyond_help = |missing_block: Want| {
+            !missing_block.may_be_of(image.version)
+                || findings
+                    .is_some_and(|it| it.of_origin(image, missing_block.extent) == Verdict::Lost)
         };
-        VolumeCopy { flawed_extents: 0, ..store.outline(volume) }.is_whole()
-            && flaws.all(is_beyond_help)
+        VolumeCopy { incomplete_extents: 0, ..store.outline(volume) }.is_whole()
+            && missing_blocks.all(is_beyond_help)
     }
 
     pub fn forget(&mut self, copy: VolumeId) {

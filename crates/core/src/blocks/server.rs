@@ -285,7 +285,7 @@ fn find_image(
     let state = store.state(image.volume).filter(|_| env.active(image.volume).is_some());
     let kept = state.and_then(|state| state.snapshots.get_kept(image.snapshot));
     let is_in_replica = kept.is_some_and(|it| it.index == image.index);
-    let is_better = |slot| !is_in_replica || store.flaw(slot, get.want.extent).is_none();
+    let is_better = |slot| !is_in_replica || store.missing_block(slot, get.want.extent).is_none();
     match (find_remnant(env, image, get.volume), state) {
         (Some(place @ (slot, _)), _) if is_better(slot) => Ok(place),
         _ if is_in_replica => Ok((image.volume, Some(image.snapshot))),

@@ -17,22 +17,22 @@ use super::scheduler::PathId;
 /// After this long a third copy goes alone, in the next turn. It sets no timer, so that may be a heartbeat's.
 const LINGER: Duration = QUEUED.checked_div(2).unwrap();
 /// The most that waits for one path. The append that it joins takes that much longer.
-const LANE_BYTES_MAX: usize = 2 * LARGE_BYTES;
+const QUEUE_BYTES_MAX: usize = 2 * LARGE_BYTES;
 /// The most writes that are on their way to a commit without their third copies.
 const HEDGES_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct DeferredCopies {
     /// By path.
-    lanes: Vec<Lane>,
-    /// The lanes that have any, with since when, oldest first.
+    queues: Vec<SendQueue>,
+    /// The send queues that have any, with since when, oldest first.
     lingering: VecDeque<(Time, PathId)>,
     hedges: Vec<Hedge>,
     due: Vec<(VolumeId, PathId)>,
 }
 
 #[derive(Default)]
-struct Lane {
+struct SendQueue {
     volumes: Vec<VolumeId>,
     bytes: usize,
     /// When an append last took the path.
@@ -50,42 +50,42 @@ pub struct Hedge {
 impl DeferredCopies {
     /// Whether a copy on this path would go with an append of this turn.
     pub fn has_company(&self, now: Time, path: PathId) -> bool {
-        self.lanes.get(path.index()).is_some_and(|lane| lane.used_at == now)
+        self.queues.get(path.index()).is_some_and(|queue| queue.used_at == now)
     }
 
     /// How much an append on this path would take along.
     pub fn waiting_bytes(&self, path: PathId) -> usize {
-        self.lanes.get(path.index()).map_or(0, |lane| lane.bytes)
+        self.queues.get(path.index()).map_or(0, |queue| queue.bytes)
     }
 
     /// Returns whether that many more bytes may wait for the hedge's path.
     pub fn try_hold(&mut self, now: Time, hedge: Hedge, bytes: usize) -> bool {
-        let lane = lane(&mut self.lanes, hedge.path);
+        let queue = queue(&mut self.queues, hedge.path);
         // On a quiet path it would gain nothing, and lose the quicker of two followers.
-        let expects_company = lane.used_at < now && now - lane.used_at < 2 * LINGER;
+        let expects_company = queue.used_at < now && now - queue.used_at < 2 * LINGER;
         if !expects_company
             || self.hedges.len() == HEDGES_MAX
-            || lane.bytes + bytes > LANE_BYTES_MAX
+            || queue.bytes + bytes > QUEUE_BYTES_MAX
         {
             return false;
         }
-        if lane.volumes.is_empty() {
+        if queue.volumes.is_empty() {
             self.lingering.push_back((now, hedge.path));
         }
-        if !lane.volumes.contains(&hedge.volume) {
-            lane.volumes.push(hedge.volume);
+        if !queue.volumes.contains(&hedge.volume) {
+            queue.volumes.push(hedge.volume);
         }
-        lane.bytes += bytes;
+        queue.bytes += bytes;
         self.hedges.push(hedge);
         true
     }
 
     /// An append takes this path, so all that wait for it are due.
     pub fn release(&mut self, now: Time, path: PathId) {
-        let lane = lane(&mut self.lanes, path);
-        (lane.bytes, lane.used_at) = (0, now);
-        if !lane.volumes.is_empty() {
-            self.due.extend(lane.volumes.drain(..).map(|volume| (volume, path)));
+        let queue = queue(&mut self.queues, path);
+        (queue.bytes, queue.used_at) = (0, now);
+        if !queue.volumes.is_empty() {
+            self.due.extend(queue.volumes.drain(..).map(|volume| (volume, path)));
             self.lingering.retain(|(_, other)| *other != path);
             self.hedges.retain(|hedge| hedge.path != path);
         }
@@ -110,11 +110,11 @@ impl DeferredCopies {
     }
 }
 
-fn lane(lanes: &mut Vec<Lane>, path: PathId) -> &mut Lane {
-    if lanes.len() <= path.index() {
-        lanes.resize_with(path.index() + 1, Lane::default);
+fn queue(queues: &mut Vec<SendQueue>, path: PathId) -> &mut SendQueue {
+    if queues.len() <= path.index() {
+        queues.resize_with(path.index() + 1, SendQueue::default);
     }
-    &mut lanes[path.index()]
+    &mut queues[path.index()]
 }
 
 /// The time within which a path acknowledges nearly all of its writes.

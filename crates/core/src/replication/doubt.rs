@@ -30,7 +30,7 @@ use crate::store::Vote;
 use crate::tuning::{ANSWER_TIME, STUCK_AFTER, backoff};
 
 /// How far an operator's word moves the epoch on: past any that the disk may have forgotten.
-const EPOCH_LEAP: u64 = 10_000;
+const EPOCH_BUMP: u64 = 10_000;
 
 #[derive(Default)]
 pub struct Doubt {
@@ -41,7 +41,7 @@ pub struct Doubt {
     /// Shards that have spoken to us, and may have members too new for us to know.
     callers: BTreeSet<ShardId>,
     /// Once informed: the longest log that we may have acknowledged.
-    bar: Option<Stamp>,
+    recovery_point: Option<Stamp>,
     /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
     suspect_epoch: Option<Epoch>,
     ask_at: Time,
@@ -61,11 +61,11 @@ struct Survey<'a> {
 
 impl Doubt {
     pub fn is_informed(&self) -> bool {
-        self.bar.is_some()
+        self.recovery_point.is_some()
     }
 
-    pub fn bar(&self) -> Option<Stamp> {
-        self.bar
+    pub fn recovery_point(&self) -> Option<Stamp> {
+        self.recovery_point
     }
 
     pub fn note_caller(&mut self, cx: &mut Context, group: &mut Group, shard: ShardId) {
@@ -202,7 +202,7 @@ impl Doubt {
         let own = group.remembered(cx);
         if !self.is_informed() {
             // If an epoch were used twice, nothing would tell the two histories apart.
-            group.abstain(cx, Epoch(self.survey(&own).epoch.0 + EPOCH_LEAP));
+            group.abstain(cx, Epoch(self.survey(&own).epoch.0 + EPOCH_BUMP));
         }
         self.inform(cx, group, &own);
     }
@@ -220,13 +220,16 @@ impl Doubt {
     fn inform(&mut self, cx: &mut Context, group: &mut Group, own: &Remembered) {
         let survey = self.survey(own);
         let voters = survey.members.iter().filter_map(|it| self.copy_of_voter(it));
-        let bar = voters.chain(survey.target).map(|it| it.last).fold(survey.applied, Ord::max);
+        let recovery_point =
+            voters.chain(survey.target).map(|it| it.last).fold(survey.applied, Ord::max);
         if !self.is_informed() {
             group.abstain(cx, survey.epoch);
         }
-        // Any bar would have done, had the log reached it at once. One that rose might never be reached.
-        let bar = self.bar.map_or(bar, |earlier| earlier.min(bar));
-        (self.bar, group.bar) = (Some(bar), bar);
+        // Any recovery point would have done, had the log reached it at once. One that rose might never
+        // be reached.
+        let recovery_point =
+            self.recovery_point.map_or(recovery_point, |earlier| earlier.min(recovery_point));
+        (self.recovery_point, group.recovery_point) = (Some(recovery_point), recovery_point);
     }
 
     fn survey<'a>(&'a self, own: &'a Remembered) -> Survey<'a> {

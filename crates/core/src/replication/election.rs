@@ -471,7 +471,7 @@ impl Election {
         !group.leads()
             && may_stand
             && group.is_eligible()
-            && group.log().last() >= group.bar
+            && group.log().last() >= group.recovery_point
             && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))
     }
 

@@ -128,7 +128,7 @@ impl Replica {
                 election.hear_target(cx, group, from, sender);
                 catch_up::install(cx, group, from, snapshot);
             }
-            (Body::TakeOver, _) if group.log().last() < group.bar => {}
+            (Body::TakeOver, _) if group.log().last() < group.recovery_point => {}
             (Body::TakeOver, None) if epoch == group.epoch() => {
                 // A pre-vote that nobody answers never ends, and the library takes this only from
                 // a follower.
@@ -225,5 +225,5 @@ fn makes_majority(body: &Body) -> bool {
 fn may_back(group: &Group, candidate: ReplicaId, request: VoteRequest) -> bool {
     let is_demoted = group.member(candidate).is_some_and(|it| it.role == MemberRole::Demoted)
         && request.committed.index <= group.applied;
-    request.last >= group.bar && !(is_demoted && request.round == Round::Vote)
+    request.last >= group.recovery_point && !(is_demoted && request.round == Round::Vote)
 }

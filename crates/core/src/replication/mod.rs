@@ -91,7 +91,7 @@ impl Replica {
         let mut doubt = before.and_then(|it| it.doubt);
         if cx.identity.doubts(volume) {
             let doubt = doubt.get_or_insert_default();
-            group.bar = doubt.bar().unwrap_or_default();
+            group.recovery_point = doubt.recovery_point().unwrap_or_default();
             doubt.hurry(cx, &mut group);
         }
         let mut replica = Self {
@@ -299,7 +299,8 @@ impl Replica {
         if let Outcome::Extent(fetched) = outcome {
             if !self.is_active() {
                 // A fill may bring damage, which a pass must see once this replica takes part.
-                self.group.repaired &= cx.store.flaw(self.group.volume, fetched.extent).is_none();
+                self.group.repaired &=
+                    cx.store.missing_block(self.group.volume, fetched.extent).is_none();
                 return;
             }
             self.repairing(cx, |repair, cx, group| repair.handle_fetched(cx, group, fetched));
@@ -406,7 +407,7 @@ impl Replica {
             return;
         }
         if !group.repaired {
-            report.flawed_extents += cx.store.flawed_extents(group.volume);
+            report.incomplete_extents += cx.store.incomplete_extents(group.volume);
         }
         let unfilled = cx.store.next_unfilled(group.volume, 0);
         if group.waits_for_room
@@ -476,7 +477,7 @@ impl Replica {
             self.group.review_copy(cx);
         }
         if !self.group.repaired {
-            self.repair.look_for_flaws(cx, &mut self.group);
+            self.repair.look_for_missing_blocks(cx, &mut self.group);
         }
     }
 
@@ -520,9 +521,9 @@ impl Replica {
         if self.group.fate != Fate::Lives || !self.is_active() {
             return;
         }
-        if self.doubt.is_some() && self.group.log().last() >= self.group.bar {
+        if self.doubt.is_some() && self.group.log().last() >= self.group.recovery_point {
             // The notes that say so reach the disk no sooner than the entries.
-            (self.doubt, self.group.bar) = (None, Stamp::default());
+            (self.doubt, self.group.recovery_point) = (None, Stamp::default());
             cx.identity.end_doubt(self.group.volume);
         }
         if self.target.as_ref().is_some_and(|target| !target.still_leads(&self.group)) {

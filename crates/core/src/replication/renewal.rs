@@ -95,7 +95,7 @@ pub fn consider(cx: &mut Context, group: &Group, target: ReplicaId, whole_bytes:
     // is kept for a checkpoint, and the shard then commits nothing, though its drives are idle.
     let is_choked = Duration::from_micros(cx.health().flush_us.into()) >= STUCK_AFTER
         && !cx.store.usage().waits_for_drive
-        && cx.store.flawed_extents(group.volume) > 0;
+        && cx.store.incomplete_extents(group.volume) > 0;
     let usage = cx.store.usage();
     let free_bytes = reservable(usage.capacity_bytes, usage.headroom_bytes) as i128
         - i128::from(usage.used_bytes);

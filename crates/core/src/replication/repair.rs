@@ -1,7 +1,8 @@
 //! The background pass over what a replica lacks: the gaps that a snapshot left, and damage.
 //!
-//! It goes over the flawed extents in order and has `blocks` fetch a few at a time, so its sources set
-//! the pace. From the outcomes it tells whether the replica counts as repaired, and when to look again.
+//! It goes over the incomplete extents in order and has `blocks` fetch a few at a time, so its sources
+//! set the pace. From the outcomes it tells whether the replica counts as repaired, and when to look
+//! again.
 
 use baton_proto::peer::Space;
 use baton_proto::planted::Bug;
@@ -41,8 +42,8 @@ pub struct Repair {
 }
 
 impl Repair {
-    /// There may be new flaws, or new hope for old ones.
-    pub fn look_for_flaws(&mut self, cx: &mut Context, group: &mut Group) {
+    /// There may be new missing blocks, or new hope for old ones.
+    pub fn look_for_missing_blocks(&mut self, cx: &mut Context, group: &mut Group) {
         match self.pass {
             Pass::At(_) | Pass::Full(_) | Pass::Ending => self.postponed = true,
             Pass::None | Pass::Due(_) => {
@@ -60,7 +61,7 @@ impl Repair {
         changed: &[ShardId],
     ) {
         match self.pass {
-            Pass::Due(_) => self.look_for_flaws(cx, group),
+            Pass::Due(_) => self.look_for_missing_blocks(cx, group),
             // It may now have fewer copies. Its old place in the queue does no harm.
             Pass::At(_) if sources(group).any(|it| changed.contains(&it.shard)) => {
                 enqueue(cx, group, false)
@@ -71,7 +72,7 @@ impl Repair {
 
     pub fn handle_damage(&mut self, cx: &mut Context, group: &mut Group) {
         group.repaired &= cx.store.is_sound(group.volume);
-        self.look_for_flaws(cx, group);
+        self.look_for_missing_blocks(cx, group);
     }
 
     /// The shard has room for one more background fetch, and it is this volume's turn.
@@ -79,13 +80,13 @@ impl Repair {
         let Pass::At(from) = self.pass else { return };
         let has_source = sources(group).any(|peer| cx.peers.reach(peer).is_some())
             || group.origin_version(cx).is_some();
-        let flaw = cx.store.next_flaw(group.volume, from);
+        let missing_block = cx.store.next_missing_block(group.volume, from);
         // Without room it goes on until a patch needs some. Those of missed overwrites don't.
-        if let Some(want) = &flaw {
+        if let Some(want) = &missing_block {
             group.waits_for_room = !cx.store.has_room_to_fetch(group.volume, want.extent)
                 && (group.waits_for_room || cx.health().space == Space::Exhausted);
         }
-        let mut next = flaw.map(|want| want.extent);
+        let mut next = missing_block.map(|want| want.extent);
         if group.waits_for_room && next.is_some() {
             // Damage can keep room from being freed: a log's slabs, or a deleted snapshot's layer.
             self.postponed = true;
@@ -123,13 +124,13 @@ impl Repair {
         let refused = entries.iter().position(|entry| match entry.record {
             Record::Write { blocks, .. } => {
                 lacks_room(blocks.extent())
-                    && store.flaw(volume, blocks.extent()).is_some()
+                    && store.missing_block(volume, blocks.extent()).is_some()
                     && !store.is_overwrite(volume, blocks)
             }
             _ => false,
         });
         group.waits_for_room |= refused.is_some()
-            || store.next_flaw(volume, 0).is_some_and(|want| lacks_room(want.extent));
+            || store.next_missing_block(volume, 0).is_some_and(|want| lacks_room(want.extent));
         refused.unwrap_or(entries.len())
     }
 
@@ -140,17 +141,18 @@ impl Repair {
         cx.repairs_mut().note_ended(ended);
         self.resume_pass(cx, group);
 
-        let flaw = cx.store.flaw(group.volume, extent);
-        if origin == Some(Verdict::Lost) || (has_filled && flaw.is_none()) {
+        let missing_block = cx.store.missing_block(group.volume, extent);
+        if origin == Some(Verdict::Lost) || (has_filled && missing_block.is_none()) {
             group.fill_stalled_since = None;
-        } else if origin.is_some() && (flaw.is_some() || cx.store.is_unfilled(group.volume, extent))
+        } else if origin.is_some()
+            && (missing_block.is_some() || cx.store.is_unfilled(group.volume, extent))
         {
             group.note_fill_in_vain(cx);
         }
-        if let Some(flaw) = flaw {
+        if let Some(missing_block) = missing_block {
             // A replica that lacks whole writes is no stand-in for one that is only restarting.
             let is_awaited = verdict == Verdict::Away
-                && !flaw.gaps.is_empty()
+                && !missing_block.gaps.is_empty()
                 && cx.now - *self.away_since.get_or_insert(cx.now) < AWAY_FOR_GOOD;
             self.postponed |= verdict == Verdict::Postponed || is_awaited;
             self.is_unsure |= verdict != Verdict::Lost;
@@ -159,7 +161,7 @@ impl Repair {
             // A fill may bring damage, which no pass would come to.
             if has_filled || matches!(self.pass, Pass::None) {
                 group.repaired = false;
-                self.look_for_flaws(cx, group);
+                self.look_for_missing_blocks(cx, group);
             }
         } else if verdict == Verdict::Sound && !has_filled {
             cx.repairs_mut().note_repaired();
@@ -169,7 +171,7 @@ impl Repair {
 
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
         match self.pass {
-            Pass::Due(at) if at <= cx.now => self.look_for_flaws(cx, group),
+            Pass::Due(at) if at <= cx.now => self.look_for_missing_blocks(cx, group),
             Pass::Due(at) => group.wake_by(cx, at),
             _ => {}
         }

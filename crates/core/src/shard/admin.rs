@@ -8,7 +8,7 @@ use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
-use crate::context::Held;
+use crate::context::AfterFlush;
 use crate::identity::Witness;
 use crate::replication::Replica;
 use crate::store::prelude::*;
@@ -29,7 +29,7 @@ impl<S: Store + 'static> Shard<S> {
             AdminMessage::Command { tag, command } => {
                 let done = AdminMessage::Done { tag, result: self.obey(command) };
                 let position = self.cx.store.sync();
-                self.cx().hold(position, Held::Done(control, done));
+                self.cx().hold(position, AfterFlush::Done(control, done));
             }
             _ => {}
         }

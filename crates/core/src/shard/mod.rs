@@ -38,7 +38,7 @@ use self::remnants::Remnants;
 use self::v18::Histories;
 use crate::blocks::{self, Fetcher};
 pub use crate::context::Stats;
-use crate::context::{Caller, Context, Held};
+use crate::context::{AfterFlush, Caller, Context};
 pub use crate::flow::Memory;
 pub use crate::identity::Bookmark;
 use crate::replication::{self, Replica};
@@ -426,7 +426,7 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.scheduler_mut().handle_flushed(flushed);
         while let Some(held) = self.cx.pop_held(flushed) {
             match held {
-                Held::Send(to, mut envelope) => {
+                AfterFlush::Send(to, mut envelope) => {
                     if let Body::Appended(appended) = &mut envelope.body
                         && let Some(replica) = self.replicas.get(&envelope.volume)
                     {
@@ -434,10 +434,12 @@ impl<S: Store + 'static> Shard<S> {
                     }
                     self.cx().send_envelope(to, envelope)
                 }
-                Held::Logged(volume, stamp) => {
+                AfterFlush::Logged(volume, stamp) => {
                     self.with(volume, |replica, cx| replica.handle_logged(cx, stamp));
                 }
-                Held::Done(to, done) => self.cx().send(Party::Control(to), Message::Admin(done)),
+                AfterFlush::Done(to, done) => {
+                    self.cx().send(Party::Control(to), Message::Admin(done))
+                }
             }
         }
     }

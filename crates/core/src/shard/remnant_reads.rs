@@ -13,7 +13,7 @@ use crate::context::{Caller, Context};
 use crate::need::{Cause, Need};
 use crate::replication::check;
 use crate::store::prelude::*;
-use crate::store::{Flawed, Store, Ticket};
+use crate::store::{Incomplete, Store, Ticket};
 
 /// How many reads may be under way. A host that gets no answer inquires, and then sends its read again.
 const READS_MAX: usize = 32;
@@ -111,7 +111,11 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    pub(super) fn handle_remnant_read(&mut self, ticket: Ticket, result: Result<Payload, Flawed>) {
+    pub(super) fn handle_remnant_read(
+        &mut self,
+        ticket: Ticket,
+        result: Result<Payload, Incomplete>,
+    ) {
         let reads = &mut self.remnant_reads.0;
         let Some(read) = reads.extract_if(.., |it| it.ticket == Some(ticket)).next() else {
             return;
@@ -120,8 +124,8 @@ impl<S: Store + 'static> Shard<S> {
             || self.cx.store.may_yet_read(read.slot, read.blocks.extent());
         let answer = match result {
             Ok(data) => Answer::Data(data),
-            Err(Flawed) if is_worth_a_wait => return,
-            Err(Flawed) => Answer::Refused(Refusal::Damaged),
+            Err(Incomplete) if is_worth_a_wait => return,
+            Err(Incomplete) => Answer::Refused(Refusal::Damaged),
         };
         self.answer_for_remnant(read.caller, read.slot, answer);
     }

@@ -68,13 +68,15 @@ fn detail(store: &dyn Store, id: VolumeId, state: &State) -> CopyDetail {
     let voters = |members: &[Member]| {
         Vec::from_iter(members.iter().filter(|it| it.is_voter()).map(|it| (it.id, it.shard.node)))
     };
-    let flaws =
-        std::iter::successors(store.next_flaw(id, 0), |it| store.next_flaw(id, it.extent + 1));
+    let missing_blocks = std::iter::successors(store.next_missing_block(id, 0), |it| {
+        store.next_missing_block(id, it.extent + 1)
+    });
     let mut detail = CopyDetail {
         voters: voters(&state.members),
         voters_as_of: 0,
         epoch_ends: state.epoch_ends().collect(),
-        flaws: (store.flawed_extents(id) <= CopyDetail::LIST_MAX as u64).then(|| flaws.collect()),
+        missing_blocks: (store.incomplete_extents(id) <= CopyDetail::LIST_MAX as u64)
+            .then(|| missing_blocks.collect()),
         origin: state.snapshots.origin().cloned(),
     };
     for entry in store.unapplied(id) {
@@ -112,8 +114,9 @@ impl<S: Store + 'static> Shard<S> {
         let store = &self.cx.store;
         let (state, me) = (store.state(id)?, store.vote(id).me);
         let last = store.unapplied(id).last().map_or(state.applied, |entry| entry.stamp);
-        let next_flaw = |from| store.next_flaw(id, from);
-        let mut flaws = std::iter::successors(next_flaw(0), |it| next_flaw(it.extent + 1));
+        let next_missing_block = |from| store.next_missing_block(id, from);
+        let mut missing_blocks =
+            std::iter::successors(next_missing_block(0), |it| next_missing_block(it.extent + 1));
         // A clone has its origin's version even before its first entry.
         let origin = state.snapshots.origin().map_or(0, |origin| origin.version);
         Some(VolumeCopy {
@@ -126,7 +129,7 @@ impl<S: Store + 'static> Shard<S> {
             applied: state.applied.index,
             voters: state.members.iter().filter(|it| it.is_voter()).map(|it| it.id).collect(),
             gaps_end: store.gaps_end(id),
-            has_gaps: flaws.any(|flaw| !flaw.gaps.is_empty()),
+            has_gaps: missing_blocks.any(|missing_block| !missing_block.gaps.is_empty()),
             ahead_extents: store.extents_ahead_of(id, last.index.max(origin)),
             used_bytes: store.used_bytes(id),
             highest: state.ownership.highest,

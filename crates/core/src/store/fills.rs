@@ -7,8 +7,8 @@ use super::Ticket;
 
 /// Filling a clone or a reverted volume from its origin.
 ///
-/// An extent is unfilled while it has a gap of the origin's version. That alone is no flaw, but a
-/// read that needs those blocks is `Flawed` all the same.
+/// An extent is unfilled while it has a gap of the origin's version. That alone is no missing block,
+/// but a read that needs those blocks is `Incomplete` all the same.
 pub trait Fills {
     /// Gathers these blocks of an extent of a snapshot, or with `None` of the volume itself. Each that it
     /// can't give is damaged or left out. Ends in `StoreEvent::Gathered`.

@@ -2,8 +2,8 @@
 
 mod capacity;
 mod fills;
-mod flaws;
 mod logs;
+mod missing_blocks;
 mod poison;
 mod reads;
 mod record;
@@ -13,10 +13,10 @@ mod volumes;
 
 pub use capacity::{Capacity, DriveSample, Usage};
 pub use fills::Fills;
-pub use flaws::Flaws;
 pub use logs::{Logs, Vote};
+pub use missing_blocks::MissingBlocks;
 pub(crate) use poison::Poisonable;
-pub use reads::{Flawed, Reads};
+pub use reads::{Incomplete, Reads};
 pub use record::ShardRecord;
 pub use room::Room;
 pub use turns::{StoreEvent, Ticket, Turns};
@@ -25,8 +25,8 @@ pub use volumes::{DELETED_TOMBSTONE, Volumes};
 /// Brings every method of a concrete store into scope.
 pub mod prelude {
     pub use super::{
-        Capacity as _, Fills as _, Flaws as _, Logs as _, Reads as _, Room as _, ShardRecord as _,
-        Turns as _, Volumes as _,
+        Capacity as _, Fills as _, Logs as _, MissingBlocks as _, Reads as _, Room as _,
+        ShardRecord as _, Turns as _, Volumes as _,
     };
 }
 
@@ -40,11 +40,11 @@ pub mod prelude {
 ///
 /// A call that names a volume which the store lacks is a bug, unless it says otherwise.
 pub trait Store:
-    ShardRecord + Volumes + Logs + Reads + Fills + Flaws + Turns + Capacity + Room
+    ShardRecord + Volumes + Logs + Reads + Fills + MissingBlocks + Turns + Capacity + Room
 {
 }
 
 impl<S> Store for S where
-    S: ShardRecord + Volumes + Logs + Reads + Fills + Flaws + Turns + Capacity + Room
+    S: ShardRecord + Volumes + Logs + Reads + Fills + MissingBlocks + Turns + Capacity + Room
 {
 }

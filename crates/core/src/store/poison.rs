@@ -10,7 +10,7 @@ use baton_proto::{BaseId, Blocks, Entry, Extent, Index, Outcome, Payload, Positi
 use baton_proto::{Snapshot, SnapshotId, State, Time, Version, VolumeId};
 use roaring::RoaringBitmap;
 
-use super::{Capacity, Fills, Flaws, Logs, Reads, Room, ShardRecord, Turns, Volumes};
+use super::{Capacity, Fills, Logs, MissingBlocks, Reads, Room, ShardRecord, Turns, Volumes};
 use super::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
 
 /// A store that is poisoned, as a mutex is, once any call to it has panicked.
@@ -126,16 +126,16 @@ impl<S: Store> Fills for Poisonable<S> {
     }
 }
 
-impl<S: Store> Flaws for Poisonable<S> {
+impl<S: Store> MissingBlocks for Poisonable<S> {
     forward! {
         fn has_gaps(&self, volume: VolumeId) -> bool;
         fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
         fn last_change(&self, volume: VolumeId) -> Option<Index>;
         fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64;
-        fn flawed_extents(&self, volume: VolumeId) -> u64;
+        fn incomplete_extents(&self, volume: VolumeId) -> u64;
         fn gaps_end(&self, volume: VolumeId) -> Option<Index>;
         fn is_verifying(&self, volume: VolumeId) -> bool;
-        fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
+        fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want>;
         fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
         fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool;
         fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;

@@ -16,7 +16,7 @@ pub trait Reads {
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
     /// With its snapshots' data.
     fn used_bytes(&self, volume: VolumeId) -> u64;
-    /// As [`read`](Self::read). It is [`Flawed`] if the snapshot goes meanwhile.
+    /// As [`read`](Self::read). It is [`Incomplete`] if the snapshot goes meanwhile.
     fn read_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, blocks: Blocks);
     /// As [`allocated`](Self::allocated).
     fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks>;
@@ -51,4 +51,4 @@ pub trait Reads {
 /// One of the blocks is damaged or unreadable, or may have a later version in a gap. The extent
 /// needs repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Flawed;
+pub struct Incomplete;

@@ -3,7 +3,7 @@
 use baton_proto::peer::Patch;
 use baton_proto::{Payload, Time, VolumeId};
 
-use super::Flawed;
+use super::Incomplete;
 
 /// How a shard's event loop drives its store.
 pub trait Turns {
@@ -24,7 +24,7 @@ pub enum StoreEvent {
     Read {
         ticket: Ticket,
         volume: VolumeId,
-        result: Result<Payload, Flawed>,
+        result: Result<Payload, Incomplete>,
     },
     Gathered {
         ticket: Ticket,

@@ -20,10 +20,10 @@ use crate::connection::BATCH_BYTES;
 const UNSENT_BYTES_MAX: usize = BACKLOG_BYTES_MAX / 12;
 /// With this much unsent to all hosts together, each has a small share, against which the answers
 /// that are being worked out count too. So hosts on narrow links leave room for those that keep up.
-const CROWDED_BYTES: usize = BACKLOG_BYTES_MAX / 2;
-const CROWDED_SHARE_BYTES: usize = 2 * BATCH_BYTES;
+const BACKLOGGED_BYTES: usize = BACKLOG_BYTES_MAX / 2;
+const BACKLOGGED_SHARE_BYTES: usize = 2 * BATCH_BYTES;
 /// With this much, no host is served.
-const FULL_BYTES: usize = 3 * CROWDED_BYTES;
+const FULL_BYTES: usize = 3 * BACKLOGGED_BYTES;
 /// What one host may have under way through one follower. No budget of the follower's counts it.
 const RELAYED_BYTES_MAX: usize = UNSENT_BYTES_MAX;
 /// A request may be lost, or held for long, and must not keep its room for ever.
@@ -38,7 +38,7 @@ struct Pushback {
     inbox: VecDeque<Message>,
     /// They are from an earlier turn, so no more are read.
     is_held: bool,
-    /// The requests that may have been relayed, and those for data that were begun in a crowd.
+    /// The requests that may have been relayed, and those for data that were begun in a backlog.
     relayed: Unanswered,
     begun: Unanswered,
     /// Its backlog, as it stands in [`Hosts::unsent_bytes`].
@@ -100,9 +100,9 @@ impl Hosts {
         let at = self.next_asking()?;
         self.asking.rotate_left(at);
         let token = self.asking.pop_front()?;
-        let is_crowded = self.is_crowded();
+        let is_backlogged = self.is_backlogged();
         let line = self.lines.get_mut(&token).expect("only an open line asks");
-        let message = line.take(now, is_crowded);
+        let message = line.take(now, is_backlogged);
         if !line.inbox.is_empty() {
             self.asking.push_back(token);
         }
@@ -139,14 +139,14 @@ impl Hosts {
 
     /// A line to close, since its host has stopped and keeps room that the others need.
     pub fn worst_stopped(&self, now: Time) -> Option<Token> {
-        let stopped = self.is_crowded().then_some(&self.lines)?.iter().filter(|(_, line)| {
+        let stopped = self.is_backlogged().then_some(&self.lines)?.iter().filter(|(_, line)| {
             line.counted_bytes >= BATCH_BYTES && now - line.moved_at >= READER_PATIENCE
         });
         stopped.max_by_key(|(_, line)| line.counted_bytes).map(|(token, _)| *token)
     }
 
-    fn is_crowded(&self) -> bool {
-        self.unsent_bytes >= CROWDED_BYTES
+    fn is_backlogged(&self) -> bool {
+        self.unsent_bytes >= BACKLOGGED_BYTES
     }
 
     /// The place in `asking` of the first host that may be served.
@@ -154,19 +154,19 @@ impl Hosts {
         if self.is_paused || self.unsent_bytes >= FULL_BYTES {
             return None;
         }
-        self.asking.iter().position(|token| self.lines[token].may_ask(self.is_crowded()))
+        self.asking.iter().position(|token| self.lines[token].may_ask(self.is_backlogged()))
     }
 }
 
 impl Pushback {
-    fn may_ask(&self, is_crowded: bool) -> bool {
+    fn may_ask(&self, is_backlogged: bool) -> bool {
         let next = self.inbox.front();
         let waits_for_relays =
             self.relayed.bytes >= RELAYED_BYTES_MAX && next.and_then(relayed_size).is_some();
-        let has_room = match is_crowded {
+        let has_room = match is_backlogged {
             true => {
                 let begun_bytes = next.and_then(answer_size).map_or(0, |_| self.begun.bytes);
-                self.counted_bytes + begun_bytes < CROWDED_SHARE_BYTES
+                self.counted_bytes + begun_bytes < BACKLOGGED_SHARE_BYTES
             }
             false => self.counted_bytes < UNSENT_BYTES_MAX,
         };
@@ -179,10 +179,10 @@ impl Pushback {
         self.begun.expire(now);
     }
 
-    fn take(&mut self, now: Time, is_crowded: bool) -> Message {
+    fn take(&mut self, now: Time, is_backlogged: bool) -> Message {
         let message = self.inbox.pop_front().expect("a line that asks has a message");
         self.relayed.add(now, relayed_size(&message));
-        self.begun.add(now, answer_size(&message).filter(|_| is_crowded));
+        self.begun.add(now, answer_size(&message).filter(|_| is_backlogged));
         if self.inbox.is_empty() {
             self.is_held = false;
             self.inbox.clear();
@@ -274,13 +274,13 @@ mod tests {
     }
 
     #[test]
-    fn a_stopped_host_is_given_up_only_in_a_crowd() {
+    fn a_stopped_host_is_given_up_only_in_a_backlog() {
         let (mut hosts, later) = (hosts(), Time(0) + READER_PATIENCE);
         hosts.note_backlog(Time(0), Token(1), UNSENT_BYTES_MAX);
         assert_eq!(hosts.worst_stopped(later), None);
-        hosts.note_backlog(later, Token(2), CROWDED_BYTES - 1);
+        hosts.note_backlog(later, Token(2), BACKLOGGED_BYTES - 1);
         assert_eq!(hosts.worst_stopped(later), Some(Token(1)));
         hosts.remove(Token(1));
-        assert!(!hosts.is_crowded() && hosts.asking().eq([&Token(2)]));
+        assert!(!hosts.is_backlogged() && hosts.asking().eq([&Token(2)]));
     }
 }

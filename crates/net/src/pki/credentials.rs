@@ -34,7 +34,7 @@ struct Shared {
     identity: Identity,
     key: PrivateKeyDer<'static>,
     provider: Arc<CryptoProvider>,
-    held: Arc<Held>,
+    held: Arc<InUse>,
     /// Replaced only when the trust changes, so that TLS sessions outlive a renewal.
     configs: Mutex<(Arc<ClientConfig>, Arc<ServerConfig>)>,
     renewals: AtomicU64,
@@ -44,7 +44,7 @@ struct Shared {
 
 /// The certificates in use. TLS looks here at each handshake.
 #[derive(Debug)]
-struct Held(Mutex<Checked>);
+struct InUse(Mutex<Checked>);
 
 /// Certificates that belong together, and to the key.
 #[derive(Debug)]
@@ -84,7 +84,7 @@ impl Credentials {
             PkiError::Inconsistent { folder: folder.to_owned(), error: error.into() }
         })?;
         let identity = checked.certificate.identity.clone();
-        let held = Arc::new(Held(Mutex::new(checked)));
+        let held = Arc::new(InUse(Mutex::new(checked)));
         Ok(Self(Arc::new(Shared {
             folder: folder.to_owned(),
             configs: Mutex::new(configure(&provider, &trust, &held)),
@@ -214,7 +214,7 @@ impl Checked {
 fn configure(
     provider: &Arc<CryptoProvider>,
     trust: &Trust,
-    held: &Arc<Held>,
+    held: &Arc<InUse>,
 ) -> (Arc<ClientConfig>, Arc<ServerConfig>) {
     let mut dialling = ClientConfig::builder_with_details(provider.clone(), Arc::new(Timeless))
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -236,7 +236,7 @@ fn configure(
     (dialling.into(), accepting.into())
 }
 
-impl ResolvesClientCert for Held {
+impl ResolvesClientCert for InUse {
     fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
         Some(self.0.lock().for_members.clone())
     }
@@ -246,14 +246,14 @@ impl ResolvesClientCert for Held {
     }
 }
 
-impl ResolvesServerCert for Held {
+impl ResolvesServerCert for InUse {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
         Some(self.0.lock().for_members.clone())
     }
 }
 
 #[derive(Debug)]
-struct ForClients(Arc<Held>);
+struct ForClients(Arc<InUse>);
 
 impl ResolvesServerCert for ForClients {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
@@ -261,7 +261,7 @@ impl ResolvesServerCert for ForClients {
     }
 }
 
-impl Collector for Held {
+impl Collector for InUse {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let held = self.0.lock();
         let (name, help) = ("certificate_expiry_timestamp_seconds", "When a certificate expires");

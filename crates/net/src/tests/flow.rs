@@ -208,7 +208,7 @@ fn narrow_link_to(node: SocketAddr) -> SocketAddr {
 
 /// The kernel takes more from us only once a third of its buffer is free, which takes this link 4 s.
 #[test]
-fn a_host_on_a_narrow_link_keeps_its_connection_in_a_crowd() {
+fn a_host_on_a_narrow_link_keeps_its_connection_in_a_backlog() {
     let cluster = Cluster::new();
     let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
     host.dial_at(node.shard(), narrow_link_to(node.address()));

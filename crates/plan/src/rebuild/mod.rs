@@ -34,7 +34,7 @@ pub use self::standing::Standing;
 use crate::salvage::Replaced;
 
 /// How far a rebuild moves the counters on: more than expelled nodes can have seen given out.
-pub const ERA_LEAP: u64 = 1 << 32;
+pub const ERA_BUMP: u64 = 1 << 32;
 
 /// All that has been gathered. Shards are heard first, then targets, and then erasures are traced.
 pub struct Survey {
@@ -160,7 +160,7 @@ impl Survey {
 
     /// `era` is the latest that the catalog or any mark has.
     pub fn conclude(&self, era: u64) -> Contents {
-        let (era, sockets) = (self.highest_number().max(era) + ERA_LEAP, Sockets(&self.exports));
+        let (era, sockets) = (self.highest_number().max(era) + ERA_BUMP, Sockets(&self.exports));
         let (mut deleted, mut deleted_snapshots) = (BTreeMap::new(), BTreeSet::new());
         let (mut notes, mut has_stale_tombstones) = (Vec::new(), false);
         for (&tombstone, &era) in &self.tombstones {

@@ -273,12 +273,12 @@ fn one_tombstone_stands_for_an_erased_log_and_its_id_is_not_reused() {
     assert!(survey.to_describe().is_empty());
     let contents = conclude(survey);
     assert!(contents.volumes.is_empty());
-    assert_eq!((contents.deleted.len(), contents.era), (2, 7 + ERA_LEAP));
+    assert_eq!((contents.deleted.len(), contents.era), (2, 7 + ERA_BUMP));
 }
 
 #[test]
 fn a_tombstone_of_version_18_counts_unless_its_volume_has_been_used_in_a_later_era() {
-    let (id, era) = (VolumeId(1), ERA_LEAP + 5);
+    let (id, era) = (VolumeId(1), ERA_BUMP + 5);
     let used = |generation| log("a", own(grant(generation, "h1", 0, None)));
     let labelled = log("a", [Record::Label(Label::Used { snapshot: None, era }.into())]);
     for tombstone in [Deletion::Volume(id), Deletion::Name(id)].map(Deletion::tombstone) {
@@ -336,7 +336,7 @@ fn no_snapshot_or_export_is_ended_on_the_word_of_a_copy_that_may_be_behind() {
         [log("a", [take(1, Some("s")), take(2, None), take(u64::MAX, None), pins.into()].concat())];
     let whole = conclude(survey(&states));
     assert_eq!((whole.snapshots.untaken.len(), whole.snapshots.unpinned.len()), (1, 1));
-    assert_eq!(whole.era, 4 + ERA_LEAP, "a host may have made up the id of an unlabelled one");
+    assert_eq!(whole.era, 4 + ERA_BUMP, "a host may have made up the id of an unlabelled one");
 
     let Snapshots { untaken, unpinned, .. } = conclude(leaderless(&[1], &states)).snapshots;
     assert!(untaken.is_empty() && unpinned.is_empty());

@@ -4,7 +4,7 @@
 use baton_proto::State;
 use baton_proto::admin::Deletion;
 
-use super::{ERA_LEAP, highest_given};
+use super::{ERA_BUMP, highest_given};
 
 /// Whether the log shows a use under a catalog that was rebuilt after a deletion of this era.
 pub fn is_used_since(state: &State, deletion: Deletion, era: u64) -> bool {
@@ -12,5 +12,5 @@ pub fn is_used_since(state: &State, deletion: Deletion, era: u64) -> bool {
         Deletion::Snapshot(id) => state.labels.used_in(Some(id)),
         _ => highest_given(state),
     };
-    last_use >= era.saturating_add(ERA_LEAP)
+    last_use >= era.saturating_add(ERA_BUMP)
 }

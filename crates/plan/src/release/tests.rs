@@ -21,7 +21,12 @@ fn copy(epoch: u64, index: Index) -> VolumeCopy {
     let last = stamp(epoch, index);
     let (was_voter, is_member, is_in_doubt) = (true, true, true);
     let detail = Since(Some(
-        CopyDetail { epoch_ends: vec![last], flaws: Some(vec![]), ..CopyDetail::default() }.into(),
+        CopyDetail {
+            epoch_ends: vec![last],
+            missing_blocks: Some(vec![]),
+            ..CopyDetail::default()
+        }
+        .into(),
     ));
     voting(
         VolumeCopy { was_voter, is_member, is_in_doubt, last, detail, ..VolumeCopy::default() },
@@ -44,13 +49,18 @@ fn sure(copy: VolumeCopy) -> VolumeCopy {
 }
 
 fn lacking(copy: VolumeCopy, extent: u32, gap: Range<Index>) -> VolumeCopy {
-    let copy = VolumeCopy { has_gaps: true, flawed_extents: 1, gaps_end: Some(gap.end), ..copy };
-    with(copy, |it| it.flaws = Some(vec![Want { extent, gaps: vec![gap], ..Want::default() }]))
+    let copy =
+        VolumeCopy { has_gaps: true, incomplete_extents: 1, gaps_end: Some(gap.end), ..copy };
+    with(copy, |it| {
+        it.missing_blocks = Some(vec![Want { extent, gaps: vec![gap], ..Want::default() }])
+    })
 }
 
 fn damaged(copy: VolumeCopy, extent: u32, block: u8) -> VolumeCopy {
-    let copy = VolumeCopy { flawed_extents: 1, gaps_end: None, ..copy };
-    with(copy, |it| it.flaws = Some(vec![Want { extent, damaged: vec![block], ..Want::default() }]))
+    let copy = VolumeCopy { incomplete_extents: 1, gaps_end: None, ..copy };
+    with(copy, |it| {
+        it.missing_blocks = Some(vec![Want { extent, damaged: vec![block], ..Want::default() }])
+    })
 }
 
 fn found(copies: &[VolumeCopy]) -> Vec<Found> {
@@ -61,7 +71,12 @@ fn found(copies: &[VolumeCopy]) -> Vec<Found> {
 }
 
 fn listed(at_stake: Stamp) -> AtStake {
-    AtStake::new(NodeId(3), VOLUME, None, Some(&[Held { volume: VOLUME, salvages: 0, at_stake }]))
+    AtStake::new(
+        NodeId(3),
+        VOLUME,
+        None,
+        Some(&[HeldReplica { volume: VOLUME, salvages: 0, at_stake }]),
+    )
 }
 
 fn unknown() -> AtStake {
@@ -79,13 +94,13 @@ fn only_a_replica_that_is_whole_and_no_less_current_stands_in_for_another() {
     assert_eq!([by(copy(2, 10)), by(copy(3, 9))], [Ok(()); 2]);
     assert_eq!([by(copy(2, 9)), by(copy(1, 11))], [Err(Wait::Writes); 2]);
     assert_eq!(by(VolumeCopy { is_remnant: true, ..copy(2, 10) }), Err(Wait::Writes));
-    for flawed in [
+    for incomplete in [
         damaged(copy(2, 10), 0, 0),
         VolumeCopy { unfilled_extents: 1, ..copy(2, 10) },
         VolumeCopy { ahead_extents: 1, ..copy(2, 10) },
         VolumeCopy { is_verifying: true, ..copy(2, 10) },
     ] {
-        assert_eq!(by(flawed), Err(Wait::Blocks));
+        assert_eq!(by(incomplete), Err(Wait::Blocks));
     }
 }
 
@@ -142,7 +157,7 @@ fn two_replicas_stand_in_together_if_one_has_logged_all_that_the_other_lacks() {
 }
 
 #[test]
-fn two_flawed_replicas_stand_in_together_if_they_lack_different_things() {
+fn two_incomplete_replicas_stand_in_together_if_they_lack_different_things() {
     let is_met = |a, b| judge(listed(stamp(1, 10)), &[a, b]).is_ok();
     let gap = |extent, gap| lacking(copy(1, 10), extent, gap);
     let rot = |extent, block| damaged(copy(1, 10), extent, block);
@@ -150,7 +165,7 @@ fn two_flawed_replicas_stand_in_together_if_they_lack_different_things() {
     assert!(is_met(rot(0, 1), rot(0, 2)) && is_met(rot(0, 1), gap(1, 2..8)));
     assert!(!is_met(gap(0, 2..6), gap(0, 5..8)) && !is_met(rot(0, 1), rot(0, 1)));
     assert!(!is_met(rot(0, 1), gap(0, 2..8)));
-    assert!(!is_met(rot(0, 1), with(rot(1, 1), |it| it.flaws = None)));
+    assert!(!is_met(rot(0, 1), with(rot(1, 1), |it| it.missing_blocks = None)));
 }
 
 #[test]

@@ -97,7 +97,7 @@ impl Overview {
             (busy.requests, busy.writes) =
                 (busy.requests * weight as u32, busy.writes * weight as u32);
         }
-        ShardState { load, away, missing_extents: report.flawed_extents, activity }
+        ShardState { load, away, missing_extents: report.incomplete_extents, activity }
     }
 }
 

@@ -270,17 +270,17 @@ impl Swarm {
         {
             world = world.finish()?;
         } else if let Some(faults) = self.lasting_faults.take() {
-            world.restart_after_unheard_flaws()?;
+            world.restart_after_unheard_missing_blocks()?;
             world.demote_after(None);
             faults.drill(&mut world, self.load)?;
             world = world.finish()?;
         } else if !self.is_flat && !world.volumes().is_empty() && self.dice.percent(50) {
-            world.restart_after_unheard_flaws()?;
+            world.restart_after_unheard_missing_blocks()?;
             self.world = world;
             self.drill_holds()?;
             world = self.world.finish()?;
         } else if let Some(room) = self.tight_room {
-            world.restart_after_unheard_flaws()?;
+            world.restart_after_unheard_missing_blocks()?;
             room.drill(&mut world)?;
             world = world.finish()?;
         }

@@ -88,8 +88,10 @@ impl World {
 
     /// The last checks take the stores' events, so a shard learns of damage that they found only by
     /// a restart. A run that goes on after them needs that.
-    pub fn restart_after_unheard_flaws(&mut self) -> Verdict {
-        let nodes = Vec::from_iter(self.node_pids().filter(|&it| self.node(it).has_unheard_flaw()));
+    pub fn restart_after_unheard_missing_blocks(&mut self) -> Verdict {
+        let nodes = Vec::from_iter(
+            self.node_pids().filter(|&it| self.node(it).has_unheard_missing_block()),
+        );
         for node in nodes {
             self.inflict(Fault::Kill(node), ms(1));
             self.run_for(ms(1500))?;
@@ -208,7 +210,7 @@ impl World {
             let is_there = |it: &VolumeId| {
                 self.placement(*it).iter().any(|&it| self.layout.machine_of(it) == pid)
             };
-            let is_ahead = |it: &baton_proto::admin::Held| {
+            let is_ahead = |it: &baton_proto::admin::HeldReplica| {
                 let copies = self.copies_of(it.volume);
                 copies.iter().any(|(_, copy)| copy.is_in_doubt)
                     && copies.iter().all(|(_, copy)| copy.last < it.at_stake)
@@ -462,7 +464,8 @@ impl World {
             let Ok(payload) = node.examine(index, (&mut self.now, clock), volume, None, blocks)
             else {
                 // Rot in a map page stays hidden for as long as the page is in the cache.
-                let is_news = node.is_damaged() && node.has_just_found_flaw(index, volume, blocks);
+                let is_news =
+                    node.is_damaged() && node.has_just_found_missing_block(index, volume, blocks);
                 require!(Agreement, is_news, "shard {pid} can't read {blocks:?} of {volume}");
                 continue;
             };
@@ -509,10 +512,11 @@ impl World {
                 self.volumes().into_iter().filter_map(|v| Some((v, store.state(v)?)))
             {
                 let (vote, unapplied) = (store.vote(volume), store.unapplied(volume).len());
-                let (applied, members, flaw) =
-                    (state.applied, &state.members, store.next_flaw(volume, 0));
-                let what =
-                    format_args!("{vote:?}, {applied:?} + {unapplied}, {flaw:?}, {members:?}");
+                let (applied, members, missing_block) =
+                    (state.applied, &state.members, store.next_missing_block(volume, 0));
+                let what = format_args!(
+                    "{vote:?}, {applied:?} + {unapplied}, {missing_block:?}, {members:?}"
+                );
                 self.trace.note(self.now, format_args!("STUCK {node} {volume}: {what}"));
             }
         }
@@ -534,7 +538,7 @@ fn has_all_that_is_lacked(source: &VolumeCopy, copy: &VolumeCopy) -> bool {
     let epoch_at = |it: &VolumeCopy| {
         Some(it.detail.0.as_ref()?.epoch_ends.iter().find(|end| end.index >= needed)?.epoch)
     };
-    let mended = VolumeCopy { has_gaps: false, flawed_extents: 0, ..copy.clone() };
+    let mended = VolumeCopy { has_gaps: false, incomplete_extents: 0, ..copy.clone() };
     source.is_whole()
         && mended.is_whole()
         && (needed <= source.applied || epoch_at(source) == epoch_at(copy))

@@ -87,7 +87,7 @@ impl World {
                     && let Some((_, blocks)) = self.refusals.reads.get(&(to, reply.tag))
                     && self
                         .store(from)
-                        .is_some_and(|it| it.flaw(reply.volume, blocks.extent()).is_some())
+                        .is_some_and(|it| it.missing_block(reply.volume, blocks.extent()).is_some())
                 {
                     return Ok(());
                 }
@@ -128,14 +128,14 @@ impl World {
             let other = self.store(other).filter(|it| it.state(volume).is_some());
             other.is_some_and(|it| it.changed_since(volume, applied).contains(extent))
         };
-        let flaw = store.flaw(volume, extent).unwrap_or_default();
+        let missing_block = store.missing_block(volume, extent).unwrap_or_default();
         let mut members = latest.members.iter().map(|it| self.layout.pid_of(it.shard));
         let can_supply = self.network.presence(pid) == Presence::Running
             && latest.member(vote.me).is_some()
             && !self.faults.iter().any(is_deaf)
-            && flaw.gaps.is_empty()
+            && missing_block.gaps.is_empty()
             && !store.is_unfilled(volume, extent)
             && (applied == latest.applied.index || !members.any(has_missed_a_write));
-        can_supply.then_some(flaw.damaged)
+        can_supply.then_some(missing_block.damaged)
     }
 }

@@ -64,7 +64,7 @@ impl World {
         let is_pinned = |it: &Self| !it.controller.catalog().snapshots.unfounded.is_empty();
         self.demand(4 * REPAIR, "a remnant is not read", is_pinned)?;
         let copy = self.remnant(id).expect("it has just been read").copy;
-        if copy.flawed_extents + copy.ahead_extents == 0 {
+        if copy.incomplete_extents + copy.ahead_extents == 0 {
             self.logbook.history.judge_whole_remnant(SnapshotId::head_of(id.copy), id.volume)?;
         }
         Ok(self.found_on(shards, host).expect("it has its pin"))
@@ -135,7 +135,7 @@ impl World {
         }
         self.set_load(Load::IDLE);
         self.run_for(ms(4000))?;
-        let has_all = |(_, it): &Found| it.flawed_extents == 0 && it.last >= needed;
+        let has_all = |(_, it): &Found| it.incomplete_extents == 0 && it.last >= needed;
         let is_kept = self.copies_of(volume).iter().any(has_all);
         require!(SafeSalvage, is_kept, "the last good copy of {volume} was erased");
         // The frozen member may have the longest log, or have been in doubt itself.
@@ -170,7 +170,7 @@ impl World {
         }
         let has_copy = |w: &Self| w.store(copier).is_some_and(|it| it.state(volume).is_some());
         let has_gaps = |w: &Self| {
-            has_copy(w) && w.store(copier).is_some_and(|it| it.flawed_extents(volume) > 0)
+            has_copy(w) && w.store(copier).is_some_and(|it| it.incomplete_extents(volume) > 0)
         };
         if way > 0 || dice.percent(50) {
             self.run_until(ms(2000), has_gaps)?;
@@ -194,7 +194,7 @@ impl World {
             let id = id.expect("the survivor has a copy");
             let pid = self.layout.pid_of(id.shard);
             self.run_until(ms(1000), |world| world.remnant(id).is_some())?;
-            let is_whole = self.remnant(id).is_none_or(|it| it.copy.flawed_extents == 0);
+            let is_whole = self.remnant(id).is_none_or(|it| it.copy.incomplete_extents == 0);
             require!(SafeSalvage, tried.is_err() || is_whole, "{id:?} was taken without its flag");
             if dice.percent(40) {
                 self.run_for(dice.span(us(1), ms(2)))?;
@@ -223,9 +223,9 @@ impl World {
                 && world.are_vms_settled()
         })?;
         self.run_for(ms(3000))?;
-        let has_flaws =
-            |&pid: &Pid| self.store(pid).is_some_and(|it| it.flawed_extents(volume) > 0);
-        let is_unreadable = self.placement(volume).iter().all(has_flaws);
+        let has_missing_blocks =
+            |&pid: &Pid| self.store(pid).is_some_and(|it| it.incomplete_extents(volume) > 0);
+        let is_unreadable = self.placement(volume).iter().all(has_missing_blocks);
         let mut reports = self.shard_pids().filter_map(|pid| Some(self.shard(pid)?.report()));
         let is_reported = reports.any(|report| report.unreadable.first.contains(&volume));
         require!(

@@ -222,9 +222,9 @@ impl World {
                 && state.snapshots.origin().is_none()
                 && (wanted > 0 || store.used_bytes(volume) == own_bytes)
         };
-        let is_sunk = |pid| self.store(pid).is_none_or(|it| it.inner.stats().sinking_layers == 0);
+        let is_merged = |pid| self.store(pid).is_none_or(|it| it.inner.stats().merging_layers == 0);
         let are_tidy = |volume| {
-            self.placement(volume).into_iter().all(|pid| is_tidy(volume, pid) && is_sunk(pid))
+            self.placement(volume).into_iter().all(|pid| is_tidy(volume, pid) && is_merged(pid))
         };
         self.are_snapshots_settled() && self.volumes().into_iter().all(are_tidy)
     }

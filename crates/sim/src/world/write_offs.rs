@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_plan::release::{AtStake, Others, Wait, may_release};
-use baton_proto::admin::Held;
+use baton_proto::admin::HeldReplica;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Member, State, Time, VolumeCopy, VolumeId};
 
@@ -69,7 +69,7 @@ impl World {
     }
 
     /// A volume here may be placed on a node that has never joined, and then waits for it to start.
-    fn is_whole_without(&self, node: Pid, held: Option<&[Held]>) -> bool {
+    fn is_whole_without(&self, node: Pid, held: Option<&[HeldReplica]>) -> bool {
         let catalog = self.controller.catalog();
         let mut created = catalog.volumes.iter().filter(|(_, it)| it.is_created);
         created.all(|(&volume, _)| self.is_whole_elsewhere(node, volume, held))
@@ -89,7 +89,12 @@ impl World {
         (state.members.iter().filter(is_running).count() > REPLICAS / 2).then_some(state)
     }
 
-    fn is_whole_elsewhere(&self, node: Pid, volume: VolumeId, held: Option<&[Held]>) -> bool {
+    fn is_whole_elsewhere(
+        &self,
+        node: Pid,
+        volume: VolumeId,
+        held: Option<&[HeldReplica]>,
+    ) -> bool {
         let placement = self.placement(volume);
         let copies_on = |pid: Pid, volume| {
             let shard = self.shard(pid).filter(|_| self.network.presence(pid) == Presence::Running);

@@ -66,8 +66,9 @@ fn damage_that_is_found_while_the_origin_mends_other_damage_is_mended_too() {
             (0..4).for_each(|node| world.inflict(Fault::Disk(node, slow), ms(1000)));
             world.spoil(&[3], LEAD, BLOCK.start);
             world.scrub(3, clone, FIRST_EXTENT);
-            let is_flawed = |it: &World| it.store(3).is_some_and(|it| it.flawed_extents(clone) > 0);
-            assert!(world.run_until(ms(500), is_flawed)?);
+            let is_incomplete =
+                |it: &World| it.store(3).is_some_and(|it| it.incomplete_extents(clone) > 0);
+            assert!(world.run_until(ms(500), is_incomplete)?);
             world.run_for(after)?;
             world.spoil(&[3], LEAD, BLOCK.end);
             world.scrub(3, clone, FIRST_EXTENT);

@@ -66,7 +66,7 @@ fn what_one_clone_writes_or_trims_no_sibling_sees() {
 }
 
 #[test]
-fn rot_in_a_shared_block_is_a_flaw_of_every_clone_and_is_repaired_once() {
+fn rot_in_a_shared_block_is_a_missing_block_of_every_clone_and_is_repaired_once() {
     tell_on(6, |world| {
         let (snapshot, clones) = siblings::<3>(world)?;
         world.delete_snapshot(snapshot.id);
@@ -74,9 +74,12 @@ fn rot_in_a_shared_block_is_a_flaw_of_every_clone_and_is_repaired_once() {
         let before = stored_blocks(world, 4);
         world.spoil(&[4], LEAD, BLOCK.start);
         world.scrub(4, clones[0], SPOILED);
-        let flaws = |world: &World| clones.map(|it| world.store(4).unwrap().flawed_extents(it));
-        wait(world, ms(500), "all are flawed", |world| flaws(world) == [1; 3])?;
-        wait(world, ms(5000), "all are mended", |it| flaws(it) == [0; 3] && is_current(it))?;
+        let missing_blocks =
+            |world: &World| clones.map(|it| world.store(4).unwrap().incomplete_extents(it));
+        wait(world, ms(500), "all are incomplete", |world| missing_blocks(world) == [1; 3])?;
+        wait(world, ms(5000), "all are mended", |it| {
+            missing_blocks(it) == [0; 3] && is_current(it)
+        })?;
         assert_eq!(stored_blocks(world, 4) - before, 1);
         read(world, &clones)
     });

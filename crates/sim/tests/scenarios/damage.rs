@@ -15,7 +15,7 @@ fn the_scrub_repairs_flipped_bits_that_nobody_reads() {
         world.take_traffic();
         world.run_for(ms(15_000))?;
         let store = world.shard(2).expect("it runs").store();
-        assert!(store.inner.stats().damaged_blocks > 0 && store.flawed_extents(LEAD) == 0);
+        assert!(store.inner.stats().damaged_blocks > 0 && store.incomplete_extents(LEAD) == 0);
         assert!(world.take_traffic().data_bytes(Kind::Patch) > 0);
         Ok(())
     });
@@ -85,7 +85,8 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
         world.wipe(TARGET, ms(2000));
         world.inflict(Fault::Kill(2), ms(1));
         world.feign_rot(2, ms(500));
-        let is_lost = |w: &World| w.shard(2).is_some_and(|s| s.store().flawed_extents(LEAD) > 0);
+        let is_lost =
+            |w: &World| w.shard(2).is_some_and(|s| s.store().incomplete_extents(LEAD) > 0);
         assert!(world.run_until(ms(500), is_lost)? && stats(world).damaged_pages > 0);
         world.inflict(Fault::Disk(2, Ailments::default()), ms(0));
         wait(world, ms(10_000), "the replicas are whole", is_whole)
@@ -247,20 +248,20 @@ fn damage_that_is_found_before_the_disk_is_vouched_for_is_repaired_afterwards() 
         world.set_load(Load::IDLE);
         fill(world)?;
         rest(world)?;
-        let flaws = |world: &World| {
+        let missing_blocks = |world: &World| {
             let store = world.store(SPARE).filter(|store| store.state(LEAD).is_some());
-            store.map(|store| store.flawed_extents(LEAD))
+            store.map(|store| store.incomplete_extents(LEAD))
         };
         world.place(LEAD, [TARGET, 1, SPARE]);
-        assert!(world.run_until(ms(5000), |world| flaws(world) == Some(0))?);
+        assert!(world.run_until(ms(5000), |world| missing_blocks(world) == Some(0))?);
         world.partition(&[SPARE], &[TARGET, 2, CONTROLLER], FOREVER);
         world.run_for(ms(500))?;
         world.inflict(Fault::PowerOff(SPARE), ms(1));
         world.run_for(ms(100))?;
         world.flip_bits(SPARE, 40);
         world.run_for(ms(15_000))?;
-        assert!(flaws(world) > Some(0), "no damage is left to repair");
+        assert!(missing_blocks(world) > Some(0), "no damage is left to repair");
         world.heal()?;
-        wait(world, ms(2000), "the damage is repaired", |world| flaws(world) == Some(0))
+        wait(world, ms(2000), "the damage is repaired", |world| missing_blocks(world) == Some(0))
     });
 }

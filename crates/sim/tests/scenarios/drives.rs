@@ -210,7 +210,7 @@ fn a_power_cut_that_empties_a_drive_during_a_catch_up_needs_no_operator() {
         fill(world)?;
         let slow = Ailments { read_delay: ms(3000), ..Ailments::default() };
         [TARGET, NODE].into_iter().for_each(|it| world.inflict(Fault::Disk(it, slow), ms(4000)));
-        let has_gaps = |it: &World| it.store(2).is_some_and(|it| it.flawed_extents(LEAD) > 0);
+        let has_gaps = |it: &World| it.store(2).is_some_and(|it| it.incomplete_extents(LEAD) > 0);
         wait(world, ms(4000), "it catches up", has_gaps)?;
         world.inflict(Fault::PowerOff(NODE), ms(200));
         world.request(Verb::Write, LEAD, 0..8);

@@ -141,14 +141,18 @@ fn volumes_with_the_fewest_copies_are_repaired_first() -> Verdict {
     world.inflict(Fault::Kill(SPARE), FOREVER);
     limit_disks(&mut world, 50 * MB);
     let volumes = world.volumes();
-    let flaws = |world: &World, some: &[VolumeId]| -> u64 {
-        some.iter().filter_map(|&it| Some(world.store(2)?.flawed_extents(it))).sum()
+    let missing_blocks = |world: &World, some: &[VolumeId]| -> u64 {
+        some.iter().filter_map(|&it| Some(world.store(2)?.incomplete_extents(it))).sum()
     };
     let (safer, endangered) = volumes.split_at(4);
-    wait(&mut world, ms(5000), "it learns what it lacks", |w| flaws(w, endangered) > 0)?;
-    wait(&mut world, ms(5000), "it catches up", |world| flaws(world, endangered) == 0)?;
+    wait(&mut world, ms(5000), "it learns what it lacks", |w| missing_blocks(w, endangered) > 0)?;
+    wait(&mut world, ms(5000), "it catches up", |world| missing_blocks(world, endangered) == 0)?;
     // A few fetches for the others were under way before it knew of these.
-    assert!(flaws(&world, safer) >= 12, "only {} extents were left", flaws(&world, safer));
+    assert!(
+        missing_blocks(&world, safer) >= 12,
+        "only {} extents were left",
+        missing_blocks(&world, safer)
+    );
     Ok(())
 }
 

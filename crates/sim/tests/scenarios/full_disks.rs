@@ -369,7 +369,8 @@ fn a_full_disks_doubt_ends_though_writes_are_always_under_way() {
     });
 }
 
-/// The learner's first flaw is a missed write, which it may fetch even where copies have stopped.
+/// The learner's first missing block is a missed write, which it may fetch even where copies have
+/// stopped.
 #[test]
 fn overwrites_do_not_build_a_learner_in_the_guests_room() {
     const EXTENTS: u64 = 32;
@@ -388,15 +389,17 @@ fn overwrites_do_not_build_a_learner_in_the_guests_room() {
         let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
         (0..SPARE).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
         world.place(LEAD, [0, 1, SPARE]);
-        let first_flaw = |world: &World| {
+        let first_missing_block = |world: &World| {
             let store = world.store(SPARE).filter(|store| store.state(LEAD).is_some())?;
-            Some(store.next_flaw(LEAD, 0)?.extent)
+            Some(store.next_missing_block(LEAD, 0)?.extent)
         };
-        wait(world, ms(10_000), "it has an extent", |world| first_flaw(world) > Some(0))?;
+        wait(world, ms(10_000), "it has an extent", |world| first_missing_block(world) > Some(0))?;
         world.run_for(ms(200))?;
         world.inflict(Fault::Kill(SPARE), ms(3000));
         overwrite(world)?;
-        wait(world, ms(10_000), "it has missed a write", |world| first_flaw(world) == Some(0))?;
+        wait(world, ms(10_000), "it has missed a write", |world| {
+            first_missing_block(world) == Some(0)
+        })?;
         overwrite(world)?;
         world.run_for(ms(2000))?;
         world.judge_room(&[SPARE])
@@ -414,7 +417,8 @@ fn tell_of_a_renewed_replica_without_room(sequel: impl Fn(&mut World) -> Verdict
         })
     };
     let newest = |world: &World| Some(world.store(2)?.state(LEAD)?.last_member);
-    let first_flaw = |world: &World| Some(world.store(2)?.next_flaw(LEAD, 0)?.extent);
+    let first_missing_block =
+        |world: &World| Some(world.store(2)?.next_missing_block(LEAD, 0)?.extent);
     tell_in(&Shape { size_blocks: 2 * KEPT * 256, ..shape() }, |world| {
         world.set_load(Load::IDLE);
         drain(world, STALL_MAX)?;
@@ -431,7 +435,7 @@ fn tell_of_a_renewed_replica_without_room(sequel: impl Fn(&mut World) -> Verdict
         let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
         (0..2).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
         wait(world, ms(60_000), "it is renewed", |world| newest(world) > before)?;
-        wait(world, ms(10_000), "it has an extent", |world| first_flaw(world) > Some(0))?;
+        wait(world, ms(10_000), "it has an extent", |world| first_missing_block(world) > Some(0))?;
 
         // Another disk takes most of the room that it had counted on.
         let (other, left) = (world.volumes()[1], world.left_for_copies(2) as u64 >> 20);
@@ -440,7 +444,9 @@ fn tell_of_a_renewed_replica_without_room(sequel: impl Fn(&mut World) -> Verdict
         assert!(world.judge_room(&[2]).is_ok(), "patches alone have filled it");
         world.inflict(Fault::Kill(2), ms(3000));
         request(world, LEAD, Verb::Write, 0, KEPT)?;
-        wait(world, ms(10_000), "it has missed a write", |world| first_flaw(world) == Some(0))?;
+        wait(world, ms(10_000), "it has missed a write", |world| {
+            first_missing_block(world) == Some(0)
+        })?;
         request(world, LEAD, Verb::Write, 0, KEPT)?;
         world.run_for(ms(2000))?;
         sequel(world)
@@ -476,7 +482,8 @@ fn a_renewed_replica_that_refuses_writes_for_want_of_room_can_still_inherit_a_vo
 fn a_replica_that_waits_for_room_still_repairs_its_damage() {
     tell(|world| {
         rest(world)?;
-        let has_flaw = |world: &World, at| world.store(2).unwrap().flaw(LEAD, at).is_some();
+        let has_missing_block =
+            |world: &World, at| world.store(2).unwrap().missing_block(LEAD, at).is_some();
         world.request(Verb::Trim, LEAD, 0..EXTENT_SECTORS);
         world.request(Verb::Write, LEAD, 2 * EXTENT_SECTORS..3 * EXTENT_SECTORS);
         world.run_for(ms(8000))?;
@@ -488,7 +495,7 @@ fn a_replica_that_waits_for_room_still_repairs_its_damage() {
         // It is spared the log until it is needed.
         world.inflict(Fault::Kill(1), ms(1000));
         world.request(Verb::Trim, LEAD, 0..8);
-        wait(world, ms(10_000), "it lacks the write", |world| has_flaw(world, 0))?;
+        wait(world, ms(10_000), "it lacks the write", |world| has_missing_block(world, 0))?;
         world.run_for(ms(3000))?;
 
         // Its sources are slow, so that the damage lasts for long enough to be seen.
@@ -496,9 +503,9 @@ fn a_replica_that_waits_for_room_still_repairs_its_damage() {
         (0..2).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
         world.spoil(&[2], LEAD, 2 * EXTENT_SECTORS);
         world.scrub(2, LEAD, baton_proto::Blocks { first: 2 * 256, count: 1 });
-        wait(world, ms(1000), "it finds the damage", |world| has_flaw(world, 2))?;
-        wait(world, ms(10_000), "that is repaired", |world| !has_flaw(world, 2))?;
-        assert!(has_flaw(world, 0));
+        wait(world, ms(1000), "it finds the damage", |world| has_missing_block(world, 2))?;
+        wait(world, ms(10_000), "that is repaired", |world| !has_missing_block(world, 2))?;
+        assert!(has_missing_block(world, 0));
         Ok(())
     });
 }

@@ -99,8 +99,8 @@ fn targets_that_have_stopped_leave_their_shard_free_to_repair_other_volumes() {
             world.run_for(ms(15_000))?;
         }
         let store = world.store(TARGET).expect("it runs");
-        assert!(stopped.iter().all(|&volume| store.flawed_extents(volume) > 0));
-        assert_eq!(store.flawed_extents(other), 0);
+        assert!(stopped.iter().all(|&volume| store.incomplete_extents(volume) > 0));
+        assert_eq!(store.incomplete_extents(other), 0);
         world.inflict(Fault::Kill(TARGET), ms(1));
         Ok(())
     });

@@ -45,7 +45,7 @@ fn role(world: &World, shard: Pid) -> Option<MemberRole> {
 fn has_copied(world: &World) -> bool {
     world
         .store(NEIGHBOUR)
-        .is_some_and(|it| it.state(LEAD).is_some() && it.flawed_extents(LEAD) == 0)
+        .is_some_and(|it| it.state(LEAD).is_some() && it.incomplete_extents(LEAD) == 0)
 }
 
 /// During the move a second node is wiped, and killed in mid-rebuild. Then the third is killed.
@@ -75,7 +75,7 @@ fn pile_up(shape: &Shape, killed: Killed) {
         world.inflict(Fault::Kill(SECOND), FOREVER);
         wait(world, ms(10_000), "the copy has ended", has_copied)?;
         rest(world)?;
-        assert_eq!(world.store(NEIGHBOUR).map(|it| it.flawed_extents(LEAD)), Some(0));
+        assert_eq!(world.store(NEIGHBOUR).map(|it| it.incomplete_extents(LEAD)), Some(0));
 
         world.inflict(Fault::Kill(THIRD), FOREVER);
         let before = world.answered();

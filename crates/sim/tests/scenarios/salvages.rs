@@ -188,7 +188,7 @@ fn a_gap_in_a_salvaged_revert_gets_eio_though_its_node_is_full() {
         take(world, LEAD)?;
         world.run_for(ms(3000))?;
         assert!(!is_filled(world, LEAD));
-        assert!(world.store(2).is_some_and(|it| it.flaw(LEAD, 0).is_some()));
+        assert!(world.store(2).is_some_and(|it| it.missing_block(LEAD, 0).is_some()));
 
         [0, 1].into_iter().for_each(|node| world.wipe(node, ms(1)));
         world.run_for(ms(1500))?;

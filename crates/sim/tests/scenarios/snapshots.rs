@@ -280,8 +280,10 @@ fn lacks_only_block_100(world: &World, clone: VolumeId, shards: [Pid; 3]) -> boo
         world.store(pid).filter(|it| it.state(clone).is_some()).is_some_and(|it| {
             !it.has_gaps(clone)
                 && (1..3).all(|extent| !it.is_unfilled(clone, extent))
-                && it.flawed_extents(clone) == 1
-                && it.flaw(clone, 0).is_some_and(|flaw| flaw.damaged == [100])
+                && it.incomplete_extents(clone) == 1
+                && it
+                    .missing_block(clone, 0)
+                    .is_some_and(|missing_block| missing_block.damaged == [100])
         })
     })
 }

@@ -3,7 +3,7 @@
 use crate::Config;
 use crate::index::Tally;
 use crate::layout::{Geometry, blocks};
-use crate::space::{LEAP_SLABS_MIN, LOG_FLOOR_SLABS};
+use crate::space::{EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS};
 
 /// The slabs that writes leave for write-back's own records, which free the rest.
 const RESERVE_SLABS: u64 = 3;
@@ -38,9 +38,9 @@ impl ImageSize {
     }
 }
 
-/// What the pool keeps for a leap, with room for the estimate to be low.
-pub fn leap_slabs(image_blocks: u64, geometry: Geometry) -> u64 {
-    LEAP_SLABS_MIN + 2 * image_blocks / geometry.slab_blocks
+/// What the pool keeps for an emergency checkpoint, with room for the estimate to be low.
+pub fn emergency_slabs(image_blocks: u64, geometry: Geometry) -> u64 {
+    EMERGENCY_SLABS_MIN + 2 * image_blocks / geometry.slab_blocks
 }
 
 #[derive(Clone, Copy, Default)]

@@ -21,13 +21,13 @@ use bytes::Bytes;
 
 use self::budget::Budget;
 pub use self::budget::{BLOCK_COST, EXTENT_COST, METADATA_COST, Pressure, scan_cost};
-use self::limits::leap_slabs;
+use self::limits::emergency_slabs;
 pub use self::limits::{ImageSize, LogLimits};
 use self::page_space::PageSpace;
 use self::pinned::Pinned;
 use self::reservations::Reservations;
 use crate::drive::Queue;
-use crate::index::{ALL_VERSIONS, Logged, Sinking, View, unit_of, whole_units, within};
+use crate::index::{ALL_VERSIONS, Logged, RowMerge, View, unit_of, whole_units, within};
 use crate::index::{
     Change, Garbage, Image, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot,
 };
@@ -37,7 +37,7 @@ use crate::layout::{
 };
 use crate::layout::{COLD_START, EXTENT_UNITS, Geometry, blocks, bytes};
 use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
-use crate::space::{ADMISSION_SLABS, Demand, LEAP_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
+use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
 use crate::sums::{BlockSum, SumKey};
 use crate::{Config, Stats};
 
@@ -205,7 +205,7 @@ impl<Q: Queue> Engine<Q> {
             commits,
             log_blocks,
             detours: self.log.detours(),
-            sinking_layers: self.index.tally().sinking_layers,
+            merging_layers: self.index.tally().merging_layers,
             pending_blocks: self.index.tally().logged,
             cache_bytes: self.cache_bytes(),
             ..self.stats
@@ -284,10 +284,10 @@ impl<Q: Queue> Engine<Q> {
         self.record(Change::Apply { volume: id }).expect("it has been applied")
     }
 
-    pub fn sink(&mut self, key: ExtentKey, below: RowId, how: Sinking) {
+    pub fn merge_down(&mut self, key: ExtentKey, below: RowId, how: RowMerge) {
         let places = self.index.volume(key.0).map().extent(key.1).deltas().map(|(_, it)| it.place);
         note_places(&mut self.referrers, self.lease.geometry(), (key.0, below), places);
-        self.record(Change::Sink { key, how });
+        self.record(Change::MergeDown { key, how });
     }
 
     /// Puts blocks that lie in one unit in the log, or in a fresh home if they fill it and `may_go_home`.
@@ -431,7 +431,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     pub fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
-        let has_gaps = self.index.volume(volume).replica().flaws.has_any_gap();
+        let has_gaps = self.index.volume(volume).replica().missing_blocks.has_any_gap();
         if has_gaps && self.lease.version() >= Version::RESERVED_ROOM {
             self.record(Change::Expect { volume, bytes });
             self.tell();
@@ -517,11 +517,11 @@ impl<Q: Queue> Engine<Q> {
         self.lease.spare_slabs().is_some_and(|spare| spare >= self.unpromised_slabs() + count)
     }
 
-    /// Whether that many are backed too, and those of `leaps` for each shard, so that no other program
-    /// can take them. If not, they soon are.
-    pub fn has_stock(&self, count: u64, leaps: u64) -> bool {
+    /// Whether that many are backed too, and those of `emergencies` for each shard, so that no other
+    /// program can take them. If not, they soon are.
+    pub fn has_stock(&self, count: u64, emergencies: u64) -> bool {
         let outlook = self.lease.outlook();
-        let needed = self.unpromised_slabs() + count + leaps * outlook.leap_slabs;
+        let needed = self.unpromised_slabs() + count + emergencies * outlook.emergency_slabs;
         outlook.stock_slabs.is_none_or(|it| it >= needed)
     }
 
@@ -530,13 +530,14 @@ impl<Q: Queue> Engine<Q> {
         self.has_log_room() && self.has_stock(1, 2) && self.has_placed_its_records()
     }
 
-    /// Whether some data may move to the log's head, so that an older segment can go. That may take
-    /// the slabs of the second leap, as far as this log has segments without data to stand for them.
+    /// Whether some data may move to the log's head, so that an older segment can go. That may take the
+    /// slabs of the second emergency checkpoint, as far as this log has segments without data to stand
+    /// for them.
     pub fn may_log_again(&self) -> bool {
         self.may_log_beyond_a_slab(0)
     }
 
-    /// Whether a row's sinking may log that many blocks. It ends by freeing their units, so on a full
+    /// Whether a row's merging may log that many blocks. It ends by freeing their units, so on a full
     /// node it does not wait for the homes that are owed, which may never be had.
     pub fn takes_copies(&self, blocks: u64) -> bool {
         let slabs = (blocks + EXTENT_UNITS as u64) / self.lease.geometry().slab_blocks;
@@ -548,17 +549,18 @@ impl<Q: Queue> Engine<Q> {
 
     fn may_log_beyond_a_slab(&self, slabs: u64) -> bool {
         let outlook = self.lease.outlook();
-        let empty = self.segments_without_data().take(outlook.leap_slabs as usize + 1).count();
+        let empty = self.segments_without_data().take(outlook.emergency_slabs as usize + 1).count();
         let empty = (empty as u64).saturating_sub(1);
-        outlook.free_slabs + empty > slabs + self.unpromised_slabs() + 2 * outlook.leap_slabs
+        outlook.free_slabs + empty > slabs + self.unpromised_slabs() + 2 * outlook.emergency_slabs
             && self.has_stock(slabs + 1, 1)
             && self.has_placed_its_records()
     }
 
-    /// No leap can skip the frames before one with data, so that commits the pool to them all. The
-    /// outlook may be stale, and another shard be counting on the same slabs, so they must be few.
+    /// No emergency checkpoint can skip the frames before one with data, so that commits the pool to
+    /// them all. The outlook may be stale, and another shard be counting on the same slabs, so they
+    /// must be few.
     pub fn has_placed_its_records(&self) -> bool {
-        self.unpromised_slabs() <= LEAP_SLABS_MIN
+        self.unpromised_slabs() <= EMERGENCY_SLABS_MIN
     }
 
     /// Whether a segment is waiting for write-back, which would make room.
@@ -695,7 +697,10 @@ impl<Q: Queue> Engine<Q> {
             let Some(volume) = self.index.get(keys[0].0) else { continue };
             for &(_, row) in keys {
                 found.extend(volume.map().extent(row).deltas().filter_map(|(block, slot)| {
-                    Some((here(slot.place)?, volume.replica().flaws.damaged(row).contains(block)))
+                    Some((
+                        here(slot.place)?,
+                        volume.replica().missing_blocks.damaged(row).contains(block),
+                    ))
                 }));
             }
             let places = volume.replica().unapplied.iter().flat_map(Logged::places);
@@ -800,8 +805,8 @@ impl<Q: Queue> Engine<Q> {
         }
     }
 
-    /// The slabs that the pool would get back by a leap.
-    pub fn freed_by_leap(&self) -> u64 {
+    /// The slabs that the pool would get back by an emergency checkpoint.
+    pub fn freed_by_emergency(&self) -> u64 {
         let released = self.garbage.iter().filter_map(|(_, freed)| match freed {
             Freed::Slab(slab) => Some(*slab),
             Freed::Index(_) => None,
@@ -812,7 +817,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// Returns the first and last frames of its checkpoint, or else the slabs that the pool refused.
-    pub fn leap(&mut self) -> Result<(Address, Position), u64> {
+    pub fn emergency(&mut self) -> Result<(Address, Position), u64> {
         let geometry = self.lease.geometry();
         let has_data = |from: Address| self.is_referred_to(geometry.segment(from));
         let slabs = self.log.segments().iter().filter(|(range, _)| has_data(range.start));
@@ -827,12 +832,12 @@ impl<Q: Queue> Engine<Q> {
         let bytes = records.iter().map(|record| record.len() as u64).sum();
         self.image_size = ImageSize::new(self.index.image_blocks(), bytes);
         self.tell();
-        let slabs = self.log.leap_slabs(&records);
-        if !self.lease.ask_to_leap(slabs, self.freed_by_leap()) {
+        let slabs = self.log.emergency_slabs(&records);
+        if !self.lease.ask_for_emergency(slabs, self.freed_by_emergency()) {
             return Err(slabs);
         }
-        let start = self.log.leap(&records);
-        self.stats.leaps += 1;
+        let start = self.log.emergency(&records);
+        self.stats.emergencies += 1;
         // They are freed once this is settled, which is when the log lands.
         self.release_segments(geometry.segment(start));
         Ok((start, self.log.last()))
@@ -841,7 +846,7 @@ impl<Q: Queue> Engine<Q> {
     /// A checkpoint's root is durable.
     pub fn land(&mut self) {
         self.log.land();
-        self.lease.end_leap();
+        self.lease.end_emergency();
     }
 
     // Driving it.
@@ -852,7 +857,8 @@ impl<Q: Queue> Engine<Q> {
     }
 
     fn end_commits(&mut self, now: Time) {
-        // A rescue is data, so no leap could skip the records that have piled up before it.
+        // A rescue is data, so no emergency checkpoint could skip the records that have piled up before
+        // it.
         let may_rescue = self.has_placed_its_records() || self.has_spare_slabs(ADMISSION_SLABS);
         let failed = self.log.end_commits(now, self.lease.node_bytes(&self.io), may_rescue);
         if !failed.is_empty() {
@@ -1128,7 +1134,7 @@ pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Deman
         owed_units: index.tally().owed_units,
         buried_rows: index.tally().buried_rows,
         log_floor_slabs: LOG_FLOOR_SLABS + replayed,
-        leap_slabs: leap_slabs(image_blocks, geometry),
+        emergency_slabs: emergency_slabs(image_blocks, geometry),
         ..Demand::default()
     }
 }

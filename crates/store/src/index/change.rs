@@ -90,10 +90,11 @@ pub enum Change {
     Distrust,
     Verified(ExtentKey),
     Image(Image),
-    /// The row goes, and the row below it takes what is said here. See [`Sinking`].
-    Sink {
+    /// The row goes, and the row below it takes what is said here. See [`RowMerge`].
+    #[serde(rename = "Sink")]
+    MergeDown {
         key: ExtentKey,
-        how: Sinking,
+        how: RowMerge,
     },
     /// The cold log goes on in this slab.
     ColdSegment(Address, Slab),
@@ -116,7 +117,7 @@ pub enum Change {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Sinking {
+pub enum RowMerge {
     /// It takes the place of the row below, of which it hides all.
     Whole,
     /// The row below takes these of its homes and slots. It has been given the other blocks already.

@@ -7,7 +7,7 @@
 //! ```text
 //!  layer 3   . . X . . .     the volume
 //!  ─────────────────────     a snapshot
-//!  layer 2   . X . . X .     its snapshot is gone: it sinks into layer 1, a row at a time
+//!  layer 2   . X . . X .     its snapshot is gone: it merges into layer 1, a row at a time
 //!  layer 1   . X X . . .
 //!  ─────────────────────     a snapshot
 //!  layer 0   X X X X X X     all that a volume without snapshots has
@@ -35,33 +35,34 @@ struct Upper {
     layer: Layer,
     /// The index of the snapshot that began it.
     base: Index,
-    is_sinking: bool,
+    #[serde(rename = "is_sinking")]
+    is_merging: bool,
 }
 
 impl Layers {
-    /// Begins a layer for each new snapshot, and lets those sink whose snapshots are gone. A base that
+    /// Begins a layer for each new snapshot, and lets those merge whose snapshots are gone. A base that
     /// the volume shares counts as its first snapshot.
     pub fn follow(&mut self, snapshots: &[Snapshot], shares_base: bool) {
         let shared = shares_base.then_some(INHERITED);
         for upper in &mut self.uppers {
-            upper.is_sinking = shared != Some(upper.base)
+            upper.is_merging = shared != Some(upper.base)
                 && snapshots.binary_search_by_key(&upper.base, |it| it.index).is_err();
         }
         let top = self.uppers.last().map_or(0, |upper| upper.base);
         let all = shared.into_iter().chain(snapshots.iter().map(|it| it.index));
         for base in all.filter(|index| *index > top) {
             self.last += 1;
-            self.uppers.push(Upper { layer: self.last, base, is_sinking: false });
+            self.uppers.push(Upper { layer: self.last, base, is_merging: false });
         }
     }
 
-    pub fn drop_sunk(&mut self, has_rows: impl Fn(Layer) -> bool) {
-        self.uppers.retain(|upper| !upper.is_sinking || has_rows(upper.layer));
+    pub fn drop_merged(&mut self, has_rows: impl Fn(Layer) -> bool) {
+        self.uppers.retain(|upper| !upper.is_merging || has_rows(upper.layer));
     }
 
     /// Lowest first.
-    pub fn sinking(&self) -> impl Iterator<Item = Layer> {
-        self.uppers.iter().filter(|upper| upper.is_sinking).map(|upper| upper.layer)
+    pub fn merging(&self) -> impl Iterator<Item = Layer> {
+        self.uppers.iter().filter(|upper| upper.is_merging).map(|upper| upper.layer)
     }
 
     /// The layers of some whole spans, highest first.
@@ -80,7 +81,7 @@ impl Layers {
 
     /// In order. The last never ends.
     pub fn spans(&self) -> impl Iterator<Item = Range<Index>> {
-        let frozen = self.uppers.iter().filter(|upper| !upper.is_sinking);
+        let frozen = self.uppers.iter().filter(|upper| !upper.is_merging);
         let ends = frozen.map(|upper| upper.base + 1).chain([Index::MAX]);
         ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
     }
@@ -90,15 +91,15 @@ impl Layers {
         self.spans().find(|span| span.contains(&first)).expect("the spans leave nothing out")
     }
 
-    /// Where a version of one extent goes. A sinking layer takes it only while it has a row there.
+    /// Where a version of one extent goes. A merging layer takes it only while it has a row there.
     pub fn of(&self, version: Index, has_row: impl Fn(Layer) -> bool) -> Layer {
         let mut earlier = self.uppers.iter().rev().skip_while(|upper| upper.base >= version);
-        earlier.find(|it| !it.is_sinking || has_row(it.layer)).map_or(BOTTOM, |upper| upper.layer)
+        earlier.find(|it| !it.is_merging || has_row(it.layer)).map_or(BOTTOM, |upper| upper.layer)
     }
 
-    /// Where one extent of this layer sinks to, if the layer is sinking.
+    /// Where one extent of this layer merges to, if the layer is merging.
     pub fn below(&self, layer: Layer, has_row: impl Fn(Layer) -> bool) -> Option<Layer> {
-        self.upper(layer).filter(|upper| upper.is_sinking).map(|upper| self.of(upper.base, has_row))
+        self.upper(layer).filter(|upper| upper.is_merging).map(|upper| self.of(upper.base, has_row))
     }
 
     fn upper(&self, layer: Layer) -> Option<&Upper> {

@@ -104,7 +104,7 @@ pub struct Tally {
     pub logged: u64,
     /// The blocks of unapplied entries, which can't leave the log yet.
     pub unapplied: u64,
-    pub sinking_layers: u64,
+    pub merging_layers: u64,
 }
 
 #[derive(Clone, Default)]
@@ -537,7 +537,7 @@ impl AddAssign for Tally {
         self.deltas += more.deltas;
         self.logged += more.logged;
         self.unapplied += more.unapplied;
-        self.sinking_layers += more.sinking_layers;
+        self.merging_layers += more.merging_layers;
     }
 }
 
@@ -552,7 +552,7 @@ impl SubAssign for Tally {
         self.deltas -= less.deltas;
         self.logged -= less.logged;
         self.unapplied -= less.unapplied;
-        self.sinking_layers -= less.sinking_layers;
+        self.merging_layers -= less.merging_layers;
     }
 }
 

@@ -3,9 +3,9 @@
 
 mod bases;
 mod change;
-mod flaws;
 mod layers;
 mod map;
+mod missing_blocks;
 mod packing;
 mod page;
 mod row;
@@ -21,9 +21,9 @@ use baton_core::store::DELETED_TOMBSTONE;
 use baton_proto::planted::Bug;
 use baton_proto::{Base, Outcome, ReplicaId, VolumeId, prefetch};
 use bytes::Bytes;
-pub use change::{Change, Image, KnownDrive, Mark, Sinking};
-pub use flaws::difference;
+pub use change::{Change, Image, KnownDrive, Mark, RowMerge};
 pub use map::{ExtentRef, Place, Slot, Tally};
+pub use missing_blocks::difference;
 pub use page::{Page, PagePointer};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
@@ -207,8 +207,8 @@ impl Index {
                 self.edit(volume, |it| it.set_verified(extent))?
             }
             Change::Image(_) | Change::ColdSegment(..) => {}
-            Change::Sink { key: (volume, row), how } => {
-                self.edit(volume, |it| it.sink(row, how, garbage))??;
+            Change::MergeDown { key: (volume, row), how } => {
+                self.edit(volume, |it| it.merge_down(row, how, garbage))??;
             }
         }
         None

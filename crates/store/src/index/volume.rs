@@ -24,10 +24,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{BASE_GAP, Inheritance};
 pub use self::room::FOOTPRINT_BYTES_MAX;
-use super::change::Sinking;
-use super::flaws::Flaws;
+use super::change::RowMerge;
 use super::layers::Layers;
 use super::map::{Chunk, ExtentMut, ExtentRef, Map, Place, Slot, Tally};
+use super::missing_blocks::MissingBlocks;
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
@@ -44,7 +44,7 @@ pub struct Volume {
     map: Map,
     /// The sum of the unapplied entries'.
     entries: Tally,
-    sinking_layers: u64,
+    merging_layers: u64,
 }
 
 /// All of a volume but its map.
@@ -53,7 +53,8 @@ pub struct Replica {
     pub vote: Vote,
     pub state: State,
     pub unapplied: VecDeque<Logged>,
-    pub flaws: Flaws,
+    #[serde(rename = "flaws")]
+    pub missing_blocks: MissingBlocks,
     /// Rows whose blocks may have changed on the drives, and have yet to be read and checked.
     pub unverified: RoaringTreemap,
     pub layers: Layers,
@@ -110,13 +111,13 @@ impl Volume {
     ) -> Self {
         // A clone lacks its origin's version from the start.
         let last = state.snapshots.origin().map_or(0, |it| it.version).max(state.applied.index);
-        let (unapplied, flaws, unverified, layers, expected_bytes) = Default::default();
+        let (unapplied, missing_blocks, unverified, layers, expected_bytes) = Default::default();
         let inheritance = Since(inheritance.map(Box::new));
         let replica = Replica {
             vote,
             state,
             unapplied,
-            flaws,
+            missing_blocks,
             unverified,
             layers,
             expected_bytes,
@@ -124,15 +125,15 @@ impl Volume {
         };
         let mut volume = Self::from_parts(replica, Map::default());
         volume.follow_snapshots();
-        volume.replica.flaws.add_gap(volume.first_own_version()..last + 1, changed);
+        volume.replica.missing_blocks.add_gap(volume.first_own_version()..last + 1, changed);
         volume
     }
 
     pub fn from_parts(replica: Replica, map: Map) -> Self {
         let mut entries = Tally::default();
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
-        let sinking_layers = replica.layers.sinking().count() as u64;
-        Self { replica, map, entries, sinking_layers }
+        let merging_layers = replica.layers.merging().count() as u64;
+        Self { replica, map, entries, merging_layers }
     }
 
     pub fn into_parts(self) -> (Replica, Map) {
@@ -152,7 +153,7 @@ impl Volume {
     pub fn tally(&self) -> Tally {
         let mut tally = self.map.tally();
         tally += self.entries;
-        tally.sinking_layers = self.sinking_layers;
+        tally.merging_layers = self.merging_layers;
         tally.reserved_bytes = self.reserved_bytes();
         tally
     }
@@ -162,7 +163,11 @@ impl Volume {
     }
 
     pub fn view<'a>(&'a self, row: RowId, page: Option<&'a Page>) -> View<'a> {
-        View { extent: self.map.extent(row), page, damaged: self.replica.flaws.damaged(row) }
+        View {
+            extent: self.map.extent(row),
+            page,
+            damaged: self.replica.missing_blocks.damaged(row),
+        }
     }
 
     pub fn prefetch_map(&self, blocks: Blocks) {
@@ -189,7 +194,7 @@ impl Volume {
         extent: Extent,
         rows: impl IntoIterator<Item = RowId>,
     ) -> Gaps {
-        let mut gaps = self.replica.flaws.gaps(extent);
+        let mut gaps = self.replica.missing_blocks.gaps(extent);
         gaps.extend(rows.into_iter().map(|row| self.span_of_page(row)));
         union(gaps)
     }
@@ -211,7 +216,7 @@ impl Volume {
         Some(0..self.replica.state.snapshots.get_kept(id)?.index + 1)
     }
 
-    /// Where a row sinks to, if it does.
+    /// Where a row merges to, if it does.
     pub fn row_below(&self, row: RowId) -> Option<RowId> {
         let has_row = |layer| self.map.get(RowId::new(layer, row.extent())).is_some();
         let layer =
@@ -219,8 +224,8 @@ impl Volume {
         Some(RowId::new(layer?, row.extent()))
     }
 
-    pub fn next_sinking(&self, from: RowId) -> Option<RowId> {
-        self.replica.layers.sinking().filter(|layer| *layer >= from.layer()).find_map(|layer| {
+    pub fn next_merging(&self, from: RowId) -> Option<RowId> {
+        self.replica.layers.merging().filter(|layer| *layer >= from.layer()).find_map(|layer| {
             let first = if layer == from.layer() { from.extent() } else { 0 };
             Some(RowId::new(layer, self.map.extents_in(layer, first..Extent::MAX).next()?))
         })
@@ -292,14 +297,16 @@ impl Volume {
         let top = self.replica.layers.within(0..end).next().unwrap_or(BOTTOM);
         let rows = self.map.extents(RowId::default()).take_while(|(row, _)| row.layer() <= top);
         let with_data = rows.filter(|(_, it)| !it.row.data.is_empty()).map(|(row, _)| row.extent());
-        let flaws = &self.replica.flaws;
-        let own = with_data.collect::<RoaringBitmap>() | flaws.extents() | flaws.unfilled();
+        let missing_blocks = &self.replica.missing_blocks;
+        let own = with_data.collect::<RoaringBitmap>()
+            | missing_blocks.extents()
+            | missing_blocks.unfilled();
         own | self.extents_of_base(base)
     }
 
     pub fn changed_since(&self, index: Index) -> RoaringBitmap {
-        let flaws = &self.replica.flaws;
-        self.written_since(index) | flaws.extents() | flaws.unfilled()
+        let missing_blocks = &self.replica.missing_blocks;
+        self.written_since(index) | missing_blocks.extents() | missing_blocks.unfilled()
     }
 
     /// The extents in which this replica has a later version.
@@ -344,7 +351,7 @@ impl Volume {
         let gap = self.first_own_version().max(self.applied() + 1)..state.applied.index + 1;
         self.replica.state = state;
         self.follow_snapshots();
-        self.replica.flaws.add_gap(gap, changed);
+        self.replica.missing_blocks.add_gap(gap, changed);
     }
 
     pub fn append(&mut self, mut logged: Logged, garbage: &mut Vec<Garbage>) -> Option<()> {
@@ -413,7 +420,7 @@ impl Volume {
                 let changed = self.changed_since(snapshot.index);
                 let most = self.footprint_bytes_max(changed.len());
                 self.follow_snapshots();
-                self.replica.flaws.add_gap(version..version + 1, changed);
+                self.replica.missing_blocks.add_gap(version..version + 1, changed);
                 footprint_bytes.0.inspect(|&bytes| self.expect_size(bytes.min(most)));
             }
             (Record::Zero { .. }, _) => {}
@@ -457,14 +464,14 @@ impl Volume {
     pub fn zero(&mut self, blocks: Blocks, version: Index, garbage: &mut Vec<Garbage>) {
         let mut known = self.known_extents(extents_of(blocks), ALL_VERSIONS);
         if Bug::TrimExposesOrigin.is_planted() {
-            known -= self.replica.flaws.unfilled();
+            known -= self.replica.missing_blocks.unfilled();
             self.inherited_extents().into_iter().for_each(|it| known -= it);
         }
         for extent in known {
             let row = self.row_for(extent, version);
             let trimmed = Bits::of_range(&blocks.range(), u64::from(extent) * EXTENT_BLOCKS);
             let is_whole = trimmed == Bits::ALL;
-            let gaps_end = self.replica.flaws.gaps(extent).last().map(|gap| gap.end);
+            let gaps_end = self.replica.missing_blocks.gaps(extent).last().map(|gap| gap.end);
             let may_lack = gaps_end.is_some_and(|end| end > self.trimmed_below(row));
             let changed =
                 if may_lack { trimmed } else { trimmed & self.data(extent, ALL_VERSIONS) };
@@ -485,8 +492,8 @@ impl Volume {
     }
 
     pub fn set_gaps(&mut self, extent: Extent, gaps: Gaps) {
-        self.replica.flaws.set_gaps(extent, gaps);
-        self.replica.expected_bytes.0.take_if(|_| !self.replica.flaws.has_any_gap());
+        self.replica.missing_blocks.set_gaps(extent, gaps);
+        self.replica.expected_bytes.0.take_if(|_| !self.replica.missing_blocks.has_any_gap());
     }
 
     /// The page holds what these blocks' deltas say.
@@ -518,27 +525,32 @@ impl Volume {
         });
     }
 
-    /// `None` unless the row is one that sinks.
-    pub fn sink(&mut self, row: RowId, how: Sinking, garbage: &mut Vec<Garbage>) -> Option<()> {
+    /// `None` unless the row is one that merges.
+    pub fn merge_down(
+        &mut self,
+        row: RowId,
+        how: RowMerge,
+        garbage: &mut Vec<Garbage>,
+    ) -> Option<()> {
         let (below, upper) = (self.row_below(row)?, self.map.get(row)?);
         let (held, deltas) = (upper.held, upper.deltas().collect::<Vec<_>>());
-        let (mut upper, damage) = (self.map.remove(row)?, self.replica.flaws.damaged(row));
-        self.replica.flaws.set_damaged(row, Bits::NONE);
+        let (mut upper, damage) = (self.map.remove(row)?, self.replica.missing_blocks.damaged(row));
+        self.replica.missing_blocks.set_damaged(row, Bits::NONE);
         match how {
-            Sinking::Whole => self.edit(below, garbage, |extent, damaged, _| {
+            RowMerge::Whole => self.edit(below, garbage, |extent, damaged, _| {
                 extent.drop_deltas(Bits::ALL);
                 std::mem::swap(extent.row, &mut upper);
                 deltas.into_iter().for_each(|(block, slot)| _ = extent.put(block, slot));
                 (*extent.held, *damaged) = (held, damage);
             }),
-            Sinking::Parts { homes, slots } => {
+            RowMerge::Parts { homes, slots } => {
                 let homes = homes.into_iter().map(|at| (at, upper.homes[at % EXTENT_UNITS].take()));
                 self.put(below, homes, slots, garbage);
             }
         }
         garbage.extend(upper.homes.into_iter().flatten().map(Garbage::Unit));
         garbage.extend(upper.page.map(Garbage::Page));
-        self.drop_sunk_layers();
+        self.drop_merged_layers();
         Some(())
     }
 
@@ -548,7 +560,7 @@ impl Volume {
             .replica
             .expected_bytes
             .0
-            .or(Some(self.held_bytes()).filter(|_| !self.replica.flaws.has_any_gap()));
+            .or(Some(self.held_bytes()).filter(|_| !self.replica.missing_blocks.has_any_gap()));
         let is_hit = |(_, extent): &(RowId, ExtentRef)| {
             extent.row.homes.iter().flatten().any(|unit| loss.has_unit(*unit))
                 || extent.row.page.is_some_and(|page| loss.has_unit(page.unit))
@@ -610,7 +622,7 @@ impl Volume {
         garbage: &mut Vec<Garbage>,
         change: impl FnOnce(&mut ExtentMut, &mut Bits, &mut Vec<Garbage>),
     ) {
-        let mut damaged = self.replica.flaws.damaged(row);
+        let mut damaged = self.replica.missing_blocks.damaged(row);
         let data = self.map.edit(row, |extent| {
             change(extent, &mut damaged, garbage);
             for (at, home) in extent.row.homes.iter_mut().enumerate() {
@@ -620,7 +632,7 @@ impl Volume {
             }
             extent.row.data
         });
-        self.replica.flaws.set_damaged(row, damaged & data);
+        self.replica.missing_blocks.set_damaged(row, damaged & data);
     }
 
     fn truncate(&mut self, length: usize, garbage: &mut Vec<Garbage>) {
@@ -632,26 +644,31 @@ impl Volume {
 
     /// Brings the layers and the origin in line with the state.
     fn follow_snapshots(&mut self) {
-        let Replica { state, flaws, layers, .. } = &mut self.replica;
+        let Replica { state, missing_blocks, layers, .. } = &mut self.replica;
         layers.follow(state.snapshots.kept(), state.base().is_some());
-        flaws.set_origin(state.snapshots.origin().map(|origin| origin.version));
-        self.drop_sunk_layers();
+        missing_blocks.set_origin(state.snapshots.origin().map(|origin| origin.version));
+        self.drop_merged_layers();
     }
 
-    fn drop_sunk_layers(&mut self) {
+    fn drop_merged_layers(&mut self) {
         let layers = &mut self.replica.layers;
-        layers.drop_sunk(|layer| self.map.extents_in(layer, ALL_EXTENTS).next().is_some());
-        self.sinking_layers = layers.sinking().count() as u64;
+        layers.drop_merged(|layer| self.map.extents_in(layer, ALL_EXTENTS).next().is_some());
+        self.merging_layers = layers.merging().count() as u64;
     }
 
     /// Those in `range` that some replica may have data for. The others have never been written,
     /// so zeroing them needs no record.
     fn known_extents(&self, range: Range<Extent>, versions: Range<Index>) -> RoaringBitmap {
-        let Replica { layers, flaws, .. } = &self.replica;
+        let Replica { layers, missing_blocks, .. } = &self.replica;
         let inherited = self.inherited_extents().filter(|_| versions.start == 0);
         let mut known = self.map.extents_among(layers.range(versions), range.clone());
         known.extend(inherited.into_iter().flat_map(|it| it.range(range.clone())));
-        known.extend(flaws.extents().range(range.clone()).chain(flaws.unfilled().range(range)));
+        known.extend(
+            missing_blocks
+                .extents()
+                .range(range.clone())
+                .chain(missing_blocks.unfilled().range(range)),
+        );
         known
     }
 
@@ -669,7 +686,7 @@ impl Volume {
     }
 
     fn may_lack(&self, extent: Extent, versions: &Range<Index>) -> bool {
-        let gaps = self.replica.flaws.gaps(extent);
+        let gaps = self.replica.missing_blocks.gaps(extent);
         gaps.iter().any(|gap| gap.start < versions.end && versions.start < gap.end)
     }
 

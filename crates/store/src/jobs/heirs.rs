@@ -92,10 +92,11 @@ impl Jobs {
                 };
                 // A patch that closes a gap may bring blocks that are damaged. One that mends the last damage
                 // is news for the heirs that had given up hope.
-                let flaws = &engine.index().volume(base).replica().flaws;
-                let is_worse =
-                    !(flaws.damaged_in_any_layer(job.key.1.extent()) & !damaged).is_empty();
-                if is_worse || (!damaged.is_empty() && flaws.extents().is_empty()) {
+                let missing_blocks = &engine.index().volume(base).replica().missing_blocks;
+                let is_worse = !(missing_blocks.damaged_in_any_layer(job.key.1.extent())
+                    & !damaged)
+                    .is_empty();
+                if is_worse || (!damaged.is_empty() && missing_blocks.extents().is_empty()) {
                     let others = engine.index().bases().heirs(base).filter(|it| *it != job.key.0);
                     others.for_each(|heir| self.report_damage(heir));
                 }
@@ -209,7 +210,7 @@ fn read_of_base(clone: &Volume, job: &Job, ticket: Ticket) -> Option<Task> {
     match job.task {
         _ if inherited.is_empty() => None,
         Task::Read(.., blocks)
-            if inherited == all && clone.replica().flaws.gaps(extent).is_empty() =>
+            if inherited == all && clone.replica().missing_blocks.gaps(extent).is_empty() =>
         {
             Some(Task::Read(ticket, None, blocks))
         }

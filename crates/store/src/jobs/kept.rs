@@ -2,8 +2,8 @@
 //! them what the replica lacks.
 //!
 //! A patch says which versions some blocks have, and that some gaps hide no others. That stays true, so
-//! a read gives just what it would after the merge. Nothing else sees them: the extent stays flawed or
-//! unfilled, and the copy is no more whole than it was.
+//! a read gives just what it would after the merge. Nothing else sees them: the extent stays incomplete
+//! or unfilled, and the copy is no more whole than it was.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,9 +23,9 @@ const LIFE: Duration = Duration::from_secs(10);
 
 /// Oldest first.
 #[derive(Default)]
-pub struct Kept(VecDeque<Held>);
+pub struct Kept(VecDeque<KeptPatch>);
 
-struct Held {
+struct KeptPatch {
     key: (VolumeId, Extent),
     /// The store's uptime when it came.
     since: Duration,
@@ -55,13 +55,13 @@ impl Kept {
         let key = (volume, patch.want.extent);
         // A read may need several. The largest goes first, so that many reads' small ones can gather.
         // Those that have gathered for this extent go last, since its read is about to use them.
-        let goes_first = |it: &Held| (it.key != key || it.bytes >= bytes, it.bytes);
+        let goes_first = |it: &KeptPatch| (it.key != key || it.bytes >= bytes, it.bytes);
         while self.0.iter().map(|it| it.bytes).sum::<usize>() + bytes > BYTES_MAX
             && let Some(at) = (0..self.0.len()).rev().max_by_key(|&at| goes_first(&self.0[at]))
         {
             self.0.remove(at);
         }
-        self.0.push_back(Held { key, since: uptime, bytes, patch: Arc::new(patch) });
+        self.0.push_back(KeptPatch { key, since: uptime, bytes, patch: Arc::new(patch) });
     }
 
     pub fn expire(&mut self, uptime: Duration) {

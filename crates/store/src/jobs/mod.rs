@@ -14,10 +14,10 @@
 
 mod heirs;
 mod kept;
+mod merging;
 mod pages;
 mod patch;
 mod prefetch;
-mod sinking;
 mod unreadable;
 
 use std::collections::VecDeque;
@@ -26,7 +26,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_core::store::{Flawed, StoreEvent, Ticket};
+use baton_core::store::{Incomplete, StoreEvent, Ticket};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
 use baton_proto::{Blocks, Extent, Index, Payload, SnapshotId, VolumeId, checksum};
@@ -47,7 +47,7 @@ use crate::index::{
 };
 use crate::io::{Finished, Purpose, run_length};
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, Location, RowId, Unit, header};
-use crate::space::Label;
+use crate::space::DriveLabel;
 use crate::sums::SumKey;
 
 /// A large store keeps one page in memory for this many units. Snapshots multiply its rows, but not those.
@@ -72,9 +72,9 @@ pub enum Task {
     /// The second half of that, once the blocks have been read.
     Rewrite(Permit, Vec<Unit>),
     /// Gives the row's blocks to the row below.
-    Sink(Permit),
+    MergeDown(Permit),
     /// The second half of that, once those that must be copied have been read.
-    Sunk(Permit),
+    MergedDown(Permit),
     /// Ends in [`Jobs::take_loaded`].
     Load(Permit),
 }
@@ -152,7 +152,7 @@ enum Fetch {
         failures: Failures,
     },
     /// Between two wrong reads of a page, the label of its drive.
-    Label {
+    DriveLabel {
         pointer: PagePointer,
         failures: Failures,
     },
@@ -254,8 +254,8 @@ impl Jobs {
         match self.fetches.remove(number) {
             Fetch::Page { pointer, failures } => self.take_page(engine, pointer, data, failures),
             // A drive that garbles its label too says nothing of what it stores.
-            Fetch::Label { pointer, mut failures } => {
-                failures.differ |= data.is_none_or(|it| !Label::is_in(&it));
+            Fetch::DriveLabel { pointer, mut failures } => {
+                failures.differ |= data.is_none_or(|it| !DriveLabel::is_in(&it));
                 self.read_page(engine, pointer, failures);
             }
             Fetch::Blocks { job, which } => self.take_blocks(engine, job, which, data),
@@ -332,7 +332,7 @@ impl Jobs {
     pub fn want<Q: Queue>(&self, engine: &Engine<Q>, id: VolumeId, extent: Extent) -> Want {
         let volume = engine.index().volume(id);
         let gaps = volume.gaps_without_pages(extent, self.unreadable.pages(id, extent));
-        let damaged = volume.replica().flaws.damaged_in_any_layer(extent)
+        let damaged = volume.replica().missing_blocks.damaged_in_any_layer(extent)
             | self.unreadable.blocks_in_any_layer(id, extent);
         Want { extent, gaps, damaged: damaged.iter().collect(), from: 0 }
     }
@@ -424,7 +424,7 @@ impl Jobs {
         self.unreadable.pages(job.key.0, extent).any(|unreadable| unreadable == row)
             && job.blocks.is_empty()
             && !within(*blocks, extent).any(|block| hidden.contains(block))
-            && volume.replica().flaws.gaps(extent).is_empty()
+            && volume.replica().missing_blocks.gaps(extent).is_empty()
             && within(*blocks, extent).all(is_known)
     }
 
@@ -450,7 +450,7 @@ impl Jobs {
             if data.is_none() || failures.differ {
                 return self.read_page(engine, pointer, failures);
             }
-            let number = self.fetches.insert(Fetch::Label { pointer, failures });
+            let number = self.fetches.insert(Fetch::DriveLabel { pointer, failures });
             let label = Location { block: header::LABELS[0], ..pointer.location() };
             return engine.io_mut().read(Purpose::Job(number), label, 1);
         }
@@ -525,7 +525,7 @@ impl Jobs {
             Patch { want, applied, gaps, has_unread, ..Patch::default() }
         };
         let event = match job.task {
-            Task::Read(ticket, ..) => StoreEvent::Read { ticket, volume, result: Err(Flawed) },
+            Task::Read(ticket, ..) => StoreEvent::Read { ticket, volume, result: Err(Incomplete) },
             Task::Gather(ticket, want) => {
                 StoreEvent::Gathered { ticket, volume, patch: nothing(want) }
             }
@@ -538,8 +538,8 @@ impl Jobs {
             Task::Check(_, blocks) => return self.note_checked(engine, key, blocks),
             Task::Vacate(..)
             | Task::Rewrite(..)
-            | Task::Sink(_)
-            | Task::Sunk(_)
+            | Task::MergeDown(_)
+            | Task::MergedDown(_)
             | Task::Load(_) => return,
         };
         self.events.push_back(event);
@@ -575,7 +575,7 @@ impl Jobs {
                 self.loaded.push((key, engine.index().extent(key).and_then(|it| it.row.page), page))
             }
             Task::Rewrite(_, homes) => vacate(engine, key, page.as_ref(), &homes, job.blocks),
-            Task::Sunk(_) => self.sink(engine, key, page.as_ref(), &job.blocks),
+            Task::MergedDown(_) => self.merge_down(engine, key, page.as_ref(), &job.blocks),
             _ => self.choose(engine, job),
         }
     }
@@ -600,7 +600,7 @@ impl Jobs {
         }
     }
 
-    /// A full node only keeps the patch for reads, and so its extent stays flawed.
+    /// A full node only keeps the patch for reads, and so its extent stays incomplete.
     fn merge<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job) {
         if !may_merge(engine) {
             return self.held.push_back(Job { pages: Pages::default(), ..job });
@@ -619,7 +619,7 @@ impl Jobs {
     }
 
     /// A copy that can't be read and has changed rows is found out anew.
-    fn sink<Q: Queue>(
+    fn merge_down<Q: Queue>(
         &mut self,
         engine: &mut Engine<Q>,
         key: ExtentKey,
@@ -628,7 +628,7 @@ impl Jobs {
     ) {
         let below = engine.index().volume(key.0).row_below(key.1);
         let data = |block| read.iter().find(|it| it.number == block)?.data.clone();
-        if sinking::sink(engine, key, page, data) {
+        if merging::merge_down(engine, key, page, data) {
             below
                 .into_iter()
                 .chain([key.1])
@@ -639,7 +639,7 @@ impl Jobs {
     fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job) {
         let ((id, row), extent) = (job.key, job.key.1.extent());
         let volume = engine.index().volume(id);
-        let gaps = volume.replica().flaws.gaps(extent);
+        let gaps = volume.replica().missing_blocks.gaps(extent);
         let outline = |want, more_from| Patch {
             want,
             more_from,
@@ -698,11 +698,11 @@ impl Jobs {
                 let is_there = |it: &u8| view.home(*it).is_some_and(|home| homes.contains(&home));
                 vec![(row, view.extent.at_home().iter().filter(is_there).collect())]
             }
-            Task::Sink(_) => match sinking::destination(volume, row) {
-                Some(below) => vec![(row, sinking::copied(volume, row, below))],
+            Task::MergeDown(_) => match merging::destination(volume, row) {
+                Some(below) => vec![(row, merging::copied(volume, row, below))],
                 None => return,
             },
-            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::Sunk(_) => {
+            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::MergedDown(_) => {
                 unreachable!("they read no blocks")
             }
         };
@@ -754,7 +754,7 @@ impl Jobs {
         if let Task::Read(ticket, ..) = job.task
             && job.blocks.iter().any(|block| block.slot.place == Place::Damaged)
         {
-            return self.answer_read(ticket, id, Err(Flawed));
+            return self.answer_read(ticket, id, Err(Incomplete));
         }
         // A copy in memory must not pass for proof that the drive's has become readable.
         if matches!(job.task, Task::Read(..))
@@ -853,7 +853,7 @@ impl Jobs {
             if block.data.is_some() {
                 self.unreadable.remove_block(key, block.number);
             } else if block.is_unreadable
-                // Its row may have sunk meanwhile.
+                // Its row may have been merged meanwhile.
                 && engine.index().volume(volume).map().get(block.row).is_some()
                 && self.unreadable.add_block(key, block.number, block.slot, self.uptime)
             {
@@ -861,7 +861,7 @@ impl Jobs {
             }
         }
         if job.blocks.iter().any(|it| it.is_damaged() || heirs::is_in_the_way(engine, key, it))
-            && !matches!(job.task, Task::Vacate(..) | Task::Sink(_))
+            && !matches!(job.task, Task::Vacate(..) | Task::MergeDown(_))
         {
             return self.resume(engine, job);
         }
@@ -870,7 +870,7 @@ impl Jobs {
             Task::Read(ticket, ..) => self.answer_read(
                 ticket,
                 volume,
-                is_all_read.then(|| join(job.blocks)).ok_or(Flawed),
+                is_all_read.then(|| join(job.blocks)).ok_or(Incomplete),
             ),
             Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, ..) => {
                 let (mut patch, mut blocks) =
@@ -896,8 +896,10 @@ impl Jobs {
             Task::Vacate(permit, homes) => {
                 self.resume(engine, Job { task: Task::Rewrite(permit, homes), ..job })
             }
-            Task::Sink(permit) => self.resume(engine, Job { task: Task::Sunk(permit), ..job }),
-            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::Sunk(_) => {
+            Task::MergeDown(permit) => {
+                self.resume(engine, Job { task: Task::MergedDown(permit), ..job })
+            }
+            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::MergedDown(_) => {
                 unreachable!("they read no blocks")
             }
         }
@@ -914,7 +916,12 @@ impl Jobs {
         }
     }
 
-    fn answer_read(&mut self, ticket: Ticket, volume: VolumeId, result: Result<Payload, Flawed>) {
+    fn answer_read(
+        &mut self,
+        ticket: Ticket,
+        volume: VolumeId,
+        result: Result<Payload, Incomplete>,
+    ) {
         self.events.push_back(StoreEvent::Read { ticket, volume, result });
     }
 
@@ -962,7 +969,9 @@ impl Job {
                 volume.rows(extent, first..Index::MAX).map(|(row, _)| row).collect()
             }
             Task::Merge(_, patch) => patch::rows(volume, patch),
-            Task::Sink(_) | Task::Sunk(_) if sinking::goes_whole(volume, row) => Vec::new(),
+            Task::MergeDown(_) | Task::MergedDown(_) if merging::goes_whole(volume, row) => {
+                Vec::new()
+            }
             _ => vec![row],
         }
     }

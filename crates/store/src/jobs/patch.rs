@@ -78,7 +78,7 @@ fn covers_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
 /// The blocks that are damaged only on a patch's word, in a version that the row's page may have.
 /// Their slots have no sum.
 pub fn hidden(volume: &Volume, row: RowId) -> Bits {
-    let damaged = volume.replica().flaws.damaged(row);
+    let damaged = volume.replica().missing_blocks.damaged(row);
     if damaged.is_empty() {
         return damaged;
     }
@@ -134,7 +134,7 @@ pub fn is_page_overwritten(volume: &Volume, row: RowId) -> bool {
 /// A base need not keep its page for blocks that are [needless](crate::index::Index::needless).
 fn has_no_worse_block(volume: &Volume, row: RowId, patch: &Patch, needless: Bits) -> bool {
     let with_slots = volume.map().extent(row).deltas().map(|(block, _)| block).collect();
-    let damaged = volume.replica().flaws.damaged(row) & with_slots & !hidden(volume, row);
+    let damaged = volume.replica().missing_blocks.damaged(row) & with_slots & !hidden(volume, row);
     let is_no_worse = |(block, slot, _): (u8, Slot, _)| {
         slot.place != Place::Damaged || (damaged | needless).contains(block)
     };
@@ -164,7 +164,7 @@ pub fn merge<Q: Queue>(
     let keeps_pages = !pageless.iter().all(is_replaced);
     let mut taken = Cow::Borrowed(patch);
     if keeps_pages {
-        let (gaps, spoken) = (volume.replica().flaws.gaps(extent), spoken_for(patch));
+        let (gaps, spoken) = (volume.replica().missing_blocks.gaps(extent), spoken_for(patch));
         let row_of = |it: &PatchBlock| volume.row_for(extent, it.version);
         // Whether the page may have a later version of the block, or a better copy of this one.
         let is_withheld = |it: &&PatchBlock| {
@@ -195,7 +195,7 @@ pub fn merge<Q: Queue>(
 
     // This comes after the blocks in the log, so no crash closes a gap without them.
     let volume = engine.index().volume(id);
-    let before = volume.replica().flaws.gaps(extent);
+    let before = volume.replica().missing_blocks.gaps(extent);
     let blocks =
         volume.replica().state.size_blocks.saturating_sub(u64::from(extent) * EXTENT_BLOCKS);
     let is_overwritten = |gap: &Range<Index>| {

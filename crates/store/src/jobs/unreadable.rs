@@ -1,7 +1,7 @@
 //! Copies that a drive has failed to read.
 //!
 //! A read can fail and the next succeed, so such a copy is kept, and each read of it tries the drive
-//! again. Its extent counts as flawed, so that repair replaces it if another replica can. None of
+//! again. Its extent counts as incomplete, so that repair replaces it if another replica can. None of
 //! this is in the log: after a restart, a read or the scrub finds it out anew.
 //!
 //! A page that *seems rotten* is kept in the same way, since its drive may only be wrong for a while.

@@ -77,12 +77,12 @@ pub struct Log {
     backlog_blocks: u64,
     end: Address,
     last: Position,
-    /// The latest frame that has a payload or a direct write. No leap can skip it.
+    /// The latest frame that has a payload or a direct write. No emergency checkpoint can skip it.
     last_with_data: Position,
-    /// It is waiting for a slab, for frames that a leap could skip.
+    /// It is waiting for a slab, for frames that an emergency checkpoint could skip.
     is_starved: bool,
-    /// The frames of the leap that is under way: the first, and the last.
-    leap: Option<(Address, Position)>,
+    /// The frames of the emergency checkpoint that is under way: the first, and the last.
+    emergency: Option<(Address, Position)>,
     /// The slabs that detours have left with nothing in them, each with the revision of the root
     /// that no longer names it. They are kept while the commit lasts, so that it tries others.
     abandoned: VecDeque<(u64, Slab)>,
@@ -180,7 +180,7 @@ impl Log {
             last,
             last_with_data: Position(0),
             is_starved: false,
-            leap: None,
+            emergency: None,
             abandoned: VecDeque::new(),
             shunned: Bits::NONE,
             flushed: last,
@@ -274,7 +274,7 @@ impl Log {
 
     /// Whether the segment after the present one may yet be given a slab by [`Self::reuse`].
     pub fn may_reuse(&self) -> bool {
-        self.leap.is_none()
+        self.emergency.is_none()
             && self.shunned.is_empty()
             && self.segments.slab(self.end).is_some()
             && self.next_slab().is_none()
@@ -300,8 +300,8 @@ impl Log {
         self.shared.retain(|it| *it != slab);
     }
 
-    /// The slabs that a leap with these records takes.
-    pub fn leap_slabs(&self, records: &[Vec<u8>]) -> u64 {
+    /// The slabs that an emergency checkpoint with these records takes.
+    pub fn emergency_slabs(&self, records: &[Vec<u8>]) -> u64 {
         let bytes: usize = records.iter().map(|record| PREFIX_BYTES_MAX + record.len()).sum();
         let blocks = bytes.div_ceil(RECORD_BYTES_MAX - PREFIX_BYTES_MAX) as u64;
         blocks.div_ceil(self.geometry.slab_blocks) + 1
@@ -310,7 +310,7 @@ impl Log {
     /// Drops the frames that wait, and goes on with a checkpoint that takes their place, in a segment
     /// that only a root can lead to. Nothing counts as flushed until the log has [landed](Self::land).
     /// Returns the checkpoint's start.
-    pub fn leap(&mut self, records: &[Vec<u8>]) -> Address {
+    pub fn emergency(&mut self, records: &[Vec<u8>]) -> Address {
         assert!(self.is_starved(), "only frames without data can be skipped");
         // Replay looks a segment beyond the end, and must find none of this there.
         let start = self.geometry.addresses(self.geometry.segment(self.end) + 2).start;
@@ -318,13 +318,13 @@ impl Log {
         (self.is_open, self.is_starved, self.backlog_blocks, self.end) = (false, false, 0, start);
         records.iter().for_each(|record| _ = self.push(record, Data::default()));
         self.close_frame();
-        self.leap = Some((start, self.sync()));
+        self.emergency = Some((start, self.sync()));
         start
     }
 
-    /// The root that names the leap's checkpoint is durable, and attests all of it.
+    /// The root that names the emergency checkpoint is durable, and attests all of it.
     pub fn land(&mut self) {
-        if let Some((_, last)) = self.leap.take() {
+        if let Some((_, last)) = self.emergency.take() {
             (self.attested, self.flushed, self.settled) = (last, last, last);
         }
     }
@@ -420,14 +420,15 @@ impl Log {
 
     /// Whether this frame would be found by a restart whose root led to it.
     pub fn is_in_place(&self, last: Position) -> bool {
-        self.flushed >= last || (self.leap.is_some() && self.written_end() > last.0)
+        self.flushed >= last || (self.emergency.is_some() && self.written_end() > last.0)
     }
 
-    /// The slabs that it must yet take for the frames so far, apart from those of a leap.
+    /// The slabs that it must yet take for the frames so far, apart from those of an emergency
+    /// checkpoint.
     pub fn unplaced_segments(&self) -> u64 {
         let placed = self.segments.numbers().next_back();
-        let leapt = self.leap.map(|(_, last)| self.geometry.segment(last.0) + 1);
-        let placed = placed.max(leapt).unwrap_or(0);
+        let skipped_to = self.emergency.map(|(_, last)| self.geometry.segment(last.0) + 1);
+        let placed = placed.max(skipped_to).unwrap_or(0);
         let placed = placed.max(self.geometry.segment(self.written_end()) - 1);
         (self.geometry.segment(self.end) + 1).saturating_sub(placed)
     }
@@ -617,7 +618,7 @@ impl Log {
             frame.direct.iter().for_each(|(unit, _)| self.direct.forget(*unit));
             self.backlog_blocks -= size(&frame);
         }
-        if self.leap.is_none() {
+        if self.emergency.is_none() {
             self.settled = commit.attests;
             let risen = self.next_format.take_if(|(_, since)| *since <= self.settled);
             self.format = risen.map_or(self.format, |(format, _)| format);
@@ -702,7 +703,7 @@ impl Log {
         }
         let mut end = first;
         while end < window
-            && self.leap.is_none_or(|(_, last)| self.frames[end].address <= last.0)
+            && self.emergency.is_none_or(|(_, last)| self.frames[end].address <= last.0)
             && self.place(self.frames[end].address, lease)
         {
             end += 1;
@@ -710,7 +711,8 @@ impl Log {
         if end == first {
             let outlook = lease.outlook();
             // Otherwise it only waits for a thin device to back one.
-            self.is_starved = self.leap.is_none() && outlook.free_slabs <= outlook.leap_slabs;
+            self.is_starved =
+                self.emergency.is_none() && outlook.free_slabs <= outlook.emergency_slabs;
             return self.wake_by(now + SLAB_POLL);
         }
         self.is_open &= end < self.frames.len();
@@ -729,13 +731,13 @@ impl Log {
     /// Gets the slabs that a frame at `address` needs: its own, and the next, which it names.
     fn place<D: Device>(&mut self, address: Address, lease: &mut Lease<D>) -> bool {
         let next = self.geometry.addresses(self.geometry.segment(address)).end;
-        let claim = match self.leap {
-            Some(_) => Claim::Leap,
+        let claim = match self.emergency {
+            Some(_) => Claim::Emergency,
             None if address <= self.last_with_data.0 => Claim::Data,
             None => Claim::Records,
         };
-        let is_leaps_first = self.leap.is_some_and(|(start, _)| start == address);
-        if self.segments.slab(address).is_none() && !is_leaps_first {
+        let begins_emergency = self.emergency.is_some_and(|(start, _)| start == address);
+        if self.segments.slab(address).is_none() && !begins_emergency {
             self.take_detour(address, claim, true, lease);
         }
         let mut has_slab = |from, may_take: bool| {
@@ -746,7 +748,7 @@ impl Log {
                     .map(|slab| self.segments.insert(from, slab))
                     .is_some()
         };
-        has_slab(address, is_leaps_first) && has_slab(next, true)
+        has_slab(address, begins_emergency) && has_slab(next, true)
     }
 
     fn take_detour<D: Device>(

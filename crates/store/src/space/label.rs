@@ -37,7 +37,7 @@ impl Format {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
+pub struct DriveLabel {
     pub format: Format,
     pub pool: PoolIdentity,
     pub id: DriveId,
@@ -59,12 +59,12 @@ pub struct PoolIdentity {
 
 pub enum Contents {
     Blank,
-    Labelled(Label),
+    Labelled(DriveLabel),
     OtherFormat(UnknownVersion),
     Foreign,
 }
 
-impl Label {
+impl DriveLabel {
     pub fn write(&self, device: &impl Device) -> io::Result<()> {
         let [first, second] =
             header::LABELS.map(|copy| device.run(&mut Operation::write_sector(copy, self)));
@@ -87,7 +87,7 @@ pub fn look_again<D: Device, T>(
     let (mut has_garbled, mut first_seen) =
         (false, vec![[None; header::LABELS.len()]; devices.len()]);
     let garbles = |(device, first): (&&D, &mut [Option<bool>; 2])| {
-        let is_right = |at| read_now(*device, at, 1).ok().map(|it| Label::is_in(&it));
+        let is_right = |at| read_now(*device, at, 1).ok().map(|it| DriveLabel::is_in(&it));
         let seen = header::LABELS.map(is_right);
         *first = std::array::from_fn(|copy| first[copy].or(seen[copy]));
         !seen.contains(&Some(true))
@@ -110,7 +110,7 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
         let format = unseal_sector::<Format>(&block).filter(|it| it.magic == Format::MAGIC);
         match format.map(|format| format.version.check()) {
             Some(Ok(_)) => {
-                let is_sound = |label: &Label| {
+                let is_sound = |label: &DriveLabel| {
                     let geometry = label.pool.geometry;
                     geometry == Geometry::at_most(geometry.slab_blocks.saturating_mul(bytes(1)))
                 };

@@ -255,7 +255,11 @@ impl<D: Device> Lease<D> {
 
     /// It lies on one of the `shunned` drives only if no other will do.
     pub fn take_slab(&mut self, claim: Claim, shunned: Bits) -> Option<Slab> {
-        self.trim_spares(if shunned.is_empty() && claim != Claim::Leap { u64::MAX } else { 0 });
+        self.trim_spares(if shunned.is_empty() && claim != Claim::Emergency {
+            u64::MAX
+        } else {
+            0
+        });
         self.spares.pop().or_else(|| self.change(|it, shard| it.take_slab(shard, claim, shunned)))
     }
 
@@ -276,23 +280,23 @@ impl<D: Device> Lease<D> {
         self.change(|ledger, shard| ledger.take_trial_slab(shard, drive))
     }
 
-    /// Whether a leap could have `slabs`, if it gives back `returned` at its end.
-    pub fn may_leap(&self, slabs: u64, returned: u64) -> bool {
-        self.ledger.lock().may_leap(self.shard, slabs, returned)
+    /// Whether an emergency checkpoint could have `slabs`, if it gives back `returned` at its end.
+    pub fn allows_emergency(&self, slabs: u64, returned: u64) -> bool {
+        self.ledger.lock().allows_emergency(self.shard, slabs, returned)
     }
 
     /// The same, and if so they are kept for it.
-    pub fn ask_to_leap(&mut self, slabs: u64, returned: u64) -> bool {
+    pub fn ask_for_emergency(&mut self, slabs: u64, returned: u64) -> bool {
         self.change(|ledger, shard| {
             ledger
-                .may_leap(shard, slabs, returned)
+                .allows_emergency(shard, slabs, returned)
                 .then(|| ledger.set_granted(shard, slabs))
                 .is_some()
         })
     }
 
-    /// Gives up what the leap has not taken.
-    pub fn end_leap(&mut self) {
+    /// Gives up what the emergency checkpoint has not taken.
+    pub fn end_emergency(&mut self) {
         self.change(|ledger, shard| ledger.set_granted(shard, 0));
     }
 
@@ -322,10 +326,11 @@ impl<D: Device> Lease<D> {
         self.spares.len() as u64
     }
 
-    /// The free slabs beyond the homes that are owed and two leaps for each shard, if it has those.
+    /// The free slabs beyond the homes that are owed and two emergency checkpoints for each shard, if
+    /// it has those.
     pub fn spare_slabs(&self) -> Option<u64> {
-        let Outlook { free_slabs, owed_slabs, leap_slabs, .. } = self.outlook;
-        free_slabs.checked_sub(owed_slabs + 2 * leap_slabs)
+        let Outlook { free_slabs, owed_slabs, emergency_slabs, .. } = self.outlook;
+        free_slabs.checked_sub(owed_slabs + 2 * emergency_slabs)
     }
 
     /// At start-up, once every shard has claimed its space and told what it needs. Returns how many

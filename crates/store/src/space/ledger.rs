@@ -14,15 +14,17 @@
 //! | --- | --- |
 //! | A direct write, the cold log, a spare | All below, and what the logs lack of their floors |
 //! | A write, as it is accepted | All below, and the homes that are owed |
-//! | A home, or a page | Two leaps for each shard |
-//! | Records that have no data | One leap for each shard |
-//! | A [leap](crate::checkpoint), or a write that has been accepted | Nothing |
+//! | A home, or a page | Two emergency checkpoints for each shard |
+//! | Records that have no data | One emergency checkpoint for each shard |
+//! | An [emergency checkpoint](crate::checkpoint), or a write that has been accepted | Nothing |
 //!
-//! A leap frees every segment that holds no data, those of the last leap among them. So the free
-//! slabs and such segments always come to two leaps for each shard, and each can leap for ever.
+//! An emergency checkpoint frees every segment that holds no data, those of the last emergency
+//! checkpoint among them. So the free slabs and such segments always come to two emergency checkpoints
+//! for each shard, and each can make them for ever.
 //!
-//! Another program may take a thin device's room at any time, and no leap can skip data. So a log takes
-//! data only against the *stock*: the slabs that have been backed already. Those too must leave the leaps theirs.
+//! Another program may take a thin device's room at any time, and no emergency checkpoint can skip
+//! data. So a log takes data only against the *stock*: the slabs that have been backed already. Those
+//! too must leave the emergency checkpoints theirs.
 //!
 //! A device may back slabs far more slowly than it takes writes. So whatever can be done without takes
 //! only from a stock that is well filled, and a log whose stock runs low goes round the slabs that it has.
@@ -38,7 +40,7 @@ use baton_proto::room::{HEADROOM_PERCENT, reservable};
 use parking_lot::Mutex;
 
 use super::allocator::{Allocator, Half};
-use super::label::Label;
+use super::label::DriveLabel;
 use super::round_robin::RoundRobin;
 use crate::DriveCounts;
 use crate::bits::Bits;
@@ -47,8 +49,9 @@ use crate::layout::{DriveId, DriveNumber, EXTENT_UNITS, Geometry, Slab, UNIT_BYT
 
 /// The slabs that are kept for any shard's log, however full the node.
 pub const LOG_FLOOR_SLABS: u64 = 8;
-/// What the shortest leap takes: a slab for its checkpoint, and the next, which that names.
-pub const LEAP_SLABS_MIN: u64 = 2;
+/// What the shortest emergency checkpoint takes: a slab for its checkpoint, and the next, which that
+/// names.
+pub const EMERGENCY_SLABS_MIN: u64 = 2;
 /// What must be spare for a write or a patch to be accepted. The longest patch spans that many.
 pub const ADMISSION_SLABS: u64 = 3;
 /// Space is `Scarce` and `Low` with this share of the capacity left, or this many slabs more than
@@ -58,7 +61,8 @@ const LOW: (u64, u64) = (8, 16);
 /// Free slabs kept for homes on thin devices. A stock runs a few over, and a node that has nothing
 /// else left must still be `Scarce`.
 const STOCK_SLABS: u64 = 8;
-/// The least that is kept so for each log, beyond two leaps and what it has been promised.
+/// The least that is kept so for each log, beyond two emergency checkpoints and what it has been
+/// promised.
 const LOG_STOCK_SLABS: u64 = 2;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(20);
 /// A thin device gets back the stock that has not been needed for this long.
@@ -84,7 +88,7 @@ pub enum DriveState {
 pub struct Drive<D> {
     pub name: String,
     pub device: D,
-    pub label: Label,
+    pub label: DriveLabel,
     /// Held while the label is written.
     pub labelling: Arc<Mutex<()>>,
     pub has_failed: bool,
@@ -125,8 +129,8 @@ pub struct Demand {
     /// The rows that snapshots have added to its index.
     pub buried_rows: u64,
     pub log_floor_slabs: u64,
-    /// What a leap would take, at most.
-    pub leap_slabs: u64,
+    /// What an emergency checkpoint would take, at most.
+    pub emergency_slabs: u64,
     /// What its log must yet take for the data that it has accepted.
     pub promised_slabs: u64,
     /// The stock that its log needs to go on with while write-back frees slabs for it.
@@ -147,7 +151,7 @@ struct Account {
     log_slabs: BTreeMap<DriveNumber, u64>,
     /// Where its log is to go on. A new log begins on the drive whose place in the pool is the shard's.
     log_drive: Option<DriveId>,
-    /// What it has yet to take for a leap that has been granted.
+    /// What it has yet to take for an emergency checkpoint that has been granted.
     granted_slabs: u64,
     /// The latest revision whose drives its index knows of.
     revision: u64,
@@ -158,12 +162,12 @@ struct Account {
 pub enum Claim {
     /// Something that can be done without.
     Spare(Half),
-    /// Frames that have no data, and that a leap could skip.
+    /// Frames that have no data, and that an emergency checkpoint could skip.
     Records,
     /// Frames up to the last that has data.
     Data,
-    /// A leap that has been granted.
-    Leap,
+    /// An emergency checkpoint that has been granted.
+    Emergency,
     /// A frame that can't be written where it is.
     Detour,
 }
@@ -185,8 +189,8 @@ pub struct Outlook {
     pub free_slabs: u64,
     /// How many of them are kept for homes that are owed,
     pub owed_slabs: u64,
-    /// and how many it takes for each shard to leap once.
-    pub leap_slabs: u64,
+    /// and how many it takes for each shard to make one emergency checkpoint.
+    pub emergency_slabs: u64,
     /// The logs' stock beyond what they have been promised, unless all that can be backed has been.
     pub stock_slabs: Option<u64>,
     /// The logs take from their stock faster than it is backed, and will soon have to hold writes back.
@@ -271,7 +275,7 @@ impl<D: Device> Ledger<D> {
     pub fn new(geometry: Geometry, shards: u16) -> Self {
         let demand = Demand {
             log_floor_slabs: LOG_FLOOR_SLABS,
-            leap_slabs: LEAP_SLABS_MIN,
+            emergency_slabs: EMERGENCY_SLABS_MIN,
             ..Demand::default()
         };
         let accounts = (0..shards)
@@ -333,7 +337,7 @@ impl<D: Device> Ledger<D> {
         numbers.filter_map(DriveNumber::new).find(is_unused)
     }
 
-    pub fn add(&mut self, name: String, device: D, label: Label, allocator: Allocator) {
+    pub fn add(&mut self, name: String, device: D, label: DriveLabel, allocator: Allocator) {
         self.revision += 1;
         let (has_failed, is_suspect, is_lapsed, counts, stock, is_paused) = Default::default();
         let joined = self.revision;
@@ -360,7 +364,7 @@ impl<D: Device> Ledger<D> {
         self.weigh_drives();
     }
 
-    pub fn change_label(&mut self, id: DriveId, change: impl Fn(&mut Label)) {
+    pub fn change_label(&mut self, id: DriveId, change: impl Fn(&mut DriveLabel)) {
         self.drives
             .values_mut()
             .filter(|it| it.label.id == id)
@@ -492,7 +496,7 @@ impl<D: Device> Ledger<D> {
             log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
             free_slabs: self.free_slabs(),
             owed_slabs: self.owed_slabs(None),
-            leap_slabs: self.leap_slabs(),
+            emergency_slabs: self.emergency_slabs(),
             stock_slabs,
             is_stock_low: stock_slabs.is_some_and(|it| it < self.low_stock_slabs()),
         }
@@ -569,7 +573,7 @@ impl<D: Device> Ledger<D> {
             let logs = others.iter().filter(|it| **it == drive.label.number).count();
             (is_unfit && drive.label.number != from, logs, drive.log_left)
         };
-        let Label { id, number, .. } = self.known_to(shard).min_by_key(cost)?.label;
+        let DriveLabel { id, number, .. } = self.known_to(shard).min_by_key(cost)?.label;
         if number != from {
             self.drives.get_mut(&from)?.log_stay_slabs = slabs;
         }
@@ -584,15 +588,17 @@ impl<D: Device> Ledger<D> {
         let may_take = match claim {
             Claim::Spare(Half::Logs) if self.is_stock_within(self.low_stock_slabs()) => false,
             Claim::Spare(Half::Homes) if self.is_homes_stock_low() => false,
-            Claim::Records if self.is_stock_within(self.leap_slabs()) => false,
+            Claim::Records if self.is_stock_within(self.emergency_slabs()) => false,
             Claim::Spare(_) => self.free_slabs() > self.kept_slabs(),
-            Claim::Records => self.free_slabs() > self.leap_slabs(),
-            // A device may shrink under what was promised. If that can't all be had, a leap still can.
+            Claim::Records => self.free_slabs() > self.emergency_slabs(),
+            // A device may shrink under what was promised. If that can't all be had, an emergency
+            // checkpoint still can.
             Claim::Data => {
-                unclaimed >= granted + account.demand.promised_slabs.clamp(1, 1 + LEAP_SLABS_MIN)
+                unclaimed
+                    >= granted + account.demand.promised_slabs.clamp(1, 1 + EMERGENCY_SLABS_MIN)
             }
             Claim::Detour => unclaimed > granted - account.granted_slabs,
-            Claim::Leap => true,
+            Claim::Emergency => true,
         };
         if !may_take {
             return None;
@@ -609,15 +615,15 @@ impl<D: Device> Ledger<D> {
         let account = &mut self.accounts[usize::from(shard)];
         *account.log_slabs.entry(slab.drive).or_default() += 1;
         let Account { granted_slabs, demand: Demand { promised_slabs, .. }, .. } = account;
-        *granted_slabs = granted_slabs.saturating_sub((claim == Claim::Leap).into());
+        *granted_slabs = granted_slabs.saturating_sub((claim == Claim::Emergency).into());
         *promised_slabs = promised_slabs.saturating_sub((claim == Claim::Data).into());
         Some(slab)
     }
 
-    /// A slab to try a failing drive with, unless a leap might need it.
+    /// A slab to try a failing drive with, unless an emergency checkpoint might need it.
     pub fn take_trial_slab(&mut self, shard: u16, number: DriveNumber) -> Option<Slab> {
         let can_spare =
-            self.unclaimed_slabs() > self.sum(Account::promised_slabs) + self.leap_slabs();
+            self.unclaimed_slabs() > self.sum(Account::promised_slabs) + self.emergency_slabs();
         let drive = self.drives.get_mut(&number).filter(|it| it.is_active() && can_spare)?;
         let slab =
             [Half::Homes, Half::Logs].into_iter().find_map(|it| drive.allocator.take_slab(it));
@@ -626,15 +632,16 @@ impl<D: Device> Ledger<D> {
         Some(slab)
     }
 
-    /// Whether the shard may have `slabs` for a leap, at whose end it will give back `returned`. One
-    /// whose index has outgrown the pool must not keep what the smaller ones need, nor a new one what
-    /// the others need to shorten their logs.
-    pub fn may_leap(&self, shard: u16, slabs: u64, returned: u64) -> bool {
+    /// Whether the shard may have `slabs` for an emergency checkpoint, at whose end it will give back
+    /// `returned`. One whose index has outgrown the pool must not keep what the smaller ones need, nor
+    /// a new one what the others need to shorten their logs.
+    pub fn allows_emergency(&self, shard: u16, slabs: u64, returned: u64) -> bool {
         let free = self.unclaimed_slabs().saturating_sub(self.sum(|it| it.granted_slabs));
         let has_log = |account: &Account| account.log_slabs.values().any(|count| *count > 0);
         let is_new = !has_log(&self.accounts[usize::from(shard)]);
-        let goes_first = |it: &&Account| it.demand.leap_slabs < slabs || (is_new && has_log(it));
-        let kept = self.accounts.iter().filter(goes_first).map(|it| it.demand.leap_slabs);
+        let goes_first =
+            |it: &&Account| it.demand.emergency_slabs < slabs || (is_new && has_log(it));
+        let kept = self.accounts.iter().filter(goes_first).map(|it| it.demand.emergency_slabs);
         slabs <= free && (slabs <= returned || free - slabs + returned >= kept.sum())
     }
 
@@ -659,10 +666,12 @@ impl<D: Device> Ledger<D> {
     ) -> Option<Unit> {
         let backed: u64 = self.allocators(None).map(Allocator::free_slabs).sum();
         let may_open = match is_needed {
-            true => backed > self.leap_slabs() && self.free_slabs() > 2 * self.leap_slabs(),
+            true => {
+                backed > self.emergency_slabs() && self.free_slabs() > 2 * self.emergency_slabs()
+            }
             false => backed > self.log_deficit() && self.free_slabs() > self.kept_slabs(),
         };
-        let is_promised = self.is_stock_within(2 * self.leap_slabs());
+        let is_promised = self.is_stock_within(2 * self.emergency_slabs());
         let can_give = |it: &Allocator| {
             let stock = if it.obtainable_slabs() > 0 || is_promised {
                 it.free_slabs_in(Half::Homes)
@@ -742,7 +751,7 @@ impl<D: Device> Ledger<D> {
     }
 
     fn low_stock_slabs(&self) -> u64 {
-        2 * self.leap_slabs() + u64::from(self.shards()) + self.cushion_slabs().div_ceil(2)
+        2 * self.emergency_slabs() + u64::from(self.shards()) + self.cushion_slabs().div_ceil(2)
     }
 
     /// The next operation that the stock needs. Its end must be reported.
@@ -750,7 +759,7 @@ impl<D: Device> Ledger<D> {
         let drives = self.active().count().max(1) as u64;
         let owed_slabs = self.owed_units().div_ceil(self.geometry.slab_units());
         let homes = owed_slabs + if self.data_units() > 0 { STOCK_SLABS } else { 1 };
-        let least = 2 * self.leap_slabs() + LOG_STOCK_SLABS * u64::from(self.shards());
+        let least = 2 * self.emergency_slabs() + LOG_STOCK_SLABS * u64::from(self.shards());
         let logs = self.log_deficit().max(least + self.cushion_slabs());
         let mut halves =
             [(Half::Logs, logs + self.sum(Account::promised_slabs)), (Half::Homes, homes)];
@@ -870,8 +879,8 @@ impl<D: Device> Ledger<D> {
     }
 
     /// The best of the drives that the shard knows of and that `can_give`: a sound one first, then one
-    /// that keeps its part of the leaps' slabs, so that those outlast another drive, and then the
-    /// preferred one or the next in turn.
+    /// that keeps its part of the emergency checkpoints' slabs, so that those outlast another drive,
+    /// and then the preferred one or the next in turn.
     fn choose(
         &mut self,
         shard: u16,
@@ -880,9 +889,9 @@ impl<D: Device> Ledger<D> {
         shunned: Bits,
         can_give: impl Fn(&Allocator) -> bool,
     ) -> Option<&mut Drive<D>> {
-        let part = (2 * self.leap_slabs()).div_ceil(self.active().count().max(1) as u64);
+        let part = (2 * self.emergency_slabs()).div_ceil(self.active().count().max(1) as u64);
         // While it can, it keeps them all, and some for the detours by which another's failure shows.
-        let all = 2 * self.leap_slabs() + 2 * ADMISSION_SLABS;
+        let all = 2 * self.emergency_slabs() + 2 * ADMISSION_SLABS;
         let cost = |drive: &&Drive<D>| {
             let allocator = &drive.allocator;
             let is_other = preferred != Some(drive.label.number);
@@ -935,7 +944,8 @@ impl<D: Device> Ledger<D> {
         self.allocators(None).map(Allocator::unclaimed_slabs).sum()
     }
 
-    /// Those of a failing drive don't count beside a sound one, which must keep what the leaps need.
+    /// Those of a failing drive don't count beside a sound one, which must keep what the emergency
+    /// checkpoints need.
     fn free_slabs(&self) -> u64 {
         let has_sound = self.active().any(|drive| !drive.is_suspect);
         let counted = self.active().filter(|drive| !(has_sound && drive.is_suspect));
@@ -965,29 +975,31 @@ impl<D: Device> Ledger<D> {
         units.saturating_sub(scattered).div_ceil(self.geometry.slab_units())
     }
 
-    fn leap_slabs(&self) -> u64 {
-        self.sum(|account| account.demand.leap_slabs)
+    fn emergency_slabs(&self) -> u64 {
+        self.sum(|account| account.demand.emergency_slabs)
     }
 
     /// The slabs that the logs would have to share, once write-back had done all that it can.
     fn whole_slabs(&self, without: Option<DriveNumber>) -> u64 {
         let slabs = self.allocators(without).map(|it| it.unclaimed_slabs() + it.log_slabs());
         let owed = self.owed_slabs(without);
-        let lacks_homes = self.unclaimed_slabs() < owed + 2 * self.leap_slabs();
+        let lacks_homes = self.unclaimed_slabs() < owed + 2 * self.emergency_slabs();
         // Segments whose homes a failing drive refuses are emptied as those homes move.
         let may_pass = owed == 0 && self.active().any(|drive| drive.is_suspect);
         let stuck = if lacks_homes && !may_pass { self.sum(|it| it.demand.stuck_slabs) } else { 0 };
         slabs.sum::<u64>().saturating_sub(owed + stuck)
     }
 
-    /// The fewest with which writes can be accepted. An empty log is no longer than a leap.
+    /// The fewest with which writes can be accepted. An empty log is no longer than an emergency
+    /// checkpoint.
     fn working_slabs(&self) -> u64 {
-        3 * self.leap_slabs() + ADMISSION_SLABS
+        3 * self.emergency_slabs() + ADMISSION_SLABS
     }
 
-    /// The free slabs that are kept for the logs: what they lack of their floors, and two leaps each.
+    /// The free slabs that are kept for the logs: what they lack of their floors, and two emergency
+    /// checkpoints each.
     fn log_deficit(&self) -> u64 {
-        self.sum(|account| account.deficit().max(2 * account.demand.leap_slabs))
+        self.sum(|account| account.deficit().max(2 * account.demand.emergency_slabs))
     }
 
     /// The free slabs that are kept from whatever can do without.

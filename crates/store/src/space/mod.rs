@@ -12,8 +12,10 @@ mod pool;
 mod roster;
 mod round_robin;
 
-pub use label::{Label, look_again};
+pub use label::{DriveLabel, look_again};
 pub use lease::{DriveView, Footprint, Lease};
-pub use ledger::{ADMISSION_SLABS, Claim, Demand, DriveState, LEAP_SLABS_MIN, LOG_FLOOR_SLABS};
+pub use ledger::{
+    ADMISSION_SLABS, Claim, Demand, DriveState, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS,
+};
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};
 pub use roster::{BadRoster, Roster};

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use super::allocator::Allocator;
-use super::label::{Contents, Format, Label, PoolIdentity, examine, shards_in_use};
+use super::label::{Contents, DriveLabel, Format, PoolIdentity, examine, shards_in_use};
 use super::lease::Lease;
 use super::ledger::{Drive, DriveState, Ledger};
 use super::roster::Roster;
@@ -216,7 +216,7 @@ impl<D: Device> Pool<D> {
                 unlabelled.push(spec);
                 continue;
             };
-            let holder: Label = *holders.entry(label.number).or_insert(label);
+            let holder: DriveLabel = *holders.entry(label.number).or_insert(label);
             // Only a drive that has surely been replaced may be emptied.
             if holder.joins > label.joins && !pool.roster.is_current(label.id) {
                 unlabelled.push(spec);
@@ -287,7 +287,7 @@ impl<D: Device> Pool<D> {
         if is_leaving && ledger.space(Some(drive.label.number)) != Space::Ample {
             return Err(PoolError::NoRoom(name.into()));
         }
-        let Label { id, number, .. } = drive.label;
+        let DriveLabel { id, number, .. } = drive.label;
         drop(ledger);
         let written = self.rewrite_label(id, |label| label.is_draining = is_draining);
         written.map_err(|error| PoolError::Io(name.into(), error))?;
@@ -316,7 +316,7 @@ impl<D: Device> Pool<D> {
     }
 
     /// Changes a label on its drive, and then in the ledger.
-    fn rewrite_label(&self, id: DriveId, change: impl Fn(&mut Label)) -> io::Result<()> {
+    fn rewrite_label(&self, id: DriveId, change: impl Fn(&mut DriveLabel)) -> io::Result<()> {
         let current = || {
             let ledger = self.ledger.lock();
             let drive = ledger.drives().find(|it| it.label.id == id && !it.has_failed)?;
@@ -434,7 +434,7 @@ impl<D: Device> Pool<D> {
     fn admit(
         &self,
         spec: DriveSpec<D>,
-        label: Option<Label>,
+        label: Option<DriveLabel>,
         admin: &mut Admin,
     ) -> Result<(), PoolError> {
         let DriveSpec { name, device, capacity_bytes } = spec;
@@ -445,7 +445,7 @@ impl<D: Device> Pool<D> {
                 let mut ledger = self.ledger.lock();
                 let joins = ledger.drives().map(|drive| drive.label.joins + 1);
                 let joins = joins.fold(admin.least_joins, Ord::max);
-                let label = Label {
+                let label = DriveLabel {
                     format: Format::of(self.version()),
                     pool: self.identity,
                     id: DriveId(admin.random.random()),
@@ -508,7 +508,7 @@ impl Admin {
 }
 
 /// `None` if the drive is blank.
-fn read_label<D: Device>(spec: &DriveSpec<D>, owner: u64) -> Result<Option<Label>, PoolError> {
+fn read_label<D: Device>(spec: &DriveSpec<D>, owner: u64) -> Result<Option<DriveLabel>, PoolError> {
     let name = spec.name.clone();
     match examine(&spec.device) {
         Ok(Contents::Blank) => Ok(None),
@@ -521,9 +521,9 @@ fn read_label<D: Device>(spec: &DriveSpec<D>, owner: u64) -> Result<Option<Label
 
 fn check_belongs<'a>(
     name: &str,
-    label: Option<&Label>,
+    label: Option<&DriveLabel>,
     pool: PoolIdentity,
-    mut others: impl Iterator<Item = &'a Label>,
+    mut others: impl Iterator<Item = &'a DriveLabel>,
 ) -> Result<(), PoolError> {
     match label {
         Some(label) if label.pool != pool => Err(PoolError::OtherPool(name.into())),

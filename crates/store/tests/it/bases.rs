@@ -53,13 +53,13 @@ fn a_bases_unreadable_page_is_replaced_though_no_peer_has_a_block_that_nobody_ne
     let (rig, mut peer) = (with_needless_blocks(), with_needless_blocks());
     let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
     assert!(rig.read(VOLUME, SECOND).is_err());
-    let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    let mut patch = peer.gather(VOLUME, rig.store.next_missing_block(VOLUME, 0).unwrap());
     patch.blocks[0].content = Content::Damaged;
     rig.merge(VOLUME, patch);
     assert_intact(&mut rig);
 
     add_clone(&mut rig, VolumeId(2));
-    assert_eq!(rig.store.flaw(VolumeId(2), 0).unwrap().damaged, [0]);
+    assert_eq!(rig.store.missing_block(VolumeId(2), 0).unwrap().damaged, [0]);
     assert!(rig.read(VolumeId(2), FIRST).is_err());
 }
 

@@ -1,6 +1,6 @@
 //! Scattered survivors, which go to the cold log and not home.
 
-use baton_core::store::Flawed;
+use baton_core::store::Incomplete;
 use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_proto::peer::Space;
@@ -50,7 +50,10 @@ impl Scattered {
     fn refused(&mut self) -> usize {
         let is_refused = |&(first, fill): &(u32, &u64)| {
             let read = self.rig.read(VOLUME, Blocks { first, count: 1 });
-            assert!(read == Err(Flawed) || read == Ok(payload(*fill, 1)), "block {first} is wrong");
+            assert!(
+                read == Err(Incomplete) || read == Ok(payload(*fill, 1)),
+                "block {first} is wrong"
+            );
             read.is_err()
         };
         (0..).zip(&self.fills).filter(is_refused).count()

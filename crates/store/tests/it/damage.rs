@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_core::store::prelude::*;
-use baton_core::store::{Flawed, StoreEvent, Vote};
+use baton_core::store::{Incomplete, StoreEvent, Vote};
 use baton_proto::peer::Want;
 use baton_proto::{Blocks, Payload, Record, ReplicaId, VolumeId};
 use baton_store::{Config, PoolError};
@@ -44,10 +44,10 @@ fn damage_header(disk: &mut Drive, fill: u64) {
 }
 
 pub fn repair(rig: &mut Rig, from: &mut Rig) {
-    let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    let want = rig.store.next_missing_block(VOLUME, 0).unwrap();
     let patch = from.gather(VOLUME, want);
     rig.merge(VOLUME, patch);
-    assert_eq!(rig.store.flawed_extents(VOLUME), 0);
+    assert_eq!(rig.store.incomplete_extents(VOLUME), 0);
 }
 
 /// Writes to another extent, and waits until all is at home, in pages and in a checkpoint.
@@ -90,14 +90,14 @@ fn lose_first_page(rig: Rig) -> Rig {
 fn a_damaged_block_is_refused_remembered_and_repaired() {
     let mut rig = with_two_writes();
     damage(&mut rig.drive(), 11);
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     assert!(matches!(rig.events[..], [StoreEvent::Damaged { volume: VOLUME }]));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
     rig.flush();
 
     let mut rig = rig.lose_power();
     let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 };
-    assert_eq!(rig.store.next_flaw(VOLUME, 0), Some(want));
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0), Some(want));
     repair(&mut rig, &mut with_two_writes());
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 }
@@ -106,8 +106,8 @@ fn a_damaged_block_is_refused_remembered_and_repaired() {
 fn the_scrub_finds_damage_that_no_one_reads() {
     let mut rig = with_two_writes();
     damage(&mut rig.drive(), 23);
-    rig.wait_until("the scrub", |store| store.flawed_extents(VOLUME) == 1);
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [7]);
+    rig.wait_until("the scrub", |store| store.incomplete_extents(VOLUME) == 1);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [7]);
 }
 
 #[test]
@@ -118,8 +118,8 @@ fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill
     rig.write(VOLUME, FIRST, 30);
     rig.flush();
     let mut rig = lose_first_page(rig);
-    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().gaps, [history]);
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Incomplete));
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().gaps, [history]);
     repair(&mut rig, &mut peer);
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
@@ -139,7 +139,7 @@ fn a_page_lost_at_any_point_of_a_checkpoint_is_still_a_gap_after_a_restart() {
     for extent in (2..2000).rev() {
         let Some(page) = pages(&rig.drive(), 1_000_000 + 100 * extent).pop() else { continue };
         rig.drive().flip_bit(page);
-        assert_eq!(rig.read(VOLUME, start(extent)), Err(Flawed));
+        assert_eq!(rig.read(VOLUME, start(extent)), Err(Incomplete));
         lost.push(extent);
         rig.write(VOLUME, FIRST, 10);
         if rig.store.stats().checkpoints == 2 {
@@ -160,7 +160,7 @@ fn a_gap_is_filled_with_a_later_version_where_the_sender_has_no_other_left() {
     pass_a_checkpoint(&mut rig);
     peer.write(VOLUME, SECOND, 40);
     let mut rig = lose_first_page(rig);
-    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Incomplete));
     repair(&mut rig, &mut peer);
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(40, 4)));
 }
@@ -191,7 +191,7 @@ fn damaged_data_in_the_middle_of_the_log_costs_only_that_block() {
     let flushed = rig.store.flushed();
     let mut rig = rig.restart(|disk| damage(disk, 10)).unwrap();
     assert_eq!((rig.store.flushed(), rig.store.recovery().cut_short), (flushed, false));
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }
 
@@ -229,7 +229,7 @@ fn a_bad_sector_in_the_logs_data_costs_only_the_read_that_meets_it() {
     let bad = |disk: &mut Drive| disk.unreadable = Some(disk.find(&block(10))[0]);
     let mut rig = with_two_writes().restart(bad).unwrap();
     assert!(!rig.store.recovery().cut_short);
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }
 
@@ -258,7 +258,7 @@ fn a_damaged_unapplied_entry_keeps_its_place_in_the_log() {
     let intact = rig.store.unapplied(VOLUME).into_iter().map(|e| e.record.is_well_formed());
     assert!(intact.eq([false, true]));
     rig.store.apply(VOLUME);
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
 }
 
 #[test]
@@ -310,7 +310,7 @@ fn a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment
     rig.rest(9);
     assert_eq!(rig.store.stats().written_back_blocks, 7);
     assert_eq!(rig.store.stats().written_back_segments, 0);
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [1]);
     repair(&mut rig, &mut with_two_writes());
     rig.rest(2);
     assert_eq!(rig.store.stats().written_back_segments, 1);
@@ -338,7 +338,7 @@ fn homes_that_are_newer_than_a_log_that_was_cut_short_are_found_before_the_volum
         rig.turn(Duration::ZERO);
     }
     assert!(!rig.store.is_verifying(VOLUME));
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [0, 1, 2, 3]);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [0, 1, 2, 3]);
     repair(&mut rig, &mut with_two_writes());
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 }
@@ -403,7 +403,7 @@ proptest! {
         rig.rest(6);
         for (first, fill) in (0..).zip(expected).filter(|_| applied > 0) {
             let read = rig.read(VOLUME, Blocks { first, count: 1 });
-            prop_assert!(read == Err(Flawed) || read == Ok(payload(fill, 1)));
+            prop_assert!(read == Err(Incomplete) || read == Ok(payload(fill, 1)));
         }
     }
 }

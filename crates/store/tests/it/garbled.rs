@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use baton_core::store::Flawed;
+use baton_core::store::Incomplete;
 use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_proto::limits::BLOCK_BYTES;
@@ -27,7 +27,7 @@ fn stick_a_bit(drive: &mut Drive) {
 fn with_a_block_in_the_log_taken_for_damaged() -> Rig {
     let mut rig = with_two_writes().lose_power();
     stick_a_bit(&mut rig.drive());
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     rig
 }
 
@@ -50,10 +50,10 @@ fn a_block_in_the_log_outlasts_wrong_reads_checkpoints_and_a_restart() {
     rig.rest(40);
     assert!(rig.store.stats().checkpoints > before + 1);
     let mut rig = rig.restart(|drive| drive.garbles = None).unwrap();
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged[..4], [0, 1, 2, 3]);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged[..4], [0, 1, 2, 3]);
     rig.rest(8);
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
-    assert!(rig.store.next_flaw(VOLUME, 0).is_none_or(|it| it.extent > 0));
+    assert!(rig.store.next_missing_block(VOLUME, 0).is_none_or(|it| it.extent > 0));
 }
 
 #[test]
@@ -61,12 +61,12 @@ fn a_block_in_the_log_that_stays_damaged_holds_up_no_drain() {
     let mut rig = with_two_writes().lose_power();
     let logged = rig.drive().find(&block(11))[0];
     rig.drive().flip_bit(logged);
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     rig.pool.add(spec(1, MemoryDisk::new(2))).unwrap();
     rig.pool.set_draining("0", true).unwrap();
     let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
     rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [1]);
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }
 
@@ -88,7 +88,7 @@ fn assert_page_outlasts(garble: impl Fn(&mut Drive)) {
     let mut rig = rig.lose_power();
     garble(&mut rig.drive());
     for _ in 0..2 {
-        assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+        assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
         rig.rest(35);
     }
     rig.drive().garbles = None;
@@ -225,14 +225,14 @@ fn with_a_page_that_seems_rotten() -> Rig {
     let flip =
         move |blocks: Range<u64>, data: &mut [u8]| data[40] ^= u8::from(blocks.start == page);
     rig.drive().garbles = Some(Box::new(flip));
-    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Incomplete));
     rig
 }
 
 #[test]
 fn a_page_outlasts_a_repair_from_a_replica_whose_page_seems_rotten_too_and_a_restart() {
     let [mut rig, mut peer] = [(); 2].map(|()| with_a_page_that_seems_rotten());
-    let patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    let patch = peer.gather(VOLUME, rig.store.next_missing_block(VOLUME, 0).unwrap());
     rig.merge(VOLUME, patch);
     assert!(!rig.store.is_sound(VOLUME) && !rig.store.may_yet_read(VOLUME, 0));
     rig.rest(40);
@@ -261,7 +261,7 @@ fn a_page_outlasts_a_repair_that_has_only_damage_where_its_own_blocks_have_read_
     let one = Want { extent: 0, damaged: vec![1], ..Want::default() };
     stick_a_bit(&mut rig.drive());
     rig.gather(VOLUME, one.clone());
-    patch.want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    patch.want = rig.store.next_missing_block(VOLUME, 0).unwrap();
     assert!(!patch.want.gaps.is_empty(), "the page does not seem rotten");
     rig.merge(VOLUME, patch);
 
@@ -273,7 +273,8 @@ fn a_page_outlasts_a_repair_that_has_only_damage_where_its_own_blocks_have_read_
 #[test]
 fn a_page_that_seems_rotten_is_a_gap_to_repair_which_still_gets_the_later_writes() {
     let mut rig = with_a_page_that_seems_rotten();
-    let (gaps, version) = (rig.store.next_flaw(VOLUME, 0).unwrap().gaps, rig.next_index(VOLUME));
+    let (gaps, version) =
+        (rig.store.next_missing_block(VOLUME, 0).unwrap().gaps, rig.next_index(VOLUME));
     rig.write(VOLUME, Blocks { first: 0, count: 1 }, 30);
     let all = Vec::from_iter(Some(1..version + 1));
     let patch = rig.gather(VOLUME, Want { extent: 0, gaps: all, damaged: vec![5], from: 0 });
@@ -297,7 +298,7 @@ fn a_page_that_seems_rotten_holds_up_no_drain() {
     rig.pool.set_draining("0", true).unwrap();
     let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
     rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
-    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Incomplete));
 }
 
 #[test]
@@ -306,7 +307,7 @@ fn a_page_that_seems_rotten_is_rebuilt_from_two_replicas_that_each_lack_another_
     let second = peer.next_index(VOLUME) - 1;
     // Repair asks again whenever what it wants has changed.
     for missed in [second - 1, second, second - 1] {
-        let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+        let mut patch = peer.gather(VOLUME, rig.store.next_missing_block(VOLUME, 0).unwrap());
         patch.gaps.push(missed..missed + 1);
         patch.blocks.retain(|it| it.version != missed);
         rig.merge(VOLUME, patch);

@@ -119,7 +119,7 @@ impl Model {
         let ids = (0..VOLUMES).map(VolumeId);
         let tombstones = ids.map(|id| (id, store.tombstone(id))).filter(|(_, up_to)| up_to.0 > 0);
         let volumes = store.volumes().into_iter().map(|id| {
-            let wants = (0..EXTENTS).filter_map(|from| store.next_flaw(id, from));
+            let wants = (0..EXTENTS).filter_map(|from| store.next_missing_block(id, from));
             let missing = wants.flat_map(|Want { extent, gaps, .. }| {
                 gaps.into_iter().flatten().map(move |index| (extent, index))
             });

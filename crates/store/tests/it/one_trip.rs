@@ -108,5 +108,5 @@ fn a_bad_sector_in_a_cold_read_costs_only_its_own_block() {
     let home = rig.drive().find(&block(3007))[0];
     rig.drive().unreadable = Some(home);
     assert!(rig.read(VOLUME, SECOND_EXTENT).is_err());
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [7]);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [7]);
 }

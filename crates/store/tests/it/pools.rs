@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_core::store::Flawed;
+use baton_core::store::Incomplete;
 use baton_core::store::prelude::*;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
@@ -64,20 +64,20 @@ pub fn refused(rig: &mut Rig, runs: Range<u32>) -> usize {
     let is_refused = |number: &u32| match rig.read(VOLUME, run(*number)) {
         Ok(read) if read == payload(fill_of(*number), 60) => false,
         Ok(_) => panic!("run {number} is wrong"),
-        Err(Flawed) => true,
+        Err(Incomplete) => true,
     };
     runs.filter(is_refused).count()
 }
 
-/// From a replica that has had the same writes. It goes by the flaws known, without reading.
+/// From a replica that has had the same writes. It goes by the missing blocks known, without reading.
 fn repair(rig: &mut Rig, runs: u32) {
     let mut peer = Rig::tiny();
     peer.create(VOLUME);
     fill(&mut peer, 0..runs);
-    while let Some(want) = rig.store.next_flaw(VOLUME, 0) {
-        let flawed = rig.store.flawed_extents(VOLUME);
+    while let Some(want) = rig.store.next_missing_block(VOLUME, 0) {
+        let incomplete = rig.store.incomplete_extents(VOLUME);
         rig.merge(VOLUME, peer.gather(VOLUME, want));
-        assert!(rig.store.flawed_extents(VOLUME) < flawed);
+        assert!(rig.store.incomplete_extents(VOLUME) < incomplete);
     }
     rig.flush();
     assert_eq!(refused(rig, 0..runs), 0);
@@ -113,7 +113,7 @@ fn an_emptied_drive_costs_what_was_on_it_and_the_shard_whose_log_it_held() {
         rig.select(0).disks[2] = disk(10, is_thick);
         let mut rig = rig.lose_power();
         assert!(!rig.store.recovery().cut_short);
-        assert!(rig.store.flawed_extents(VOLUME) > 0);
+        assert!(rig.store.incomplete_extents(VOLUME) > 0);
         assert!((lost + 1..RUNS as usize).contains(&refused(&mut rig, 0..RUNS)));
         repair(&mut rig, RUNS);
         assert_eq!(refused(&mut rig.lose_power(), 0..RUNS), 0);
@@ -411,7 +411,7 @@ fn a_log_that_is_cut_short_does_not_take_back_space_that_another_shard_has_since
 
         let mut rig = rig.lose_power();
         assert!(rig.select(cut).store.recovery().cut_short);
-        assert!(rig.store.flawed_extents(VOLUME) > 0);
+        assert!(rig.store.incomplete_extents(VOLUME) > 0);
         rig.store.distrust();
         rig.wait_until("the check", |store| !store.is_verifying(VOLUME));
         repair(&mut rig, 16);
@@ -445,7 +445,7 @@ fn a_shard_that_was_dropped_and_comes_back_takes_no_space_from_the_others() {
         (0..units).for_each(|number| rig.write(VOLUME, unit(number), fill_of(number)));
         rig.flush();
         let mut rig = open(rig.disks, 2, 3);
-        assert_eq!(rig.store.flawed_extents(VOLUME), 0, "of {units} units");
+        assert_eq!(rig.store.incomplete_extents(VOLUME), 0, "of {units} units");
         assert_eq!(rig.select(1).store.volumes(), []);
     }
 }

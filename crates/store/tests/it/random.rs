@@ -257,9 +257,14 @@ impl Trial {
                     PatchBlock { block, version: back(age), content }
                 });
                 let blocks = blocks.collect();
-                let flaw = self.rig.store.next_flaw(id, extent).filter(|w| w.extent == extent);
-                let want =
-                    flaw.unwrap_or(Want { extent, gaps: Vec::new(), damaged: Vec::new(), from: 0 });
+                let missing_block =
+                    self.rig.store.next_missing_block(id, extent).filter(|w| w.extent == extent);
+                let want = missing_block.unwrap_or(Want {
+                    extent,
+                    gaps: Vec::new(),
+                    damaged: Vec::new(),
+                    from: 0,
+                });
                 let gap = back(lacking.end)..back(lacking.start);
                 self.merge(
                     id,
@@ -366,9 +371,10 @@ impl Trial {
                 assert!(*version <= since || changed.contains(block / 256));
             }
             let damaged = volume.blocks.iter().filter(|(_, (_, fill))| fill.is_none());
-            let flawed = damaged.map(|(block, _)| block / 256);
-            let flawed: BTreeSet<_> = flawed.chain(volume.missing.iter().map(|m| m.0)).collect();
-            assert_eq!(self.rig.store.flawed_extents(*id), flawed.len() as u64);
+            let incomplete = damaged.map(|(block, _)| block / 256);
+            let incomplete: BTreeSet<_> =
+                incomplete.chain(volume.missing.iter().map(|m| m.0)).collect();
+            assert_eq!(self.rig.store.incomplete_extents(*id), incomplete.len() as u64);
             let data = volume.blocks.values().filter(|(_, fill)| *fill != Some(0));
             assert_eq!(self.rig.store.used_bytes(*id), 4096 * data.count() as u64);
         }

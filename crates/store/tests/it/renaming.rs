@@ -46,13 +46,13 @@ fn a_renamed_volume_outlasts_write_back_and_power_cuts_beside_a_new_one_with_its
 fn a_gap_that_nobody_can_fill_goes_once_every_block_has_been_written_since() {
     let mut rig = Rig::tiny();
     rig.store.install(VOLUME, Vote::default(), owned_state(5), &[0].into());
-    for (first, count, flawed) in [(0, 255, 1), (255, 1, 0)] {
+    for (first, count, incomplete) in [(0, 255, 1), (255, 1, 0)] {
         rig.zero(VOLUME, Blocks { first, count });
-        let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+        let want = rig.store.next_missing_block(VOLUME, 0).unwrap();
         rig.merge(
             VOLUME,
             Patch { want, applied: 0, gaps: Vec::new(), blocks: Vec::new(), ..Patch::default() },
         );
-        assert_eq!(rig.store.flawed_extents(VOLUME), flawed);
+        assert_eq!(rig.store.incomplete_extents(VOLUME), incomplete);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_core::store::prelude::*;
-use baton_core::store::{Flawed, StoreEvent, Ticket, Vote};
+use baton_core::store::{Incomplete, StoreEvent, Ticket, Vote};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Want};
 use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId, RackId};
@@ -259,7 +259,7 @@ impl<Q: Queue> Rig<Q> {
         self.last_ticket
     }
 
-    pub fn read(&mut self, volume: VolumeId, blocks: Blocks) -> Result<Payload, Flawed> {
+    pub fn read(&mut self, volume: VolumeId, blocks: Blocks) -> Result<Payload, Incomplete> {
         let ticket = self.ticket();
         self.store.read(ticket, volume, blocks);
         let StoreEvent::Read { result, .. } = self.event(ticket) else { panic!("not a read") };
@@ -271,7 +271,7 @@ impl<Q: Queue> Rig<Q> {
         volume: VolumeId,
         id: SnapshotId,
         blocks: Blocks,
-    ) -> Result<Payload, Flawed> {
+    ) -> Result<Payload, Incomplete> {
         let ticket = self.ticket();
         self.store.read_snapshot(ticket, volume, id, blocks);
         let StoreEvent::Read { result, .. } = self.event(ticket) else { panic!("not a read") };

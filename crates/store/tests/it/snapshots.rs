@@ -138,8 +138,8 @@ impl Volume {
         self
     }
 
-    fn sink(&mut self) {
-        self.rig.wait_until("the layers to sink", |store| store.stats().sinking_layers == 0);
+    fn merge_down(&mut self) {
+        self.rig.wait_until("the layers to merge", |store| store.stats().merging_layers == 0);
     }
 
     /// Sends the follower this state, as a target does.
@@ -154,7 +154,7 @@ impl Volume {
     fn repair(&mut self, follower: &mut Rig, limit: usize) -> usize {
         let mut more = None;
         for count in 0..limit {
-            let Some(want) = more.take().or(follower.store.next_flaw(VOLUME, 0)) else {
+            let Some(want) = more.take().or(follower.store.next_missing_block(VOLUME, 0)) else {
                 return count;
             };
             let patch = self.rig.gather(VOLUME, want.clone());
@@ -313,7 +313,7 @@ proptest! {
         check(&mut follower, &volume.writes, true);
 
         volume.snapshots().into_iter().for_each(|it| volume.delete(it.id));
-        volume.sink();
+        volume.merge_down();
         volume.check_own();
         let data = volume.as_of(Index::MAX).into_values().filter(|(_, fill)| *fill > 0);
         assert_eq!(volume.rig.store.used_bytes(VOLUME), 4096 * data.count() as u64);
@@ -327,7 +327,7 @@ proptest! {
 }
 
 #[test]
-fn blocks_in_the_cold_log_stay_with_their_snapshots_and_sink_with_their_rows() {
+fn blocks_in_the_cold_log_stay_with_their_snapshots_and_merge_down_with_their_rows() {
     let config = Config { cold_log_bytes: 1 << 30, ..Config::tiny() };
     let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
     volume.write_all(ALL);
@@ -351,7 +351,7 @@ fn blocks_in_the_cold_log_stay_with_their_snapshots_and_sink_with_their_rows() {
         volume.check_counts();
     }
     kept.into_iter().for_each(|id| volume.delete(id));
-    volume.sink();
+    volume.merge_down();
     volume.rig.rest(30);
     volume.check_own();
     assert!(used_bytes(&volume.rig) < 3 * MIB + EMPTY_BYTES);
@@ -400,8 +400,8 @@ fn deleting_a_snapshot_copies_only_from_units_that_were_overwritten_in_part() {
     volume.write(Blocks { first: 5, count: 3 });
     volume.rig.rest(7);
     volume.delete(id);
-    volume.sink();
-    assert_eq!(volume.rig.store.stats().sunk_blocks, 3);
+    volume.merge_down();
+    assert_eq!(volume.rig.store.stats().merged_blocks, 3);
     assert_eq!(volume.rig.store.used_bytes(VOLUME), 2 * MIB);
     volume.check_own();
 }
@@ -440,7 +440,7 @@ fn a_store_that_snapshots_have_filled_has_room_again_once_they_are_deleted() {
     volume.rig.rest(7);
     volume.check_own();
     volume.snapshots().into_iter().rev().for_each(|it| volume.delete(it.id));
-    volume.sink();
+    volume.merge_down();
     volume.rig.rest(10);
     assert_eq!(space(&volume.rig), Space::Ample);
     assert!(used_bytes(&volume.rig) <= 2 * MIB + EMPTY_BYTES);
@@ -448,7 +448,7 @@ fn a_store_that_snapshots_have_filled_has_room_again_once_they_are_deleted() {
 }
 
 #[test]
-fn a_replica_that_joins_a_clone_after_its_first_entry_is_unfilled_and_has_no_flaw() {
+fn a_replica_that_joins_a_clone_after_its_first_entry_is_unfilled_and_has_no_missing_block() {
     let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
     let state = State::new(512, [1, 2, 3].map(founder));
     let mut state = state.clone().cloned_from(VolumeId(2), SnapshotId(1), 9, state.placement);
@@ -460,7 +460,10 @@ fn a_replica_that_joins_a_clone_after_its_first_entry_is_unfilled_and_has_no_fla
     // It is late for the end of the fill as well, so now its peers must supply the extent.
     rig.store.append(VOLUME, entry(2, Record::Filled { version: 1 }));
     rig.store.apply(VOLUME);
-    assert_eq!((rig.store.next_unfilled(VOLUME, 0), rig.store.flawed_extents(VOLUME)), (None, 1));
+    assert_eq!(
+        (rig.store.next_unfilled(VOLUME, 0), rig.store.incomplete_extents(VOLUME)),
+        (None, 1)
+    );
 }
 
 #[test]
@@ -540,14 +543,14 @@ fn a_lost_page_brings_back_no_data_that_was_trimmed_twice() {
     };
     let mut rig = volume.rig.restart(lose_pages).unwrap();
     assert!(rig.read(VOLUME, Blocks { first: 0, count: 256 }).is_err());
-    let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    let want = rig.store.next_missing_block(VOLUME, 0).unwrap();
     assert_eq!(want.gaps.len(), 2);
     rig.merge(VOLUME, peer.rig.gather(VOLUME, want));
     assert_eq!(rig.read(VOLUME, trimmed).map(|it| fills(&it)), Ok(vec![0]));
 }
 
 #[test]
-fn a_block_in_the_log_that_was_taken_for_damaged_keeps_its_place_and_its_mark_as_it_sinks() {
+fn a_block_in_the_log_that_was_taken_for_damaged_keeps_its_place_and_its_mark_as_it_merges_down() {
     let mut it = Volume::new(Rig::tiny());
     it.write(Blocks { first: 0, count: 4 });
     let (id, later) = (it.take(), Blocks { first: 1, count: 1 });
@@ -560,7 +563,7 @@ fn a_block_in_the_log_that_was_taken_for_damaged_keeps_its_place_and_its_mark_as
     assert!(it.rig.read(VOLUME, later).is_err());
     it.delete(id);
     it.rig.rest(10);
-    assert_eq!(it.rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    assert_eq!(it.rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [1]);
     it.rig.drive().platter.blocks.insert(logged, stored);
     it.rig.rest(3);
     assert_eq!(it.rig.read(VOLUME, later), Ok(payload(it.last_fill, 1)));
@@ -584,10 +587,10 @@ fn a_block_at_home_that_reads_wrong_for_a_while_outlasts_the_deletion_of_a_snaps
         for at in places {
             it.rig.drive().platter.blocks.insert(at, stored.blocks[&at].clone());
         }
-        let patch = it.rig.gather(VOLUME, it.rig.store.next_flaw(VOLUME, 0).unwrap());
+        let patch = it.rig.gather(VOLUME, it.rig.store.next_missing_block(VOLUME, 0).unwrap());
         it.rig.merge(VOLUME, patch);
         assert!(it.rig.read(VOLUME, later) == Ok(payload(it.last_fill, 1)), "the block is lost");
-        it.rig.wait_until("the layers to sink", |store| store.stats().sinking_layers == 0);
+        it.rig.wait_until("the layers to merge", |store| store.stats().merging_layers == 0);
         assert_eq!(it.rig.read(VOLUME, later), Ok(payload(it.last_fill, 1)));
     }
 }

@@ -268,7 +268,10 @@ fn a_bad_sector_under_a_dead_block_costs_its_neighbours_nothing_when_they_are_wr
     rig.drive().unreadable = Some(dead);
     rig.zero(VOLUME, Blocks { first: 3, count: 1 });
     rig.rest(6);
-    assert_eq!((rig.store.stats().written_back_blocks, rig.store.flawed_extents(VOLUME)), (7, 0));
+    assert_eq!(
+        (rig.store.stats().written_back_blocks, rig.store.incomplete_extents(VOLUME)),
+        (7, 0)
+    );
     assert_eq!(rig.read(VOLUME, Blocks { first: 4, count: 4 }), Ok(payload(14, 4)));
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_core::store::prelude::*;
-use baton_core::store::{Flawed, Vote};
+use baton_core::store::{Incomplete, Vote};
 use baton_proto::peer::{Content, Want};
 use baton_proto::{Blocks, Payload};
 use baton_store::Config;
@@ -20,7 +20,7 @@ fn with_unreadable_block() -> Rig {
         let disk = &mut *rig.drive();
         disk.unreadable = Some(disk.find(&block(11))[0]);
     }
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     rig
 }
 
@@ -28,7 +28,7 @@ fn with_unreadable_page() -> Rig {
     let mut rig = with_two_writes();
     pass_a_checkpoint(&mut rig);
     let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     rig
 }
 
@@ -48,7 +48,7 @@ fn what_could_not_be_read_is_there_once_the_disk_recovers_whatever_write_back_di
         churn(&mut rig);
         rig.drive().unreadable = None;
         assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
-        assert_eq!(rig.store.flawed_extents(VOLUME), 0);
+        assert_eq!(rig.store.incomplete_extents(VOLUME), 0);
         assert_eq!(rig.lose_power().read(VOLUME, SECOND), Ok(payload(20, 4)));
     }
 }
@@ -56,7 +56,7 @@ fn what_could_not_be_read_is_there_once_the_disk_recovers_whatever_write_back_di
 #[test]
 fn an_unreadable_block_costs_its_neighbours_nothing() {
     let mut rig = with_unreadable_block();
-    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [1]);
     assert_eq!(rig.read(VOLUME, Blocks { first: 2, count: 2 }), Ok(payload(12, 2)));
 }
 
@@ -78,17 +78,17 @@ fn a_whole_unit_that_was_unreadable_is_sound_as_soon_as_it_is_replaced() {
         rig
     });
     rig.drive().is_dead = true;
-    assert_eq!(rig.read(VOLUME, unit), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, unit), Err(Incomplete));
     rig.drive().is_dead = false;
-    let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    let want = rig.store.next_missing_block(VOLUME, 0).unwrap();
     rig.merge(VOLUME, peer.gather(VOLUME, want));
-    assert_eq!(rig.store.next_flaw(VOLUME, 0), None);
+    assert_eq!(rig.store.next_missing_block(VOLUME, 0), None);
 }
 
 #[test]
 fn an_unreadable_page_is_not_given_up_for_a_patch_that_lacks_some_of_it() {
     let (mut rig, mut peer) = (with_unreadable_page(), with_two_writes());
-    let whole = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    let whole = peer.gather(VOLUME, rig.store.next_missing_block(VOLUME, 0).unwrap());
     let (mut behind, mut damaged) = (whole.clone(), whole);
     (behind.applied, behind.blocks) = (3, Vec::new());
     damaged.blocks[0].content = Content::Damaged;
@@ -100,7 +100,7 @@ fn an_unreadable_page_is_not_given_up_for_a_patch_that_lacks_some_of_it() {
 #[test]
 fn an_unreadable_page_is_not_given_up_for_a_patch_that_was_damaged_on_its_way() {
     let (mut rig, mut peer) = (with_unreadable_page(), with_two_writes());
-    let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    let mut patch = peer.gather(VOLUME, rig.store.next_missing_block(VOLUME, 0).unwrap());
     patch.blocks[0].content = Content::Data(Payload { data: block(99).into(), ..payload(10, 1) });
     rig.merge(VOLUME, patch);
     rig.drive().unreadable = None;
@@ -121,8 +121,8 @@ fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
         });
         pass_a_checkpoint(&mut rig);
         let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
-        assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
-        let patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+        assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
+        let patch = peer.gather(VOLUME, rig.store.next_missing_block(VOLUME, 0).unwrap());
         rig.merge(VOLUME, patch);
         (0..turns).for_each(|_| rig.turn(Duration::from_micros(500)));
 
@@ -157,7 +157,7 @@ fn wherever_the_log_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_close
     let (old, new) = (blocks(&mut rig), blocks(&mut peer));
 
     let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
-    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     let mut platter = rig.drive().platter.clone();
     rig.drive().history = Some(Vec::new());
     repair(&mut rig, &mut peer);
@@ -170,7 +170,7 @@ fn wherever_the_log_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_close
         let disk = MemoryDisk::new(1);
         disk.drive().platter = platter.clone();
         let mut rig = Rig::open(vec![disk], Config::tiny()).unwrap();
-        let (found, is_whole) = (blocks(&mut rig), rig.store.flawed_extents(VOLUME) == 0);
+        let (found, is_whole) = (blocks(&mut rig), rig.store.incomplete_extents(VOLUME) == 0);
         assert!((0..256).all(|at| found[at] == new[at] || (found[at] == old[at] && !is_whole)));
         was_whole.insert(is_whole);
     }

@@ -188,7 +188,7 @@ fn a_drive_has_not_failed_until_every_shard_knows_what_it_has_lost() {
     rig.pool.write_off(rig.pool.wanted_write_off().unwrap().id);
     assert!(state(&rig, 0) == DriveState::Active && rig.pool.status().drives[0].is_suspect);
     rig.rest(1);
-    assert!(state(&rig, 0) == DriveState::Failed && rig.store.flawed_extents(VOLUME) > 0);
+    assert!(state(&rig, 0) == DriveState::Failed && rig.store.incomplete_extents(VOLUME) > 0);
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Disk {
             }
         };
         match purpose.partial {
-            Some(partial) => self.finish_widening(cx, job, blocks, partial, data),
+            Some(partial) => self.finish_read_modify_write(cx, job, blocks, partial, data),
             None => self.jobs.finish_piece(cx, job, data.map(|data| Part::Data(blocks, data))),
         }
     }

@@ -171,7 +171,7 @@ impl Disk {
         while let Some(Sent { write, sequence }) = self.session.abandoned.pop() {
             let (was_refused, job) = (self.session.abandoned.is_empty(), &mut self.jobs[write.job]);
             let is_hopeless = match job.is_trim() {
-                // An edge that is itself refused gets one more try: it may have been widened from a
+                // An edge that is itself refused gets one more try: it may have been built on a
                 // write that the target had yet to apply.
                 true => was_refused && (job.is_retried || error != IoError::NoSpace),
                 // Each refusal costs a new session, so a deep queue of them must not take its turns for ever.

@@ -1,4 +1,4 @@
-//! Numbers a disk's writes, and widens those that cover only part of a block.
+//! Numbers a disk's writes, and does a read-modify-write for those that cover only part of a block.
 //!
 //! Nodes take only whole blocks, so the rest of such a block must be filled in with what the block
 //! holds just before the write. Writes land in the order of their numbers. So if a write in flight
@@ -72,13 +72,14 @@ impl Disk {
             };
             let is_covered = |&block: &u32| write.blocks.range().contains(&block.into());
             // On a full volume, a write that passed a trim's edge would get it refused every time.
-            let passes_edge =
-                self.lacks_room && !self.widening.is_empty() && !self.jobs[write.job].is_trim();
+            let passes_edge = self.lacks_room
+                && !self.blocks_being_read.is_empty()
+                && !self.jobs[write.job].is_trim();
             has_claim
                 && !self.is_held
                 && self.hold.paused_for().is_none()
                 && self.session.is_open()
-                && !self.widening.iter().any(is_covered)
+                && !self.blocks_being_read.iter().any(is_covered)
                 && !passes_edge
                 && !self.awaits_allocation
         };
@@ -102,7 +103,7 @@ impl Disk {
         true
     }
 
-    pub(super) fn finish_widening(
+    pub(super) fn finish_read_modify_write(
         &mut self,
         cx: &mut Context,
         job: JobKey,
@@ -110,10 +111,10 @@ impl Disk {
         partial: Partial,
         base: Result<Bytes, IoError>,
     ) {
-        self.widening.retain(|&block| block != blocks.first);
+        self.blocks_being_read.retain(|&block| block != blocks.first);
         let was_read = base.is_ok();
         match base.and_then(|base| self.check_writable().map(|()| base)) {
-            Ok(base) => self.number(job, blocks, partial.widen(Some(&base)), Some(partial)),
+            Ok(base) => self.number(job, blocks, partial.whole_block(Some(&base)), Some(partial)),
             // Another write was refused meanwhile.
             Err(IoError::NoSpace) if was_read => {
                 self.writes.push_front(Write { job, blocks, change: Change::Partial(partial) });
@@ -195,8 +196,8 @@ impl Disk {
             Change::Zero => self.number(job, blocks, None, None),
             Change::ZeroInPlace => self.ask_allocation(job, blocks),
             Change::Partial(partial) => match self.base_in_flight(blocks.first) {
-                Some(base) => self.number(job, blocks, partial.widen(base), Some(partial)),
-                None => self.start_widening(cx, job, blocks, partial),
+                Some(base) => self.number(job, blocks, partial.whole_block(base), Some(partial)),
+                None => self.start_read_modify_write(cx, job, blocks, partial),
             },
         }
     }
@@ -207,19 +208,25 @@ impl Disk {
         job: JobKey,
         blocks: Blocks,
         payload: Option<Payload>,
-        widened: Option<Partial>,
+        partial: Option<Partial>,
     ) {
         let (writer, is_edge) = (self.session.next_writer(self.grant), self.jobs[job].is_trim());
         let record = match payload {
             Some(payload) => Record::Write { writer, blocks, payload, is_edge },
             None => Record::Zero { writer, blocks },
         };
-        self.queue.post(Op::Commit(record), Errand::Write(job, widened));
+        self.queue.post(Op::Commit(record), Errand::Write(job, partial));
     }
 
-    fn start_widening(&mut self, cx: &mut Context, job: JobKey, blocks: Blocks, partial: Partial) {
-        cx.stats.widening_reads += 1;
-        self.widening.push(blocks.first);
+    fn start_read_modify_write(
+        &mut self,
+        cx: &mut Context,
+        job: JobKey,
+        blocks: Blocks,
+        partial: Partial,
+    ) {
+        cx.stats.read_modify_writes += 1;
+        self.blocks_being_read.push(blocks.first);
         let purpose = Purpose { partial: Some(partial), failures: 0 };
         self.queue.post(Op::Read { grant: self.grant, blocks }, Errand::Read(job, purpose));
     }

@@ -204,7 +204,8 @@ impl Group {
 
     /// The unapplied entry that gives this replica a vote with no joint configuration. It acknowledges
     /// nothing beyond that until it has applied it. Otherwise it could have the only honest copy of a
-    /// write while no replica knows it for a voter, so that it can neither stand nor set a bar.
+    /// write while no replica knows it for a voter, so that it can neither stand nor set a recovery
+    /// point.
     fn promotion_before(&self, end: Index) -> Option<Index> {
         if self.member(self.me).is_some_and(Member::is_voter) {
             return None;

@@ -25,7 +25,7 @@ use raft::{Raft, StateRole};
 use self::log::Log;
 pub use self::progress::{Mode, Progress};
 use super::Fate;
-use crate::context::{Context, Held};
+use crate::context::{AfterFlush, Context};
 use crate::need::Need;
 use crate::peers::Peer;
 use crate::store::Vote;
@@ -54,7 +54,7 @@ pub struct Group {
     pub fill_stalled_since: Option<(Index, Time)>,
     pub fate: Fate,
     /// While it is in doubt: the longest log that it may have acknowledged. It backs no shorter one.
-    pub bar: Stamp,
+    pub recovery_point: Stamp,
     /// The sender of the message in hand, who may be a member too new for us to know.
     pub sender: Option<(ReplicaId, ShardId)>,
     /// The position that an acknowledgement must wait for.
@@ -94,7 +94,7 @@ impl Group {
             waits_for_room: false,
             fill_stalled_since: None,
             fate: Fate::Lives,
-            bar: Stamp::default(),
+            recovery_point: Stamp::default(),
             sender: None,
             logged_at: flushed_at,
             voted_at: flushed_at,
@@ -169,7 +169,7 @@ impl Group {
     pub fn unreadable_extents(&self, cx: &Context) -> u64 {
         let is_final = self.has_lost_blocks || self.other_voters().next().is_none();
         match is_final && !Bug::UnreadableIsHealthy.is_planted() {
-            true => cx.store.flawed_extents(self.volume),
+            true => cx.store.incomplete_extents(self.volume),
             false => 0,
         }
     }
@@ -407,7 +407,7 @@ impl Group {
             self.raft.mut_store().push(entry);
         }
         let last = self.log().last();
-        cx.hold(self.logged_at, Held::Logged(self.volume, last));
+        cx.hold(self.logged_at, AfterFlush::Logged(self.volume, last));
     }
 
     /// Leaves a joint configuration for these voters, with no entry to say so. It lasts until the

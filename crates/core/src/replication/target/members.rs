@@ -8,7 +8,7 @@ use baton_proto::peer::{Body, Recall};
 use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joint};
 
 use super::{Target, announce};
-use crate::context::{Context, Held};
+use crate::context::{AfterFlush, Context};
 use crate::peers::Touch;
 use crate::replication::Fate;
 use crate::replication::demotion::Demoter;
@@ -110,7 +110,7 @@ impl Target {
         self.reshaping.last = self.reshaping.last.max(group.applied);
         self.reshaping.due = true;
         self.reshaping.applied_at = group.logged_at;
-        cx.hold(group.logged_at, Held::Logged(group.volume, group.log().last()));
+        cx.hold(group.logged_at, AfterFlush::Logged(group.volume, group.log().last()));
         self.followers.remind(cx, group, None);
         // Hosts know only where the members are, and a rack's demotion would wake each for every disk.
         if !is_votes_only {

@@ -20,7 +20,7 @@ use crate::blocks::{ReadFetch, Verdict, is_far_quicker};
 use crate::context::{Caller, Context};
 use crate::need::{Cause, Need};
 use crate::replication::group::Group;
-use crate::store::{Flawed, Ticket};
+use crate::store::{Incomplete, Ticket};
 use crate::tuning::{JITTER, LASTING, SMALL_REQUESTS_MAX, STUCK_AFTER, on_the_heartbeat};
 
 #[derive(Clone, Copy)]
@@ -80,7 +80,7 @@ struct Query {
     /// The first round of confirmation that began after it came.
     round: u64,
     asked_at: Time,
-    /// Since it first met a flaw, or a drive that holds it up.
+    /// Since it first met a missing block, or a drive that holds it up.
     fetch: Option<Box<ReadFetch>>,
     /// Unless so, a repair has just failed, and the next waits for the alarm.
     has_paused: bool,
@@ -143,7 +143,8 @@ impl Query {
         }
     }
 
-    /// Asks the members for the blocks of a read that has met a flaw, if that is due, or gives it up.
+    /// Asks the members for the blocks of a read that has met a missing block, if that is due, or gives
+    /// it up.
     fn ask_members(&mut self, cx: &mut Context, group: &mut Group) {
         self.fetch.take_if(|_| matches!(self.work, Work::Done(_)));
         let Some(fetch) = &mut self.fetch else { return };
@@ -228,7 +229,7 @@ impl Target {
         cx: &mut Context,
         group: &mut Group,
         ticket: Ticket,
-        result: Result<Payload, Flawed>,
+        result: Result<Payload, Incomplete>,
     ) {
         self.queries.overtaken.take_if(|it| *it == ticket);
         if let Ok(payload) = &result {
@@ -242,11 +243,11 @@ impl Target {
         let is_unfilled = |extent| cx.store.is_unfilled(group.volume, extent);
         query.work = match result {
             Ok(payload) => Work::Done(Answer::Data(payload)),
-            Err(Flawed) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
+            Err(Incomplete) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
                 Work::Hopeless
             }
-            Err(Flawed) if !std::mem::replace(&mut query.has_paused, true) => Work::Postponed,
-            Err(Flawed) => Work::Repairing,
+            Err(Incomplete) if !std::mem::replace(&mut query.has_paused, true) => Work::Postponed,
+            Err(Incomplete) => Work::Repairing,
         };
         if let (Work::Repairing | Work::Hopeless, Question::Read { grant, blocks }) =
             (&query.work, query.question)

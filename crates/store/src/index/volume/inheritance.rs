@@ -34,8 +34,8 @@ impl Volume {
         let mut state = State::new(VOLUME_BLOCKS_MAX, [nowhere; _]);
         state.applied.index = INHERITED;
         let mut base = Self::new(Vote::default(), state, RoaringBitmap::new(), None);
-        base.replica.flaws.set_origin(Some(INHERITED));
-        base.replica.flaws.add_gap(BASE_GAP, extents);
+        base.replica.missing_blocks.set_origin(Some(INHERITED));
+        base.replica.missing_blocks.add_gap(BASE_GAP, extents);
         base.expect_size(bytes.min(FOOTPRINT_BYTES_MAX));
         base
     }

@@ -22,16 +22,19 @@ impl Volume {
 
     /// What its gaps will add to that.
     pub fn reserved_bytes(&self) -> u64 {
-        let flaws = &self.replica.flaws;
+        let missing_blocks = &self.replica.missing_blocks;
         match self.replica.expected_bytes.0 {
-            _ if !flaws.has_any_gap() => 0,
+            _ if !missing_blocks.has_any_gap() => 0,
             Some(expected) => expected.saturating_sub(self.held_bytes()),
-            None => (flaws.extents().len() + flaws.unfilled().len()) * EXTENT_BYTES as u64,
+            None => {
+                (missing_blocks.extents().len() + missing_blocks.unfilled().len())
+                    * EXTENT_BYTES as u64
+            }
         }
     }
 
     pub fn expect_size(&mut self, bytes: u64) {
-        self.replica.expected_bytes.0 = self.replica.flaws.has_any_gap().then_some(bytes);
+        self.replica.expected_bytes.0 = self.replica.missing_blocks.has_any_gap().then_some(bytes);
     }
 
     /// The most room that it can take once this many more extents have been filled.
@@ -57,7 +60,7 @@ impl Volume {
     /// Whether the extent lacks a copy's worth: a layer from its very start, as after a move or the loss
     /// of a drive, or more of an origin than it has units for. Otherwise it has only missed writes.
     pub fn lacks_a_copy_of(&self, extent: Extent) -> bool {
-        let (gaps, replica) = (self.replica.flaws.gaps(extent), &self.replica);
+        let (gaps, replica) = (self.replica.missing_blocks.gaps(extent), &self.replica);
         let lacks = |version| gaps.iter().any(|gap| gap.contains(&version));
         match replica.state.snapshots.origin().filter(|origin| lacks(origin.version)) {
             _ if lacks(1) => true,

@@ -112,9 +112,9 @@ impl Follower {
         let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
         let mut snapshot = catch_up::snapshot(cx, group, since);
         if Bug::SnapshotOmitsGaps.is_planted()
-            && let Some(flaw) = cx.store.next_flaw(group.volume, 0)
+            && let Some(missing_block) = cx.store.next_missing_block(group.volume, 0)
         {
-            snapshot.changed.remove(flaw.extent);
+            snapshot.changed.remove(missing_block.extent);
         }
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
         (self.repaired, self.is_whole, self.probed_at) = (false, false, cx.now);

@@ -1,5 +1,5 @@
 //! Frees the space of deleted snapshots. Each row of a layer that no snapshot keeps apart any more
-//! sinks into the row below it, and whatever it hid there is let go.
+//! merges into the row below it, and whatever it hid there is let go.
 
 use std::time::Duration;
 
@@ -12,19 +12,19 @@ use crate::layout::{ExtentKey, RowId, blocks};
 
 /// How many rows are read at once.
 const WIDTH: usize = 2;
-/// How many rows, or volumes that have none to sink, are looked at in a turn.
+/// How many rows, or volumes that have none to merge, are looked at in a turn.
 const STEPS_PER_TURN: usize = 64;
 /// The pause between two rounds. The second finds what was in flux during the first.
 const REST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-pub struct Sinker {
+pub struct LayerMerger {
     cursor: ExtentKey,
     rest_until: Time,
-    sinking: Permit,
+    merging: Permit,
 }
 
-impl Sinker {
+impl LayerMerger {
     /// Returns when it wants another turn, other than for an operation's end.
     pub fn step<Q: Queue>(
         &mut self,
@@ -32,13 +32,13 @@ impl Sinker {
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) -> Option<Time> {
-        if now < self.rest_until || engine.index().tally().sinking_layers == 0 {
+        if now < self.rest_until || engine.index().tally().merging_layers == 0 {
             return Some(self.rest_until).filter(|at| now < *at);
         }
         for _ in 0..STEPS_PER_TURN {
             let is_behind =
                 engine.log().backlog_blocks() > blocks(engine.config().commit_bytes_max);
-            if self.sinking.lent() >= WIDTH || is_behind {
+            if self.merging.lent() >= WIDTH || is_behind {
                 return None;
             }
             let Some((id, volume)) = engine.index().volumes_from(self.cursor.0).next() else {
@@ -46,9 +46,9 @@ impl Sinker {
                 return Some(self.rest_until);
             };
             let from = if id == self.cursor.0 { self.cursor.1 } else { RowId::default() };
-            if let Some(row) = volume.next_sinking(from) {
+            if let Some(row) = volume.next_merging(from) {
                 self.cursor = (id, row.next());
-                jobs.start(engine, (id, row), Task::Sink(self.sinking.clone()));
+                jobs.start(engine, (id, row), Task::MergeDown(self.merging.clone()));
             } else {
                 self.cursor = (VolumeId(id.0 + 1), RowId::default());
             }

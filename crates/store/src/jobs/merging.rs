@@ -1,4 +1,4 @@
-//! Sinking one row into the row below it.
+//! Merging one row into the row below it.
 //!
 //! Most blocks stay where they are, and only change rows. Data is copied only where both rows have
 //! blocks at home in the same unit: the upper row's then go through the log to the lower's home.
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
-use crate::index::{Change, Page, Place, Sinking, Volume, unit_of};
+use crate::index::{Change, Page, Place, RowMerge, Volume, unit_of};
 use crate::layout::{EXTENT_UNITS, ExtentKey, RowId};
 
 /// Where the row goes, if it may go now.
@@ -30,7 +30,7 @@ pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
 }
 
 /// Returns whether the row is gone. It stays unless there is `data` for each block to be copied.
-pub fn sink<Q: Queue>(
+pub fn merge_down<Q: Queue>(
     engine: &mut Engine<Q>,
     key @ (id, row): ExtentKey,
     page: Option<&Page>,
@@ -39,7 +39,7 @@ pub fn sink<Q: Queue>(
     let volume = engine.index().volume(id);
     let Some(below) = destination(volume, row) else { return false };
     if goes_whole(volume, row) {
-        engine.sink(key, below, Sinking::Whole);
+        engine.merge_down(key, below, RowMerge::Whole);
         return true;
     }
     let (view, copied) = (volume.view(row, page), copied(volume, row, below));
@@ -56,17 +56,17 @@ pub fn sink<Q: Queue>(
     if !copies.is_empty() && !engine.takes_copies(copies.len() as u64) {
         return false;
     }
-    let damaged = volume.replica().flaws.damaged(row);
+    let damaged = volume.replica().missing_blocks.damaged(row);
     let marked: Vec<_> = damaged.iter().filter_map(|it| Some((it, view.in_log(it)?))).collect();
     let staying = view.extent.at_home() & !copied;
     let homes = (0..EXTENT_UNITS).filter(|unit| staying.has_any_of_group(*unit)).collect();
 
     // No snapshot lies between the two rows, so a crash may leave any of these copies below.
     for unit in copies.chunk_by(|a, b| unit_of(a.0) == unit_of(b.0)) {
-        engine.stats_mut().sunk_blocks += unit.len() as u64;
+        engine.stats_mut().merged_blocks += unit.len() as u64;
         engine.put_unit((id, below), unit.to_vec(), false, None);
     }
-    engine.sink(key, below, Sinking::Parts { homes, slots });
+    engine.merge_down(key, below, RowMerge::Parts { homes, slots });
     let lower = engine.index().volume(id).map().extent(below);
     let marked = marked.into_iter().filter(|(block, slot)| lower.delta(*block) == Some(*slot));
     let blocks: Bits = marked.map(|(block, _)| block).collect();

@@ -12,7 +12,7 @@ use crate::bits::Bits;
 use crate::layout::{BOTTOM, Layer, RowId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Flaws {
+pub struct MissingBlocks {
     /// Gaps that many extents share, as after a catch-up. They cost a bit for each.
     shared: Vec<(Range<Index>, RoaringBitmap)>,
     /// Gaps of single extents, on top of those.
@@ -21,12 +21,12 @@ pub struct Flaws {
     /// Every extent that any of the above names.
     extents: RoaringBitmap,
     /// The version of the volume's origin, and extents with a gap of that version alone. The origin
-    /// keeps those blocks safe, so these extents don't count as flawed.
+    /// keeps those blocks safe, so these extents don't count as incomplete.
     origin: Option<Index>,
     unfilled: RoaringBitmap,
 }
 
-impl Flaws {
+impl MissingBlocks {
     pub fn extents(&self) -> &RoaringBitmap {
         &self.extents
     }
@@ -114,10 +114,10 @@ impl Flaws {
     }
 
     fn review(&mut self, extent: Extent) {
-        let is_flawed = self.single.contains_key(&extent)
+        let is_incomplete = self.single.contains_key(&extent)
             || self.shared.iter().any(|(_, extents)| extents.contains(extent))
             || !self.damaged_in_any_layer(extent).is_empty();
-        if is_flawed {
+        if is_incomplete {
             self.extents.insert(extent);
         } else {
             self.extents.remove(extent);

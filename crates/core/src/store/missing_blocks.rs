@@ -8,23 +8,24 @@ use super::{Fills, Ticket};
 
 /// Finding what a replica lacks, and repairing it from another.
 ///
-/// An extent is flawed while it has a gap, or a block that is damaged or unreadable.
-pub trait Flaws: Fills {
+/// An extent is incomplete while it has a gap, or a block that is damaged or unreadable.
+pub trait MissingBlocks: Fills {
     /// Whether any extent is unfilled, or has another gap.
     fn has_gaps(&self, volume: VolumeId) -> bool;
     /// At least the extents that any entry after `index` changed, those still in a gap included.
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
-    /// The highest version of any block. `None` if a flaw or an unfilled extent may hide a higher one.
+    /// The highest version of any block. `None` if a missing block or an unfilled extent may hide a
+    /// higher one.
     fn last_change(&self, volume: VolumeId) -> Option<Index>;
     /// How many extents have a block whose version is above `index`.
     fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64;
-    fn flawed_extents(&self, volume: VolumeId) -> u64;
+    fn incomplete_extents(&self, volume: VolumeId) -> u64;
     /// Where the latest gap of those ends. `None` if any has a block that is damaged or unread.
     fn gaps_end(&self, volume: VolumeId) -> Option<Index>;
-    /// Whether it may have flaws that [`distrust`](Self::distrust) has yet to find.
+    /// Whether it may have missing blocks that [`distrust`](Self::distrust) has yet to find.
     fn is_verifying(&self, volume: VolumeId) -> bool;
-    /// What the first flawed extent at or after `from` lacks.
-    fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
+    /// What the first incomplete extent at or after `from` lacks.
+    fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want>;
     /// The first such extent that has damaged blocks and no gap. Its repair seldom needs room.
     fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
     /// Whether the disk has failed to read some of the extent. That is no proof that it never will.
@@ -45,25 +46,27 @@ pub trait Flaws: Fills {
     /// do nothing if the volume has come that far.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
 
-    /// What this extent lacks, if it is flawed.
-    fn flaw(&self, volume: VolumeId, extent: Extent) -> Option<Want> {
-        self.next_flaw(volume, extent).filter(|want| want.extent == extent)
+    /// What this extent lacks, if it is incomplete.
+    fn missing_block(&self, volume: VolumeId, extent: Extent) -> Option<Want> {
+        self.next_missing_block(volume, extent).filter(|want| want.extent == extent)
     }
 
     /// Whether the extent may lack something of its origin, which has this version.
     fn may_lack_origin(&self, volume: VolumeId, extent: Extent, version: Index) -> bool {
         self.is_unfilled(volume, extent)
-            || self.flaw(volume, extent).is_some_and(|flaw| flaw.may_be_of(version))
+            || self
+                .missing_block(volume, extent)
+                .is_some_and(|missing_block| missing_block.may_be_of(version))
     }
 
     fn is_sound(&self, volume: VolumeId) -> bool {
-        self.flawed_extents(volume) == 0 && !self.is_verifying(volume)
+        self.incomplete_extents(volume) == 0 && !self.is_verifying(volume)
     }
 
     /// What the copy lacks, as far as that takes no pass over its extents.
     fn outline(&self, volume: VolumeId) -> VolumeCopy {
         VolumeCopy {
-            flawed_extents: self.flawed_extents(volume),
+            incomplete_extents: self.incomplete_extents(volume),
             unfilled_extents: self.unfilled_extents(volume),
             is_verifying: self.is_verifying(volume),
             ..VolumeCopy::default()
