@@ -21,9 +21,7 @@ const TALLIES: [Tally; 5] = [
     ("resends", "Requests sent to a shard more than once", |s| s.resends),
     ("relayed", "Requests sent by way of a replica other than the target", |s| s.relayed),
     ("locates", "Questions to replicas about who the target is", |s| s.locates),
-    ("blocks_being_read_reads", "Blocks read in order to write part of them", |s| {
-        s.read_modify_writes
-    }),
+    ("widening_reads", "Blocks read in order to write part of them", |s| s.read_modify_writes),
     ("corrupt_reads", "Answers whose data failed its checksums", |s| s.corrupt_reads),
 ];
 
