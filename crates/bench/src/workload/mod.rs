@@ -243,7 +243,8 @@ mod tests {
     #[test]
     fn every_workload_in_the_repository_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let files = files_under(&folder);
+        let mut files = files_under(&folder);
+        files.retain(|path| !path.ends_with("README.md"));
         assert!(files.contains(&folder.join("drain.toml")));
         assert!(files.contains(&folder.join("storms/idle.toml")));
         files.iter().for_each(|path| drop(Workload::read(path).unwrap()));
