@@ -1159,3 +1159,10 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `the_page_shows_what_is_wrong_and_stays_small…` | The page gained three sections of a fixed size, and so passed 1,000 tags. | It allows 1,250. Listing its 1,200 volumes would add 2,400. | Model-reviewed: a higher limit, but as strict for its purpose. One element for each volume still fails it. |
+
+## A node that has just been killed
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_salvaged_volumes_only_copy_is_not_written_off…` | It takes a node that is up for one whose drive was written off. It once asked before the controller had seen the killed process go. | It first waits until the node is down. | Model-reviewed: as strict, with the same demands and limits. In the failed run no write-off was logged, the node opened no store without its drive, and the copy was there. Ten runs passed. |
+| `every_workload_in_the_repository_is_valid` | It read the folder's new README as a workload. | It skips that file. | Model-reviewed: as strict. |
