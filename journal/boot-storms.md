@@ -32,9 +32,21 @@ With each clone held to 1 MiB/s it had 2.1 ms, against 1.3 in the calm and 2.4 b
 
 - It acts only while a shard's long reads exceed 128 MB/s, and it has had a small request in the last second. Readers that are alone lose nothing.
   A small fleet took 354, 350 and 394 µs of CPU for a request with it, and 361, 352 and 394 with an endless window, side by side.
-- A read stops counting after a millisecond for each 128 KiB, so a hung drive holds up no other.
+- A read stops counting after 128 µs for each 128 KiB, which is about what it takes a CPU. So a late or hung drive holds up no other.
 
-**The price:** the storm reads about 12% more slowly. On drives that take a millisecond or more, a shard with small requests is held to about 128 MB/s of long reads. No real drive was timed.
+The table above counted each read for a millisecond. On drives that take as long, that held a shard to 128 MB/s. These are two runs each, in turns, on eight cores of a busy machine.
+The scans are 900 MiB/s of 128 KiB reads beside 900 small writes a second, on three shards with emulated drives.
+
+| | No window | Counted for 1 ms | **For 128 µs** |
+| --- | --- | --- | --- |
+| Scans on drives of 1 ms: MiB/s served | 901, 901 | 370, 370 | 901, 901 |
+| Their p99, ms | 4.4, 4.3 | 4,106, 4,119 | 4.6, 6.1 |
+| Their p99 on drives of 100 µs | 2.9, 3.7 | 14, 5.9 | 4.1, 4.4 |
+| The storm: the bystander's p99, ms | | 4.4, 4.0 | 2.0, 2.9 |
+| That over the calm one | | 5.8, 5.4 | 3.1, 3.2 |
+| The storm, GiB/s | | 2.0, 2.3 | 2.4, 2.5 |
+
+**The price:** about a millisecond on the scans' p99, at a load where the small writes gained nothing. No real drive was timed.
 
 ## What went wrong
 

@@ -17,10 +17,12 @@ use rustc_hash::FxHashSet;
 use super::{LARGE_BYTES, REQUEST_COST_BYTES};
 use crate::tuning::LASTING;
 
-/// This much takes a CPU about 100 µs.
+/// What may be under way at once, while little else is.
 const WINDOW_BYTES: usize = 4 * LARGE_BYTES;
-/// The rate from which long reads are a bulk. They get as much however slow the drives are.
-const BULK_BYTES_PER_US: usize = 128;
+/// About what a CPU can sum, seal and send. Long reads begin at this rate however late the drives are.
+const CPU_BYTES_PER_US: usize = 1024;
+/// The rate from which long reads are a bulk.
+const BULK_BYTES_PER_US: usize = CPU_BYTES_PER_US / 8;
 
 #[derive(Default)]
 pub struct LongReads {
@@ -68,10 +70,11 @@ impl LongReads {
             }
             return false;
         }
-        let span = Duration::from_micros((bytes / BULK_BYTES_PER_US) as u64);
-        self.bulk_until = (self.bulk_until.max(now) + span).min(now + 2 * HEARTBEAT_INTERVAL);
+        let span = |bytes_per_us: usize| Duration::from_micros((bytes / bytes_per_us) as u64);
+        self.bulk_until =
+            (self.bulk_until.max(now) + span(BULK_BYTES_PER_US)).min(now + 2 * HEARTBEAT_INTERVAL);
         if self.bulk_until > now + HEARTBEAT_INTERVAL && now < self.neighbours_until {
-            self.under_way.push(Read { volume, bytes, counts_until: now + span });
+            self.under_way.push(Read { volume, bytes, counts_until: now + span(CPU_BYTES_PER_US) });
         }
         true
     }
@@ -154,7 +157,7 @@ mod tests {
     #[test]
     fn reads_that_a_drive_holds_keep_no_other_waiting_for_long() {
         let bytes = storm(1, false).concat().len() * READ_BYTES;
-        assert!(bytes >= (READERS * TURN_US) as usize * BULK_BYTES_PER_US);
+        assert!(bytes >= (READERS * TURN_US) as usize * CPU_BYTES_PER_US);
     }
 
     #[test]
