@@ -213,7 +213,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W70](bugs/W70-the-cure-kills-a-guest-in-post-copy.md), [W71](bugs/W71-a-guest-that-is-still-arriving.md), [W72](bugs/W72-a-successor-answers-for-the-old-machine.md),
   [W73](bugs/W73-no-doubts-without-a-catalog.md), [W74](bugs/W74-an-import-leaves-an-empty-volume.md), [W75](bugs/W75-a-given-up-call-makes-it-again.md),
   [W76](bugs/W76-a-lone-voter-may-run-on.md), [W77](bugs/W77-a-successor-of-a-node-that-is-left.md), [W78](bugs/W78-a-good-volume-taken-for-a-leftover.md),
-  [W79](bugs/W79-deleting-what-a-rebuild-left-out.md), [W80](bugs/W80-a-removal-hides-a-salvage.md), [W117](bugs/W117-a-kept-block-outranked-a-trim.md).
+  [W79](bugs/W79-deleting-what-a-rebuild-left-out.md), [W80](bugs/W80-a-removal-hides-a-salvage.md), [W117](bugs/W117-a-kept-block-outranked-a-trim.md),
+  [W118](bugs/W118-an-old-answer-vouched-for-a-new-repair.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),

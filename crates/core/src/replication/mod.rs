@@ -23,7 +23,7 @@ mod target;
 
 use baton_proto::admin::{Busy, Report, Served, Takeover};
 use baton_proto::peer::{Appended, Body, PeerMessage, Remembered};
-use baton_proto::{DiskId, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
 use self::demotion::Reinstatement;
@@ -173,9 +173,10 @@ impl Replica {
     }
 
     /// An answer waits for its flush, and that may have ended only with the loss of a drive.
-    pub fn retract(&self, appended: &mut Appended) {
-        appended.repaired &= self.group.repaired;
-        appended.is_whole &= self.group.is_whole;
+    /// What has been repaired since is in a later flush, for which a later answer waits.
+    pub fn retract(&self, appended: &mut Appended, flushed: Position) {
+        appended.repaired &= self.group.repaired && self.group.repaired_at <= flushed;
+        appended.is_whole &= self.group.is_whole && self.group.whole_at <= flushed;
     }
 
     pub fn handle_logged(&mut self, cx: &mut Context, stamp: Stamp) {

@@ -200,6 +200,7 @@ impl Repair {
         let repaired = is_sound || !self.postponed;
         if repaired && !group.repaired && !Bug::WholeBeforeDurable.is_planted() {
             group.logged_at = cx.store.sync();
+            group.repaired_at = group.logged_at;
         }
         group.repaired = repaired;
         group.has_lost_blocks &= !is_sound;

@@ -430,7 +430,7 @@ impl<S: Store + 'static> Shard<S> {
                     if let Body::Appended(appended) = &mut envelope.body
                         && let Some(replica) = self.replicas.get(&envelope.volume)
                     {
-                        replica.retract(appended);
+                        replica.retract(appended, flushed);
                     }
                     self.cx().send_envelope(to, envelope)
                 }

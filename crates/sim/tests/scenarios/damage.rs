@@ -52,6 +52,36 @@ fn an_answer_that_has_waited_for_its_flush_does_not_call_a_copy_whole_that_no_lo
     });
 }
 
+/// As above, but the damage is repaired too before the flush ends. That flush has none of the repair.
+#[test]
+fn an_answer_that_has_waited_for_its_flush_does_not_vouch_for_a_later_repair() {
+    tell_in(&Shape { vms: vec![vec![[TARGET, 1, 2]]], ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.run_for(ms(8000))?;
+        world.spoil(&[1], LEAD, 800);
+        let slow = Ailments { bytes_per_s: Some(20_000), ..Ailments::default() };
+        world.inflict(Fault::Disk(1, slow), ms(2000));
+        world.request(Verb::Write, LEAD, EXTENT_SECTORS..EXTENT_SECTORS + 8);
+        drain(world, STALL_MAX)?;
+        world.run_for(ms(10))?;
+        let flushed = |it: &World| it.store(1).expect("it runs").flushed();
+        let (claims, before) = (world.claims_of_sound_copies(1), flushed(world));
+
+        let is_sound = |it: &World| it.store(1).expect("it runs").is_sound(LEAD);
+        world.scrub(1, LEAD, Blocks { first: 100, count: 1 });
+        assert!(world.run_until(ms(200), |it| !is_sound(it))?, "the damage was not found in time");
+        assert!(world.run_until(ms(200), is_sound)?, "the damage was not repaired in time");
+        assert_eq!(flushed(world), before, "the flush has ended too soon");
+        let deadline = world.now() + ms(1000);
+        let mut next_answer = || world.run_until_sent(deadline - world.now(), Kind::Appended);
+        while next_answer()?.expect("it answers").0 != 1 {}
+        assert_eq!(world.claims_of_sound_copies(1), claims, "it has called its copy whole");
+
+        wait(world, ms(2000), "it calls its copy whole", |it| it.claims_of_sound_copies(1) > claims)
+    });
+}
+
 #[test]
 fn a_read_that_meets_flipped_bits_on_the_target_is_answered_from_another_replica() {
     tell(|world| {

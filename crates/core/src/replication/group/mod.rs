@@ -46,6 +46,10 @@ pub struct Group {
     pub repaired: bool,
     /// It lacks none at all. Only that lets another copy be erased.
     pub is_whole: bool,
+    /// Where the store's log ended when each of those two last became true. Until that is flushed,
+    /// it is not true of the disk.
+    pub repaired_at: Position,
+    pub whole_at: Position,
     /// Since it was last sound, repair has found a block that no replica can give it.
     pub has_lost_blocks: bool,
     /// Repair has declined a patch for want of room, and has found none since.
@@ -90,6 +94,8 @@ impl Group {
             floor: 0,
             repaired: cx.store.is_sound(volume),
             is_whole: cx.store.outline(volume).is_whole(),
+            repaired_at: flushed_at,
+            whole_at: flushed_at,
             has_lost_blocks: false,
             waits_for_room: false,
             fill_stalled_since: None,
@@ -180,6 +186,7 @@ impl Group {
         let is_whole = self.repaired && cx.store.outline(self.volume).is_whole();
         if is_whole && !self.is_whole && !Bug::WholeBeforeDurable.is_planted() {
             self.logged_at = cx.store.sync();
+            self.whole_at = self.logged_at;
         }
         self.is_whole = is_whole;
     }
