@@ -213,3 +213,9 @@ fn a_disk_that_is_trusted_after_a_reboot_is_caught() {
 fn a_disk_that_goes_on_behind_its_bookmark_is_caught() {
     assert_caught(Bug::BookmarkIsIgnored, Promise::NoAmnesia);
 }
+
+#[test]
+fn a_drain_ends_despite_an_unreadable_block_in_quarantine() {
+    baton_known_bug::known_bug!("H94" may fail with "a drive is not drained");
+    assert_all_hold(Clusters::Any, [5_006_039].into_par_iter());
+}
