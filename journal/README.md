@@ -247,7 +247,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H70](bugs/H70-an-unshelve-during-an-upload.md), [H71](bugs/H71-a-salvaged-revert-on-a-full-node.md), [H73](bugs/H73-a-rebuild-that-is-never-enough.md),
   [H80](bugs/H80-a-frozen-member-never-answered.md), [H87](bugs/H87-a-stale-agreement.md), [H88](bugs/H88-a-rescue-behind-a-flood.md),
   [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), [H92](bugs/H92-a-resignation-missed-a-new-voter.md), [H93](bugs/H93-a-write-off-missed-a-moved-source.md),
-  [H94](bugs/H94-a-drain-waits-for-a-dead-copy.md), [H95](bugs/H95-a-killed-grow-leaves-a-guest-paused.md), [H96](bugs/H96-a-deletion-lost-with-two-disks.md).
+  [H94](bugs/H94-a-drain-waits-for-a-dead-copy.md), [H95](bugs/H95-a-killed-grow-leaves-a-guest-paused.md), [H96](bugs/H96-a-deletion-lost-with-two-disks.md),
+  [H97](bugs/H97-a-clone-refused-beside-a-stopped-node.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
