@@ -17,7 +17,7 @@ Measuring all of those again would take hours. We had three quarters of an hour 
 Measure the main job in turns with 0.1.0 (d2047c4) and the first version (e54a8c8), and spend what is left on other workloads. All of 0.2.0's runs are of 5148fe5b.
 Each version is its own `cargo build --release`, so only 0.2.0 is [guided by a profile](guided-build.md), and each is driven by its own `baton bench`, on today's workload files.
 
-Here is every run, in order. Times are in ms. *Stolen* is the CPU time that the hypervisor gave to other tenants during the run, set-up included.
+Here is every run, in order. Those from `peak` × 0.1 on had a second machine of the same kind. The floor ran on the first, after each round's `peak`. Times are in ms. *Stolen* is the CPU time that the hypervisor gave to other tenants during the run, set-up included.
 
 | Build | Workload | IOPS | Write p50 | p99 | p99.9 | Read p99 | Longest stall | IOPS per core | Target changes | Violations | Errors | Exit code | Stolen, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -42,6 +42,19 @@ Here is every run, in order. Times are in ms. *Stolen* is the CPU time that the 
 | 0.1.0 | `peak-faults` | 39,865 | 2.8 | 19.0 | 181 | 17.7 | 393 | 2,573 | 2,222 | 0 | 0 | 0 | 271 |
 | 0.2.0 | `peak-faults` | 39,870 | 1.1 | 2.6 | 17.3 | 2.4 | 137 | 4,070 | 2,231 | 0 | 0 | 0 | 3 |
 | First version | `peak-faults` | 39,869 | 0.95 | 4.2 | 261 | 4.4 | 421 | 2,685 | 2,249 | 0 | 0 | 0 | 1 |
+| 0.2.0 | `peak` × 0.1 | 5,991 | 0.57 | 2.2 | 6.0 | 2.0 | 12 | 1,980 | 0 | 0 | 0 | 0 | 1 |
+| 0.2.0 | `peak` × 0.5 | 29,906 | 0.98 | 6.1 | 11.2 | 6.0 | 37 | 2,728 | 0 | 0 | 0 | 0 | 1 |
+| 0.2.0 | `peak` × 1.33 | 78,656 | 5.1 | 2,626 | 3,052 | 2,640 | 3,115 | 4,297 | 0 | 0 | 0 | 0 | 5 |
+| 0.2.0 | `peak` × 1.67 | 95,464 | 3.0 | 3,666 | 4,891 | 3,824 | 4,956 | 4,943 | 0 | 0 | 0 | 0 | 5 |
+| 0.2.0 | `peak-wide` | 89,732 | 2.0 | 6.0 | 9.5 | 5.9 | 44 | 4,524 | 0 | 0 | 0 | 0 | 10 |
+| 0.2.0 | `noisy` | 129,856 | 1.6 | 6,185 | 6,488 | 5.0 | 6,513 | 8,045 | 0 | 0 | 0 | 0 | 2 |
+| 0.1.0 | `drain` on disk | 19,055 | 27 | 9,069 | 10,625 | 9,126 | 10,838 | 2,332 | 0 | 0 | 0 | 0 | 3 |
+| 0.2.0 | `drain` on disk | 19,959 | 12.8 | 2,499 | 4,219 | 2,470 | 4,547 | 3,095 | 0 | 0 | 0 | 0 | 1 |
+| 0.2.0 | `drain` on disk | 19,957 | 24 | 13,582 | 17,351 | 13,730 | 17,875 | 3,348 | 0 | 0 | 0 | 0 | 2 |
+| 0.1.0 | `drain` on disk | 19,346 | 31 | 5,927 | 7,041 | 5,923 | 9,232 | 2,357 | 0 | 0 | 0 | 0 | 3 |
+| 0.1.0 | `drain` on disk | 19,979 | 25 | 7,438 | 9,150 | 7,639 | 9,642 | 2,359 | 0 | 0 | 0 | 0 | 3 |
+| 0.2.0 | `drain` on disk | 19,905 | 7.5 | 4,428 | 5,202 | 4,424 | 6,148 | 3,057 | 0 | 0 | 0 | 0 | 3 |
+| 0.2.0 | `zombies` | 20,007 | 0.59 | 1.4 | 3.0 | 1.2 | 17 | 2,959 | 0 | 0 | 0 | 0 | 1 |
 
 ### The floor
 
@@ -85,4 +98,10 @@ Three rounds in turns, by [the usual method](ceph-comparison.md), under `taskset
 
 ## What went wrong
 
-The time did not allow ten runs each of `peak` and `peak-wide`, which the goal of no collapse asks for.
+- **Neighbours took the CPUs for a third of the first machine's runs,** and not evenly. 0.1.0 met that in two runs each of `peak` and `peak-faults`, and 0.2.0 in one, so the medians' ratios flatter 0.2.0.
+  The quiet first round's ratios of the p99 are 0.06 and 0.24. With about as much stolen from both, `peak` had 14.6 ms against 4.1 s.
+- **The floor's second and third rounds met it too,** which put its median p99 above Baton's at 60,000 IOPS. So the plots' lines join the best runs, and not the medians.
+- **The sweep's p99 at 30,000 IOPS is twice the first machine's at 60,000.** We don't know why. The second machine had no run at 60,000 to compare.
+- **The first version beats 0.1.0's p99** in `peak-faults`, and its nodes take under half of 0.2.0's memory (415 MiB against about 1,050).
+- **On disk,** 0.2.0's median p99 is the better, at 4.4 s against 7.4, and its worst run is the worst of all. Three pairs don't settle that.
+- **The time ran out** before `node-crash`, `rack-silent`, `storm`, and the ten runs each of `peak` and `peak-wide` that the goal of no collapse asks for.
