@@ -21,3 +21,8 @@ After the fixes to wrong answers, each ran with seeds 701 to 705, for 90 s of fa
 - After such a trim everything was healthy within seconds. Meanwhile `baton status` said that n3 was full.
 
 So the wait is set by the script's dice, and the slow disks only make it throw them less often. That is [what a full node does](../docs/LIMITS.md), and no bug.
+
+## The sweep before 0.2.0
+
+Another 29,000 new seeds ran on 5148fe5b. Three failed: [W118](bugs/W118-an-old-answer-vouched-for-a-new-repair.md), [H94](bugs/H94-a-drain-waits-for-a-dead-copy.md) and [H96](bugs/H96-a-deletion-lost-with-two-disks.md).
+After W118's fix, the next 17,000 passed. So the goal of 100,000 that all pass is missed, and longer sweeps are likely to find more.
