@@ -41,7 +41,7 @@ quick: lint ## Lint, then run the fast tests of what has changed (since BASE, or
 	scripts/quick-tests $(BASE)
 
 test: lint ## Lint, then run every test, those with real clusters and guests included
-	scripts/last-release
+	scripts/last-release 18 & scripts/last-release 19 && wait $$!
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .

@@ -1,4 +1,4 @@
-//! Rolling between the last release, which `scripts/last-release` builds, and this build.
+//! Rolling between an earlier release, which `scripts/last-release` builds, and this build.
 
 mod deletions;
 mod estate;
@@ -31,6 +31,7 @@ use crate::harness::{temporary_folder, wait_until};
 
 const STALL_MAX: Duration = Duration::from_secs(2);
 const OLD: u8 = Version::OLDEST.0;
+const LAST: u8 = NEW - 1;
 const NEW: u8 = Version::NEWEST.0;
 
 /// A cluster whose processes start from a link, which is changed as a package would change it.
@@ -39,6 +40,8 @@ struct Site {
     apis: Vec<Api>,
     link: PathBuf,
     builds: BTreeMap<u8, PathBuf>,
+    /// The version that it was founded at.
+    old: u8,
 }
 
 impl Site {
@@ -50,11 +53,16 @@ impl Site {
         Self::with_flags(folder, etcd, &format!("--hosts {hosts}"))
     }
 
-    /// The last release founds the cluster, so that it makes the certificates too.
     fn with_flags(folder: &Path, etcd: &Etcd, flags: &str) -> Self {
+        Self::founded_at(OLD, folder, etcd, flags)
+    }
+
+    /// That version's release founds the cluster, so that it makes the certificates too.
+    fn founded_at(version: u8, folder: &Path, etcd: &Etcd, flags: &str) -> Self {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
-        let old = Ran::from(&mut Command::new(script)).ok().trim().to_owned();
-        let (link, builds) = (folder.join("baton"), [(OLD, (&old).into()), (NEW, BATON.into())]);
+        let old = Ran::from(Command::new(script).arg(version.to_string())).ok().trim().to_owned();
+        let (link, builds) =
+            (folder.join("baton"), [(version, (&old).into()), (NEW, BATON.into())]);
         std::os::unix::fs::symlink(&old, &link).unwrap();
 
         let (dir, urls) = (temporary_folder(), etcd.urls());
@@ -67,7 +75,7 @@ impl Site {
         let shape = Shape::of(dir.path()).unwrap().unwrap();
         let cluster = TestCluster::in_folder(dir, &shape, &Program::at(&link));
         let apis = Self::urls(&cluster).iter().map(|url| Api::new(url, cluster.token())).collect();
-        Self { cluster, apis, link, builds: builds.into() }
+        Self { cluster, apis, link, builds: builds.into(), old: version }
     }
 
     fn urls(cluster: &TestCluster) -> Vec<String> {
@@ -77,7 +85,7 @@ impl Site {
     /// The old command line, which must work throughout.
     fn baton(&self, words: &str) -> Ran {
         let (apis, token) = (Self::urls(&self.cluster).join(","), self.cluster.token());
-        let mut command = Command::new(&self.builds[&OLD]);
+        let mut command = Command::new(&self.builds[&self.old]);
         command.args(words.split_whitespace()).env_remove("BATON_CA");
         Ran::from(command.env("BATON_API", apis).env("BATON_TOKEN", token))
     }
@@ -122,7 +130,7 @@ impl Site {
     fn assert_refuses(&self, process: &Process, mentions: &str) {
         let entry = process.entry();
         let before = files_in(&entry.data);
-        Ran::from(Command::new(&self.builds[&OLD]).args(&entry.argv[1..])).failed(1, mentions);
+        Ran::from(Command::new(&self.builds[&self.old]).args(&entry.argv[1..])).failed(1, mentions);
         let after = files_in(&entry.data);
         assert!(before.iter().all(|(path, was)| after.get(path) == Some(was)), "{after:?}");
     }
@@ -200,8 +208,17 @@ impl Nomad<'_> {
 
 #[test]
 fn every_member_rolls_forward_and_back_under_load_until_the_upgrade_is_finalised() {
+    roll_under_load(OLD);
+}
+
+#[test]
+fn every_member_of_the_latest_release_rolls_forward_and_back_under_load() {
+    roll_under_load(LAST);
+}
+
+fn roll_under_load(from: u8) {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(from, folder.path(), &etcd, "--hosts 2");
     let api = &site.cluster.api;
     let vm = |name: &str, host| api.vm(name, host, &[name], GIB);
     let settled = [vm("a", "h1"), vm("b", "h2"), vm("c", "h1"), vm("d", "h2")];
@@ -260,33 +277,34 @@ fn upgrade(site: &Site, progress: impl Fn()) -> String {
         api.step(id, "abort").ok::<Migration>();
         holds
     };
-    site.assert_builds(OLD, &all(OLD));
+    site.assert_builds(site.old, &all(site.old));
 
     roll(NEW, "c1 c2 c3 n1 n2 n3 h1");
     let mut builds: BTreeMap<_, _> = all(NEW);
-    builds.insert("h2".into(), Some(OLD));
-    site.assert_builds(OLD, &builds);
+    builds.insert("h2".into(), Some(site.old));
+    site.assert_builds(site.old, &builds);
     assert!(site.baton("status").stdout.contains("has yet to reach host h2"));
     finalise().failed(4, "unknown to host h2");
     roll(NEW, "h2");
     cluster.process("c3").kill().unwrap();
     finalise().failed(4, "what control c3 would run is unknown");
     cluster.revive("c3");
-    site.assert_builds(OLD, &all(NEW));
+    site.assert_builds(site.old, &all(NEW));
 
     // The old build must read all that the new one writes meanwhile.
     let archive = api.vm("archive", "h1", &["archive"], GIB).exports["archive"].clone();
     Client::connect(&archive).unwrap().write(0, &noise(1, 1 << 20)).unwrap();
     api.snapshot("archived", &["archive"]);
-    assert!(!holds_by_default("early"), "what is new must wait for finalising");
-    roll(OLD, "n2 h1 c2 n1 c1 h2 n3 c3");
-    site.assert_builds(OLD, &all(OLD));
+    let had_holds = Version(site.old) >= Version::LOGGED_HOLDS;
+    assert_eq!(holds_by_default("early"), had_holds, "what is new must wait for finalising");
+    roll(site.old, "n2 h1 c2 n1 c1 h2 n3 c3");
+    site.assert_builds(site.old, &all(site.old));
     for uri in [&archive, &api.export("archived", "h2", None)["archive"]] {
         assert!(Client::connect(uri).unwrap().read(0, 1 << 20).unwrap() == noise(1, 1 << 20));
     }
 
     roll(NEW, "h2 h1 n3 n2 n1 c3 c2 c1");
-    site.assert_builds(OLD, &all(NEW));
+    site.assert_builds(site.old, &all(NEW));
     assert!(site.baton("upgrade finalise").ok().contains(&format!("is at version {NEW}")));
     site.assert_builds(NEW, &all(NEW));
     for process in cluster.processes() {
@@ -321,7 +339,7 @@ fn refuse_rollback(site: &Site) {
     without_label(controller, &|| site.assert_refuses(controller, "the catalog is at version"));
     without_label(node, &|| site.assert_refuses(node, "/drive was left untouched: it has format"));
     without_label(host, &|| {
-        site.install(OLD);
+        site.install(site.old);
         host.start().unwrap();
         wait_until("the host was turned away", || host.log_tail().contains(&no_way_back));
         host.kill().unwrap();
