@@ -67,9 +67,11 @@ pub enum Failure {
     #[error("migration {0} of this attachment is under way: finish or abort it first")]
     Migrating(String),
     #[error(
-        "the guest has written on {1} during migration {0}, and has not migrated as far as its \
-         libvirt can say, so its copy at the destination may be stale. If it did move: `baton \
-         migration finish {0}`. Otherwise destroy that copy, and run `baton migration abort {0}`"
+        "the guest has written on {1} during migration {0}, and has not migrated as far as that \
+         host can tell, so its copy at the destination may be stale. If it did move: `baton \
+         migration switch {0}` or `baton migration finish {0}`. Otherwise destroy that copy, and run \
+         `baton migration abort {0}`. A caller that keeps destinations paused until their sources \
+         have stopped can connect them with `hold_writes: false`"
     )]
     GuestStayed(String, String),
     #[error(

@@ -86,9 +86,7 @@ impl Server {
 
         let addresses = libvirt::addresses(|key| std::env::var(key).ok());
         let is_connected = metrics.libvirt_connected.clone();
-        let presence = libvirt::Presence::recall(config.data.join("libvirt-seen"));
-        let libvirt =
-            Libvirt::start(addresses, presence, sockets.clone(), is_connected, wake.clone())?;
+        let libvirt = Libvirt::start(addresses, sockets.clone(), is_connected, wake.clone())?;
 
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         let path = config.data.join("exports");

@@ -657,9 +657,9 @@ pub enum Whereabouts {
     Left,
     /// It runs there, is paused there, or has ended there.
     Stayed,
-    /// The hypervisor is down, or knows of no such guest.
+    /// The hypervisor is absent or down, or knows of no such guest.
     Unknown,
-    /// The host has none that the agent could ever ask.
+    /// As `Unknown`. Only agents of 0.2.0 say it.
     NoHypervisor,
 }
 

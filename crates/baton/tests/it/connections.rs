@@ -429,6 +429,26 @@ fn a_vm_that_has_gone_on_at_its_source_is_not_overwritten_by_its_connected_copy(
     assert!(writes(&source));
 }
 
+/// L75. These hosts have no libvirt.
+#[test]
+fn the_end_of_a_written_sources_last_connection_lets_no_stale_copy_write() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, [old, ..]) = Stay::first(api);
+    let stale = Stay::new(api, "second", "h2").connect("a");
+    let write = |byte| Client::connect(&old).unwrap().write(0, &[byte; 4096]).unwrap();
+    write(1);
+    let held = held_write(&cluster, &stale, 2);
+    write(3);
+    ["b", "c"].into_iter().for_each(|disk| source.disconnect(disk));
+    for way_on in ["migration switch", "migration finish", "migration abort", "hold_writes"] {
+        api.delete(&source.path("a")).refused(409, way_on);
+    }
+    api.step(&vm(api).migration.unwrap(), "abort").ok::<Migration>();
+    assert!(held.join().unwrap().is_err_and(|it| it.is_fenced()));
+    assert_eq!(Client::connect(&old).unwrap().read(0, 4096).unwrap(), [3; 4096]);
+}
+
 #[test]
 fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
     for has_written in [true, false] {
@@ -449,6 +469,8 @@ fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
             assert_put_off();
             assert_eq!(owners(api), ["h1"; 3]);
             cluster.revive("h1");
+            api.delete(&source.path("c")).refused(409, "migration finish");
+            api.step(&vm(api).migration.unwrap(), "finish").ok::<Migration>();
         }
         source.disconnect("c");
         assert_eq!(owners(api)[0], "h2");

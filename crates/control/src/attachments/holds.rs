@@ -50,7 +50,6 @@ impl MigrationHolds {
 
     /// Refuses to infer a finish that could hand the disks to a stale guest. Nova ends the source's
     /// connections whenever the guest is inactive there, even if it went on there and then powered off.
-    /// Only on a host with no hypervisor to ask is their end taken at its word.
     pub async fn check_finish(&self, migration: &Migration) -> Result<()> {
         if !migration.is_hold_logged.0 {
             return Ok(());
@@ -66,8 +65,8 @@ impl MigrationHolds {
         }
         let (id, from) = (migration.id.clone(), migration.from.clone());
         match self.whereabouts(migration).await {
-            Some(Whereabouts::Left | Whereabouts::NoHypervisor) => Ok(()),
-            Some(Whereabouts::Stayed | Whereabouts::Unknown) => Err(Failure::GuestStayed(id, from)),
+            Some(Whereabouts::Left) => Ok(()),
+            Some(_) => Err(Failure::GuestStayed(id, from)),
             None => Err(Failure::SourceSilent(id, from)),
         }
     }

@@ -14,14 +14,6 @@ pub struct Address {
     pub name: &'static str,
 }
 
-impl Address {
-    /// Whether a daemon has run here. The folder for its guests' state outlasts its socket.
-    pub fn has_traces(&self) -> bool {
-        let state = if self.name == SYSTEM { "qemu" } else { "qemu/run" };
-        self.socket.exists() || self.socket.with_file_name(state).is_dir()
-    }
-}
-
 /// The addresses to try, in order. They are those of `LIBVIRT_DEFAULT_URI` if that names a QEMU driver
 /// on this machine. Otherwise they are the system's daemon, and then the user's own.
 pub fn addresses(env: impl Fn(&str) -> Option<String>) -> Vec<Address> {

@@ -22,8 +22,6 @@ pub enum Sighting {
     Migrated(Time),
     Stopped,
     None,
-    /// This machine shows no sign of having libvirt.
-    NoLibvirt,
 }
 
 struct Domain {

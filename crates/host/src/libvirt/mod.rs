@@ -5,7 +5,6 @@
 
 mod address;
 mod domains;
-mod presence;
 mod rpc;
 #[cfg(test)]
 mod tests;
@@ -21,7 +20,6 @@ use prometheus_client::metrics::gauge::Gauge;
 
 pub use self::address::{Address, addresses};
 use self::domains::Sighting;
-pub use self::presence::Presence;
 use self::watcher::{Report, Watcher};
 use crate::sockets::Sockets;
 
@@ -47,12 +45,11 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
     /// `wake` is called whenever there may be more for [`poll_news`](Self::poll_news).
     pub fn start(
         addresses: Vec<Address>,
-        presence: Presence,
         sockets: Sockets,
         is_connected: Gauge,
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
-        let watcher = Watcher::start(addresses, presence, sockets, is_connected, wake)?;
+        let watcher = Watcher::start(addresses, sockets, is_connected, wake)?;
         Ok(Self { watcher, draining: VecDeque::new() })
     }
 
@@ -81,7 +78,6 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                 Sighting::Migrated(at) if written_at(generation) < at => Whereabouts::Left,
                 Sighting::Migrated(_) | Sighting::None => Whereabouts::Unknown,
                 Sighting::Here | Sighting::Stopped => Whereabouts::Stayed,
-                Sighting::NoLibvirt => Whereabouts::NoHypervisor,
             };
             return Some(News::Answer(asker, whereabouts));
         }

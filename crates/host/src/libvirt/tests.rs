@@ -59,8 +59,7 @@ fn watch(folder: &std::path::Path) -> Libvirt<()> {
     let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
     let sockets = Sockets::prepare(folder, "c", None).unwrap();
     sockets.bind(GENERATION).unwrap();
-    let presence = Presence::recall(folder.join("seen"));
-    Libvirt::start(vec![address], presence, sockets, Gauge::default(), || {}).unwrap()
+    Libvirt::start(vec![address], sockets, Gauge::default(), || {}).unwrap()
 }
 
 struct Scene {
@@ -186,16 +185,9 @@ fn events_from_before_a_break_in_the_connection_are_forgotten() {
 fn an_agent_that_starts_while_libvirt_has_no_socket_does_not_deny_that_there_is_one() {
     let mut scene = Scene::start();
     let folder = scene.folder.path().to_owned();
-    let mut ask_afresh = || {
-        scene.libvirt = watch(&folder);
-        scene.ask()
-    };
     std::fs::remove_file(folder.join("libvirt")).unwrap();
-    assert_eq!(ask_afresh(), Whereabouts::Unknown);
-    std::fs::remove_file(folder.join("seen")).unwrap();
-    assert_eq!(ask_afresh(), Whereabouts::NoHypervisor);
-    std::fs::create_dir(folder.join("qemu")).unwrap();
-    assert_eq!(ask_afresh(), Whereabouts::Unknown);
+    scene.libvirt = watch(&folder);
+    assert_eq!(scene.ask(), Whereabouts::Unknown);
 }
 
 #[test]

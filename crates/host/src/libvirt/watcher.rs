@@ -11,7 +11,6 @@ use tracing::{info, warn};
 
 use super::address::Address;
 use super::domains::{Domains, Sighting};
-use super::presence::Presence;
 use super::rpc::Connection;
 use crate::sockets::Sockets;
 
@@ -33,7 +32,6 @@ pub struct Watcher<Asker> {
 impl<Asker: Send + 'static> Watcher<Asker> {
     pub fn start(
         addresses: Vec<Address>,
-        presence: Presence,
         sockets: Sockets,
         is_connected: Gauge,
         wake: impl Fn() + Send + 'static,
@@ -42,15 +40,8 @@ impl<Asker: Send + 'static> Watcher<Asker> {
             (mpsc::sync_channel(QUESTIONS_MAX), mpsc::channel());
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (domains, problem) = (None, None);
-        let link = Link {
-            addresses,
-            presence,
-            sockets,
-            is_connected,
-            bell: bell.try_clone()?,
-            domains,
-            problem,
-        };
+        let link =
+            Link { addresses, sockets, is_connected, bell: bell.try_clone()?, domains, problem };
         let report = move |report| drop(outbox.send(report).map(|()| wake()));
         thread::Builder::new()
             .name("libvirt".to_owned())
@@ -72,7 +63,6 @@ impl<Asker: Send + 'static> Watcher<Asker> {
 
 struct Link {
     addresses: Vec<Address>,
-    presence: Presence,
     sockets: Sockets,
     is_connected: Gauge,
     bell: OwnedFd,
@@ -85,15 +75,8 @@ impl Link {
     fn run<Asker>(mut self, inbox: &Receiver<(Asker, Generation)>, report: impl Fn(Report<Asker>)) {
         loop {
             if self.domains.is_none() {
-                // This comes first, since the daemon may hang.
-                if self.addresses.iter().any(Address::has_traces) {
-                    self.presence.note_sign();
-                }
                 self.domains = self.connect();
                 self.is_connected.set(self.domains.is_some().into());
-            }
-            if self.domains.is_some() || self.problem.is_some() {
-                self.presence.note_sign();
             }
             while let Some(generation) = self.domains.as_mut().and_then(Domains::poll_prompt) {
                 report(Report::Prompt(generation));
@@ -101,9 +84,7 @@ impl Link {
             match inbox.try_recv() {
                 Ok((asker, generation)) => {
                     let sighting = self.talk(|domains| domains.locate(generation));
-                    let unanswerable =
-                        if self.presence.is_seen() { Sighting::None } else { Sighting::NoLibvirt };
-                    report(Report::Answer(asker, generation, sighting.unwrap_or(unanswerable)));
+                    report(Report::Answer(asker, generation, sighting.unwrap_or(Sighting::None)));
                 }
                 Err(TryRecvError::Empty) => self.wait(),
                 Err(TryRecvError::Disconnected) => return,
