@@ -1166,3 +1166,11 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_salvaged_volumes_only_copy_is_not_written_off…` | It takes a node that is up for one whose drive was written off. It once asked before the controller had seen the killed process go. | It first waits until the node is down. | Model-reviewed: as strict, with the same demands and limits. In the failed run no write-off was logged, the node opened no store without its drive, and the copy was there. Ten runs passed. |
 | `every_workload_in_the_repository_is_valid` | It read the folder's new README as a workload. | It skips that file. | Model-reviewed: as strict. |
+
+## The end of a connection, and last copies (L75, L82)
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `a_silent_source_that_has_written_is_not_taken_to_have_let_go` | Once the source is back, it expects 409, and calls `finish` | It had asserted L75 |
+| `the_source_keeps_every_disk_until_its_last_connection_ends` | Its destination has `hold_writes: false` | Its assertions are the same. L75's test covers the held case |
+| Four tests that revoke or expel two of three nodes, or one beside another that is down | They pass `accept_data_loss` | Their assertions are the same. `last_copies.rs` covers the refusals |

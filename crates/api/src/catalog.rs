@@ -30,6 +30,9 @@ pub struct RebuildOptions {
     /// Nodes that are gone for good. Their disks are given up, and they can only join anew.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub expel: Vec<String>,
+    /// Without it, no nodes are expelled that may have the last copies of some write between them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub accept_data_loss: bool,
     /// No longer supported: `true` is refused. Use `expel`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub accept_incomplete: bool,

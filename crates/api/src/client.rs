@@ -516,8 +516,14 @@ impl Client {
         self.call(Method::GET, &path!("hosts/{}", name)).await
     }
 
-    pub async fn revoke(&self, role: Role, name: &str) -> Result<Revocation, Error> {
-        self.post("revocations", &Revocation { role, name: name.to_owned() }).await
+    pub async fn revoke(
+        &self,
+        role: Role,
+        name: &str,
+        accept_data_loss: bool,
+    ) -> Result<Revocation, Error> {
+        let name = name.to_owned();
+        self.post("revocations", &crate::NewRevocation { role, name, accept_data_loss }).await
     }
 
     pub async fn authority(&self) -> Result<Authority, Error> {

@@ -210,6 +210,16 @@ pub struct Host {
     pub up: bool,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewRevocation {
+    pub role: Role,
+    pub name: String,
+    /// Without it, a node that may have the last copy of some write is not revoked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_data_loss: bool,
+}
+
 /// A member whose certificate is refused from now on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

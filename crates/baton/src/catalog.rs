@@ -32,6 +32,9 @@ enum Verb {
         /// Nodes that are gone for good: their disks are given up, and they can only join anew
         #[arg(long, value_name = "NODE", value_delimiter = ',')]
         expel: Vec<String>,
+        /// Expel them though they may have the last copies of some writes between them
+        #[arg(long, requires = "expel")]
+        accept_data_loss: bool,
         #[arg(long, hide = true)]
         accept_incomplete: bool,
         /// Rebuild it even though it passes for current
@@ -42,11 +45,12 @@ enum Verb {
 
 impl Catalog {
     pub fn run(self) -> Result<(), Error> {
-        let Verb::Rebuild { dry_run, expel, accept_incomplete, force } = self.verb;
+        let Verb::Rebuild { dry_run, expel, accept_data_loss, accept_incomplete, force } =
+            self.verb;
         if accept_incomplete {
             return Err(Error::Usage(NO_INCOMPLETE_REBUILDS.into()));
         }
-        let options = RebuildOptions { dry_run, expel, accept_incomplete };
+        let options = RebuildOptions { dry_run, expel, accept_data_loss, accept_incomplete };
         self.remote.call(async |api, out| {
             if force && api.status().await?.catalog != CatalogState::Old {
                 // A catalog that works is not given up for a rebuild that would be refused.

@@ -53,12 +53,15 @@ enum Verb {
     },
     /// Refuse a member from now on; its name can't be used again
     ///
-    /// A node's copies are given up, even if one is the last of some write. Unless it is hostile, try
-    /// `baton node remove` or `baton node expel` first.
+    /// A node's copies are given up, so this is refused if one may be the last of some write, or if a
+    /// volume could not go on without it. `baton node remove` moves them away first.
     Revoke {
         /// node, host or control
         role: Role,
         name: String,
+        /// Revoke a node at once, whatever is lost with it
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// List the members that are revoked
     Revoked,
@@ -93,9 +96,9 @@ impl Certs {
                     replace(api, out, force, Duration::from_secs(timeout)).await
                 })
             }
-            Verb::Revoke { role, name } => {
-                remote.call(async |api, out| out.one(api.revoke(role.into(), &name).await?))
-            }
+            Verb::Revoke { role, name, accept_data_loss } => remote.call(async |api, out| {
+                out.one(api.revoke(role.into(), &name, accept_data_loss).await?)
+            }),
             Verb::Revoked => remote.call(async |api, out| out.list(api.all::<Revocation>().await?)),
             Verb::Issue { role, name, authority, out } => {
                 let identity = Identity::new(role, name);

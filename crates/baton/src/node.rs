@@ -228,7 +228,7 @@ async fn expel(
             )));
         }
         (true, false) if plan.waiting > 0 => {
-            return out.one(api.revoke(Role::Node.into(), name).await?);
+            return out.one(api.revoke(Role::Node.into(), name, accept_data_loss).await?);
         }
         (false, false) if plan.waiting > 0 => {
             return Err(Error::Conflict(format!(

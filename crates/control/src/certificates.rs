@@ -5,12 +5,14 @@ use std::sync::Arc;
 use baton_api::{self as api, NodeMode, Page, Paging};
 use baton_proto::{Identity, Role};
 
-use crate::catalog::rows::{Holding, Node};
+use crate::catalog::rows::{Holding, Node, RosterVersion};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
 use crate::members::{Fleet, Registrar};
+use crate::nodes::losses::Losses;
 use crate::part::part;
+use crate::problems::list;
 
 part! {
     pub struct Certificates {
@@ -19,6 +21,7 @@ part! {
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
         keys: Arc<Keys>,
+        losses: Arc<Losses>,
     }
 }
 
@@ -50,7 +53,7 @@ impl Certificates {
         self.authority().await
     }
 
-    pub async fn revoke(&self, revocation: &api::Revocation) -> Result<api::Revocation> {
+    pub async fn revoke(&self, revocation: &api::NewRevocation) -> Result<api::Revocation> {
         check_name(&revocation.name)?;
         let role = Role::from(revocation.role);
         if role == Role::Control && revocation.name == self.name {
@@ -65,12 +68,21 @@ impl Certificates {
             && let Some(node) = transaction.get::<Node>(&member.name).await?
             && node.mode != NodeMode::Removed
         {
+            if !revocation.accept_data_loss {
+                // Two nodes that may each go, but not both, must not be let go at once.
+                transaction.get::<RosterVersion>("").await?;
+                self.registrar.refresh().await?;
+                let at_risk = self.losses.without(&node).await?;
+                if at_risk.count > 0 {
+                    return Err(Failure::RevokesLastCopies(node.name, list(&at_risk.first)));
+                }
+            }
             transaction.put(&Node { has_lost_disk: baton_proto::Since(true), ..node });
         }
         transaction.put(&member);
         self.registrar.commit(transaction).await?;
         self.registrar.confirm_revocation(&member).await?;
-        Ok(revocation.clone())
+        Ok(api::Revocation { role: revocation.role, name: member.name })
     }
 
     pub async fn revocations(&self, paging: &Paging) -> Result<Page<api::Revocation>> {

@@ -26,6 +26,7 @@ use crate::metrics::Metrics;
 use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
+use crate::nodes::losses::Losses;
 use crate::nodes::modes::NodeModes;
 use crate::nodes::racks::Racks;
 use crate::nodes::stakes::Stakes;
@@ -140,7 +141,6 @@ impl Controller {
             &stakes,
             &drives,
         );
-        let certificates = Certificates::new(&name, &catalog, &fleet, &registrar, &keys);
         let node_modes =
             NodeModes::new(&catalog, &targets, &fleet, &registrar, &stakes, &drives, &node_views);
         let racks = Racks::new(&catalog, &fleet, &registrar, &versions, &node_views, &node_modes);
@@ -267,9 +267,11 @@ impl Controller {
         );
         let drains = Drains::new(&catalog, &links, &fleet);
         let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
-        let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers);
         let approvals =
             Approvals::new(&catalog, &links, &targets, &fleet, &write_offs, &stakes, &drives);
+        let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
+        let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
+        let certificates = Certificates::new(&name, &catalog, &fleet, &registrar, &keys, &losses);
         let confirmations = Confirmations::new(&catalog, &targets, &continuity);
         let absentees = Absentees::new(
             &catalog,
@@ -281,7 +283,7 @@ impl Controller {
             &stakes,
             &leftovers,
         );
-        let votes = Votes::new(&catalog, &links, &fleet, &write_offs, &approvals);
+        let votes = Votes::new(&catalog, &links, &fleet, &write_offs, &approvals, &losses);
         let leadership = Leadership::new(
             &name,
             &catalog,

@@ -172,6 +172,12 @@ pub enum Failure {
     #[error("{0}. To go ahead, set accept_data_loss (--accept-data-loss)")]
     WriteOffNotAccepted(String),
     #[error(
+        "node {0} may have the last copy of data in {1}, or those volumes could not go on without it. \
+         Bring their other nodes back, or run `baton node remove {0}` first. To give up that data, or \
+         to shut out a hostile node at once, set accept_data_loss (--accept-data-loss)"
+    )]
+    RevokesLastCopies(String, String),
+    #[error(
         "volume {0} has no majority, so its remnants may be its last copies: salvage it \
          from one, or name the copy to discard"
     )]
@@ -279,6 +285,12 @@ pub enum Failure {
          (--expel {0}); with `dry_run` (--dry-run) that first says what would be lost"
     )]
     AbsentNodes(String),
+    #[error(
+        "between them, the disks of {0} may have the last copies of some writes. Bring those nodes \
+         back if you can. To give up that data, set accept_data_loss (--accept-data-loss); with \
+         `dry_run` (--dry-run) that first says what is left"
+    )]
+    ExpelsLastCopies(String),
     #[error(
         "a rebuild of the catalog needs every disk, and a drive that {0} can't read may have the last \
          copy of some volume. Bring it back, or give it up with `baton node drive write-off`, and \
@@ -428,6 +440,7 @@ impl Failure {
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) | BeingRemoved(_) => Code::Unsafe,
+            RevokesLastCopies(..) | ExpelsLastCopies(_) => Code::Unsafe,
             OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)

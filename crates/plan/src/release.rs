@@ -52,14 +52,25 @@ pub enum Wait {
 }
 
 pub fn may_release(copy: AtStake, others: &Others) -> Result<(), Wait> {
+    // A repair or a fill may yet meet rot, so any that can run is waited for.
+    let is_stalled = others.lineage.iter().any(|found| members(found).any(|it| it.is_in_doubt));
+    stands_in(copy, others, is_stalled)
+}
+
+/// As [`may_release`], for an operator who has asked. A repair or a fill that needs only other copies
+/// is not waited for.
+pub fn is_replaceable(copy: AtStake, others: &Others) -> Result<(), Wait> {
+    stands_in(copy, others, true)
+}
+
+fn stands_in(copy: AtStake, others: &Others, may_be_unfinished: bool) -> Result<(), Wait> {
     let found = others.lineage.first().map_or(&[][..], Vec::as_slice);
     // Each of these is at or past every write that was acknowledged with its help.
     let bars = [copy.described, others.served, bar_of_partners(copy, found)];
     let bar = bars.into_iter().flatten().min().ok_or(Wait::Unknown)?;
     let far_enough = || replicas(found).filter(|it| Bar::of_copy(it) >= bar);
-    // A repair or a fill may yet meet rot, so any that can run is waited for.
-    let is_stalled = others.lineage.iter().any(|found| members(found).any(|it| it.is_in_doubt));
-    if far_enough().any(|it| it.is_whole() || (is_stalled && can_become_whole(it, &others.lineage)))
+    if far_enough()
+        .any(|it| it.is_whole() || (may_be_unfinished && can_become_whole(it, &others.lineage)))
     {
         return Ok(());
     }

@@ -108,7 +108,7 @@ fn the_source_keeps_every_disk_until_its_last_connection_ends() {
     let cluster = TestCluster::start();
     let api = &cluster.api;
     let (source, exports) = Stay::first(api);
-    let destination = Stay::new(api, "second", "h2");
+    let destination = Stay::new(api, "second", "h2").unheld();
     let arrived = DISKS.map(|disk| destination.connect(disk));
     for disk in ["a", "b"] {
         source.disconnect(disk);

@@ -126,7 +126,8 @@ fn a_host_that_a_rebuild_has_forgotten_is_waited_for() {
 }
 
 fn revoke(api: &Api, role: &str, name: &str) -> u16 {
-    api.send("POST", "revocations", &json!({ "role": role, "name": name }).to_string()).status
+    let body = json!({ "role": role, "name": name, "accept_data_loss": role == "node" });
+    api.send("POST", "revocations", &body.to_string()).status
 }
 
 fn is_revoked(api: &Api, name: &str) -> bool {

@@ -31,7 +31,7 @@ fn wait_until_old(api: &Api) {
 
 fn rebuild(api: &Api, expel: &[String]) -> Rebuild {
     wait_until_old(api);
-    api.post("catalog/rebuild", json!({ "expel": expel })).ok()
+    api.post("catalog/rebuild", json!({ "expel": expel, "accept_data_loss": expel.len() > 1 })).ok()
 }
 
 /// Waits until a rebuild is refused with these words, and checks that it has changed nothing.
@@ -473,7 +473,7 @@ fn a_volume_whose_nodes_are_revoked_can_be_detached_and_deleted() {
     let paths = ["attachments/vm", "volumes/lost", "snapshots/daily"];
     for node in &gone {
         assert_eq!(paths.map(|path| api.send("DELETE", path, "").status), [503; 3]);
-        cluster.baton(&format!("cert revoke node {node}")).ok();
+        cluster.baton(&format!("cert revoke node {node} --accept-data-loss")).ok();
     }
     assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);
     lose_catalog(&cluster);

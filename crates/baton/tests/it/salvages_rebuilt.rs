@@ -115,7 +115,7 @@ fn a_snapshot_that_only_a_remnant_has_does_not_get_its_name_back_by_a_salvage() 
     kill(&cluster, &["n1", "n2"]);
     lose_catalog(&cluster);
     cluster.revive("n3");
-    rebuild_with(&cluster, "--expel n1,n2").ok();
+    rebuild_with(&cluster, "--expel n1,n2 --accept-data-loss").ok();
     let name = || api.get("snapshots").body["items"][0]["name"].as_str().unwrap().to_owned();
     let renamed = name();
     salvage(api, "disk", "n3");

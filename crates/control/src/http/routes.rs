@@ -722,10 +722,13 @@ async fn host(State(control): Control, Names([name]): Names<1>) -> Result<Json<H
     repeat(|| control.hosts.get(&name)).await.map(Json)
 }
 
-/// Shuts a member out for good. A node's copies are given up, even if one is the last of some write.
-#[utoipa::path(post, path = "/v1/revocations", request_body = Revocation,
+/// Shuts a member out for good. A node that may have the last copy of some write needs `accept_data_loss`.
+#[utoipa::path(post, path = "/v1/revocations", request_body = baton_api::NewRevocation,
     responses((status = OK, body = Revocation)))]
-async fn revoke(State(control): Control, Body(body): Body<Revocation>) -> Result<Json<Revocation>> {
+async fn revoke(
+    State(control): Control,
+    Body(body): Body<baton_api::NewRevocation>,
+) -> Result<Json<Revocation>> {
     repeat(|| control.certificates.revoke(&body)).await.map(Json)
 }
 

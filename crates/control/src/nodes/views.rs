@@ -146,7 +146,7 @@ impl NodeViews {
                 format!(
                     "If `baton volume copies` shows that copy as a remnant, salvage from it or \
                      `baton volume discard` it. Any other goes once its volume is healthy. \
-                     To give them up: `baton cert revoke node {name}`."
+                     To give them up: `baton cert revoke node {name} --accept-data-loss`."
                 ),
             ));
         }

@@ -57,7 +57,11 @@ impl Surveyed {
         shards.retain(|shard| !absent.contains(&shard.node));
         in_turn(shards.into_iter().map(|shard| ask_shard(links, shard, &survey)).collect()).await;
         let waiting = write_offs.all().iter().map(|wanted| wanted.from.node).collect();
-        let obstacle = check(absence.or(survey.lock().attendance().obstacle(&waiting)))?;
+        let mut obstacle = absence.or(survey.lock().attendance().obstacle(&waiting));
+        if !options.expel.is_empty() && !options.accept_data_loss {
+            obstacle = obstacle.or(survey.lock().attendance().obstacle_to_expelling());
+        }
+        let obstacle = check(obstacle)?;
 
         let shut_out: BTreeSet<_> = roster.revoked().map(|it| it.party(0)).collect();
         let hosts = links.members().into_iter().filter_map(|member| match member {
@@ -144,6 +148,7 @@ fn refusal(obstacle: &Obstacle, roster: &Roster) -> Failure {
     match obstacle {
         Obstacle::Absent(nodes) => Failure::AbsentNodes(names(nodes, roster).join(",")),
         Obstacle::Unreadable(nodes) => Failure::UnreadableNodes(names(nodes, roster).join(", ")),
+        Obstacle::LastCopies(nodes) => Failure::ExpelsLastCopies(names(nodes, roster).join(", ")),
     }
 }
 

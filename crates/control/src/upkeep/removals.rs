@@ -14,6 +14,7 @@ use crate::catalog::Catalog;
 use crate::catalog::rows::{Left, Move, Node, Placed, RemnantOn, VolumeName};
 use crate::failure::Result;
 use crate::members::{Fleet, Registrar};
+use crate::nodes::losses::Losses;
 use crate::part::part;
 use crate::upkeep::leftovers::Leftovers;
 
@@ -29,6 +30,7 @@ part! {
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
         leftovers: Arc<Leftovers>,
+        losses: Arc<Losses>,
     }
 }
 
@@ -77,11 +79,12 @@ impl Removals {
         if self.fleet.roster().revoked.contains(&Identity::new(Role::Node, &node.name)) {
             return Ok(names);
         }
-        for shard in node.running_shards() {
-            if !self.fleet.is_up(shard) {
-                names.extend(node.needed_by.iter().cloned());
-                continue;
-            }
+        let (up, down): (Vec<_>, Vec<_>) =
+            node.running_shards().partition(|&shard| self.fleet.is_up(shard));
+        if !down.is_empty() {
+            names.extend(self.losses.without(node).await?.first.into_iter().take(NEEDED_BY_MAX));
+        }
+        for shard in up {
             let held = match (self.leftovers.list(shard).await, self.fleet.sighting(shard)) {
                 (Err(_), Some(seen)) if seen.report.health.flush_us >= STUCK_FLUSH_US => {
                     let mut held = seen.report.remnants.first.clone();

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use baton_api as api;
 use baton_proto::admin::{AwaitedVoter, Command};
 use baton_proto::limits::{REPORT_INTERVAL, SILENCE};
-use baton_proto::{NodeId, Party};
+use baton_proto::{NodeId, Party, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
+use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result, known};
 use crate::members::{Fleet, Links, WriteOffs};
+use crate::nodes::losses::{Awaited, Losses};
 use crate::part::part;
 use crate::problems::named;
 use crate::upkeep::write_offs::Approvals;
@@ -27,6 +29,7 @@ part! {
         fleet: Arc<Fleet>,
         write_offs: Arc<WriteOffs>,
         approvals: Arc<Approvals>,
+        losses: Arc<Losses>,
     }
 }
 
@@ -46,33 +49,39 @@ impl Votes {
     pub async fn plan_expulsion(&self, name: &str) -> Result<api::ExpulsionPlan> {
         let roster = self.fleet.roster();
         let node = known(roster.nodes.get(&NodeId::named(name)), "node", name)?;
-        let (mut waiting, mut at_risk) = (BTreeSet::new(), BTreeSet::new());
-        for (_, sighting) in self.fleet.sightings() {
-            for it in
-                sighting.report.awaited_voters.0.iter().filter(|it| it.shard.node == node.id())
-            {
-                let volumes = it.members.iter().map(|&(volume, _)| volume);
-                at_risk.extend(volumes.clone().filter(|_| it.may_have_last_copy));
-                waiting.extend(volumes);
-            }
-        }
+        let Awaited { waiting, at_risk } = self.losses.awaited(node);
+        let is_running = self.links.nodes().contains_key(&node.id());
+        let at_risk = match is_running {
+            true => self.with_lost_drives(node, &waiting, at_risk).await?,
+            false => self.losses.without(node).await?,
+        };
+        Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, is_running, at_risk })
+    }
+
+    /// A node that runs stays a member, and gives up only what it has lost.
+    async fn with_lost_drives(
+        &self,
+        node: &Node,
+        waiting: &BTreeSet<VolumeId>,
+        mut at_risk: BTreeSet<VolumeId>,
+    ) -> Result<api::Sample> {
         if !node.running_shards().all(|shard| self.fleet.is_up(shard)) {
             // Any other volume that has no majority, or lacks blocks, may need the node too.
             let reports = self.fleet.reports();
-            at_risk.extend(reports.service(BTreeSet::new()).unavailable.listed() - &waiting);
+            at_risk.extend(reports.service(BTreeSet::new()).unavailable.listed() - waiting);
             at_risk.extend(reports.by_targets(|it| &it.unreadable).listed());
         }
+        let wanted = self.write_offs.of(node.id());
+        if wanted.is_some() {
+            at_risk.extend(self.approvals.remnants_on(node).await?);
+        }
         let mut at_risk = named(&self.catalog, &at_risk.into()).await;
-        if let Some(wanted) = self.write_offs.of(node.id()).filter(|_| at_risk.count == 0) {
-            let obstacles = self.approvals.obstacles_beside(&wanted, &waiting, SILENCE).await?;
+        if let Some(wanted) = wanted.filter(|_| at_risk.count == 0) {
+            let obstacles = self.approvals.obstacles_beside(&wanted, waiting, SILENCE).await?;
             at_risk.first.extend(obstacles.into_iter().map(|(_, name)| name));
-            at_risk
-                .first
-                .extend(self.approvals.may_hold_remnant(node).await?.then(|| "a remnant".into()));
             at_risk.count = at_risk.first.len() as u64;
         }
-        let is_running = self.links.nodes().contains_key(&node.id());
-        Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, is_running, at_risk })
+        Ok(at_risk)
     }
 
     /// Gives up the voters that a running node has lost, and that volumes now wait for.

@@ -57,7 +57,7 @@ impl Approvals {
             return Ok(());
         }
         // This comes last, since a salvage may just have frozen a copy.
-        if self.may_hold_remnant(node).await? {
+        if !self.remnants_on(node).await?.is_empty() {
             return Ok(());
         }
         tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
@@ -66,12 +66,21 @@ impl Approvals {
 
     /// No other copy stands in for a remnant, so only an operator may give that up. The
     /// reports tell of those that a restored catalog has forgotten.
-    pub async fn may_hold_remnant(&self, node: &Node) -> Result<bool> {
-        let mut sightings = node.running_shards().filter_map(|shard| self.fleet.sighting(shard));
-        if sightings.any(|it| it.report.remnants.count > 0) {
-            return Ok(true);
-        }
-        Ok(!self.catalog.all::<RemnantOn>(&format!("{}/", node.id())).await?.is_empty())
+    pub async fn remnants_on(&self, node: &Node) -> Result<BTreeSet<VolumeId>> {
+        let rows = self.catalog.all::<RemnantOn>(&format!("{}/", node.id())).await?;
+        let sightings = node.running_shards().filter_map(|shard| self.fleet.sighting(shard));
+        let reported = sightings.flat_map(|it| it.report.remnants.first.clone());
+        Ok(reported.chain(rows.iter().map(|it| it.id)).collect())
+    }
+
+    /// The other nodes that are members, and whose drives all work. A clone's origin may be on any.
+    pub async fn sound_beside(&self, node: &Node) -> BTreeSet<NodeId> {
+        let roster = self.fleet.roster();
+        let others =
+            roster.nodes_in_use().filter(|it| it.id() != node.id() && !roster.is_revoked(it));
+        let if_sound =
+            async |other: &Node| self.drives.do_all_work(other).await.then(|| other.id());
+        join_all(others.map(if_sound).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 
     /// The first few volumes that keep a node from its write-off, by name. Each has `patience` for
@@ -95,24 +104,15 @@ impl Approvals {
         let node =
             known(roster.nodes.get(&wanted.from.node), "node", &roster.node_name(wanted.from))?;
         let (stakes, held) = (self.stakes.of(node).await?, wanted.write_off.held.as_deref());
-        // A clone's origin may be on any node.
-        let others = roster.nodes_in_use().filter(|it| it.id() != node.id());
-        let if_sound =
-            async |other: &Node| self.drives.do_all_work(other).await.then(|| other.id());
-        let sound = join_all(others.map(if_sound).collect::<Vec<_>>()).await;
-        let sound: BTreeSet<_> = sound.into_iter().flatten().collect();
-        // A survivor counts itself whole until a read has met its failing drive.
-        let is_vouched_for = |stake: &Stake| {
-            vouched_for.contains(&stake.id)
-                && stake.shards.iter().all(|it| it.node == node.id() || sound.contains(&it.node))
-        };
+        let sound = self.sound_beside(node).await;
         for some in stakes.chunks(VOLUMES_AT_ONCE) {
-            let verdicts = some.iter().map(|it| self.judge(it, node.id(), held, &sound, patience));
-            let verdicts = join_all(verdicts.collect::<Vec<_>>()).await.into_iter().zip(some);
-            let verdicts =
-                verdicts.filter(|(it, of)| *it != Err(Wait::Unknown) || !is_vouched_for(of));
-            let waits =
-                Vec::from_iter(verdicts.filter_map(|(it, of)| Some((it.err()?, of.name.clone()))));
+            let found = some.iter().map(|it| self.copies(it, node.id(), held, &sound, patience));
+            let found = join_all(found.collect::<Vec<_>>()).await.into_iter().zip(some);
+            let waits = Vec::from_iter(found.filter_map(|((copy, others), of)| {
+                let wait = may_release(copy, &others).err()?;
+                let is_excused = is_vouched_for(wait, of, node.id(), vouched_for, &sound);
+                (!is_excused).then(|| (wait, of.name.clone()))
+            }));
             if !waits.is_empty() {
                 return Ok(waits);
             }
@@ -120,14 +120,15 @@ impl Approvals {
         Ok(Vec::new())
     }
 
-    async fn judge(
+    /// The node's copy of a volume, and what the `sound` nodes have in its place.
+    pub async fn copies(
         &self,
         stake: &Stake,
         node: NodeId,
         held: Option<&[HeldReplica]>,
         sound: &BTreeSet<NodeId>,
         patience: Duration,
-    ) -> Result<(), Wait> {
+    ) -> (AtStake, Others) {
         let on_node = stake.shards.iter().filter(|shard| shard.node == node);
         let own: Vec<_> = on_node.map(|&shard| self.links.copies_on(shard, stake.id)).collect();
         let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();
@@ -154,6 +155,20 @@ impl Approvals {
         {
             others.add_served(&described.description.state);
         }
-        may_release(copy, &others)
+        (copy, others)
     }
+}
+
+/// Whether the wait is only for a target's word, which the volume's only other voter has given.
+pub fn is_vouched_for(
+    wait: Wait,
+    stake: &Stake,
+    node: NodeId,
+    vouched_for: &BTreeSet<VolumeId>,
+    sound: &BTreeSet<NodeId>,
+) -> bool {
+    // A survivor counts itself whole until a read has met its failing drive.
+    wait == Wait::Unknown
+        && vouched_for.contains(&stake.id)
+        && stake.shards.iter().all(|it| it.node == node || sound.contains(&it.node))
 }

@@ -18,6 +18,8 @@ pub enum Obstacle {
     Absent(BTreeSet<NodeId>),
     /// These wait for write-offs, and what they can't read may be all that is left of some volume.
     Unreadable(BTreeSet<NodeId>),
+    /// These have had a disk that is not accounted for, and two of them may have been a quorum.
+    LastCopies(BTreeSet<NodeId>),
 }
 
 impl Attendance {
@@ -34,13 +36,21 @@ impl Attendance {
     /// `waiting` are the nodes that ask for a write-off. One of those can't say what it holds. But each
     /// quorum has another node, so it hides nothing if all the others have their disks.
     pub fn obstacle(&self, waiting: &BTreeSet<NodeId>) -> Option<Obstacle> {
-        let silent = self.silent();
-        let unaccounted = &(&silent | &self.with_lost_disks) | &self.with_other_disks();
+        let (silent, unaccounted) = (self.silent(), self.unaccounted());
         match &silent - waiting {
             absent if !absent.is_empty() => Some(Obstacle::Absent(absent)),
             _ if !silent.is_empty() && unaccounted.len() > 1 => Some(Obstacle::Unreadable(silent)),
             _ => None,
         }
+    }
+
+    /// Without a catalog, nothing says which volumes an expelled node had. One such node hides no write.
+    pub fn obstacle_to_expelling(&self) -> Option<Obstacle> {
+        Some(self.unaccounted()).filter(|it| it.len() > 1).map(Obstacle::LastCopies)
+    }
+
+    fn unaccounted(&self) -> BTreeSet<NodeId> {
+        &(&self.silent() | &self.with_lost_disks) | &self.with_other_disks()
     }
 
     /// The nodes of which some shard has not said all that it holds.

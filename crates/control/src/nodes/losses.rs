@@ -1,0 +1,84 @@
+//! What would be lost with a node. Revoking, expelling and removing all ask here first.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_api as api;
+use baton_plan::release::is_replaceable;
+use baton_proto::VolumeId;
+use baton_proto::limits::SILENCE;
+use futures_util::future::join_all;
+
+use crate::catalog::Catalog;
+use crate::catalog::rows::Node;
+use crate::deletions::Deletions;
+use crate::failure::Result;
+use crate::members::Fleet;
+use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
+use crate::part::part;
+use crate::problems::named;
+use crate::upkeep::write_offs::{Approvals, is_vouched_for};
+
+/// The volumes that wait for a node's vote, by the word of their only other voters.
+#[derive(Default)]
+pub struct Awaited {
+    pub waiting: BTreeSet<VolumeId>,
+    /// Those whose other voter is not whole.
+    pub at_risk: BTreeSet<VolumeId>,
+}
+
+part! {
+    pub struct Losses {
+        catalog: Catalog,
+        fleet: Arc<Fleet>,
+        stakes: Arc<Stakes>,
+        deletions: Arc<Deletions>,
+        approvals: Arc<Approvals>,
+    }
+}
+
+impl Losses {
+    pub fn awaited(&self, node: &Node) -> Awaited {
+        let mut awaited = Awaited::default();
+        for (_, sighting) in self.fleet.sightings() {
+            let voters = sighting.report.awaited_voters.0.iter();
+            for voter in voters.filter(|it| it.shard.node == node.id()) {
+                let volumes = voter.members.iter().map(|&(volume, _)| volume);
+                awaited.at_risk.extend(volumes.clone().filter(|_| voter.may_have_last_copy));
+                awaited.waiting.extend(volumes);
+            }
+        }
+        awaited
+    }
+
+    /// The first volumes found that can't do without the node. It has a remnant of theirs, or no copy
+    /// in reach is shown to have all that its own may, or only a salvage could go on from the rest.
+    /// A node that is down is no witness, so silence counts as a loss.
+    pub async fn without(&self, node: &Node) -> Result<api::Sample> {
+        let Awaited { waiting, mut at_risk } = self.awaited(node);
+        let sound = self.approvals.sound_beside(node).await;
+        let can_do_without = async |stake: &Stake| -> Result<bool> {
+            let (copy, others) =
+                self.approvals.copies(stake, node.id(), None, &sound, SILENCE).await;
+            // One that has gone meanwhile, or has yet to be set up, has no data to lose.
+            let volume = self.catalog.volume(stake.id).await?.filter(|it| it.founders.is_none());
+            let Some(volume) = volume else { return Ok(true) };
+            let is_elsewhere = is_replaceable(copy, &others)
+                .err()
+                .is_none_or(|wait| is_vouched_for(wait, stake, node.id(), &waiting, &sound));
+            Ok(is_elsewhere && !self.deletions.would_end_without(&volume, node.id()).await)
+        };
+        for some in self.stakes.of(node).await?.chunks(ASKED_AT_ONCE) {
+            let verdicts = join_all(some.iter().map(can_do_without).collect::<Vec<_>>()).await;
+            for (stake, verdict) in some.iter().zip(verdicts) {
+                at_risk.extend((!verdict?).then_some(stake.id));
+            }
+            if !at_risk.is_empty() {
+                break;
+            }
+        }
+        // This comes last, since a salvage may just have frozen a copy.
+        at_risk.extend(self.approvals.remnants_on(node).await?);
+        Ok(named(&self.catalog, &at_risk.into()).await)
+    }
+}
