@@ -62,4 +62,5 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
 - That fix still went by whether the node was connected ([H91](bugs/H91-an-expulsion-revoked-a-running-node.md)).
 - Seed 3039165 was listed as a replica's move that never ends (H90). It was a VM's move, held up by that same wait, which its shards named. The simulator's operator now acts as the command does, and every promise holds.
   The write-off could be approved unasked there, but the volume would need the command all the same, and the drive could then no longer return.
+- Only a member that was still placed got its vote back, so one that returned during its own rebuild had none ([T44](bugs/T44-a-returned-replica-never-votes.md)).
 - The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.

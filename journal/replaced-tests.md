@@ -1174,3 +1174,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `a_silent_source_that_has_written_is_not_taken_to_have_let_go` | Once the source is back, it expects 409, and calls `finish` | It had asserted L75 |
 | `the_source_keeps_every_disk_until_its_last_connection_ends` | Its destination has `hold_writes: false` | Its assertions are the same. L75's test covers the held case |
 | Four tests that revoke or expel two of three nodes, or one beside another that is down | They pass `accept_data_loss` | Their assertions are the same. `last_copies.rs` covers the refusals |
+
+## A vote that now comes back
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_target_that_has_lost_its_vote_and_its_majority_gives_way…` | Its set-up wanted a whole replica to have no vote, 5 s after a voter had died. That was [T44](bugs/T44-a-returned-replica-never-votes.md). | It makes the same cut before, during and after the vote's return, with the same limit. | Not yet reviewed. |

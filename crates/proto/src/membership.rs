@@ -59,8 +59,8 @@ pub enum MemberRole {
     Voter,
     Outgoing,
     /// It counts toward no quorum, but may hold one of only two copies of a write that it once
-    /// acknowledged. So it is kept, and repairs draw on it, until the voters are whole. One
-    /// that was demoted for being away is still placed, and gets its vote back once it is current.
+    /// acknowledged. So it is kept, and repairs draw on it, until the voters are whole. Once
+    /// it is current it takes any vote that is free, whether it is still placed or not.
     Demoted,
 }
 

@@ -206,10 +206,10 @@ pub enum Body {
     /// From the target, for a read that its own copy has failed to answer.
     Glean(Glean),
     Gleaned(Gleaned),
-    /// From the target, which would demote this voter: has the receiver long missed it too? Since
-    /// version 19.
+    /// Has the receiver long missed this member? The target asks before it demotes a voter. A follower asks
+    /// of one that it hears, and that could take a free vote. Since version 19.
     Misses(ReplicaId),
-    /// It has, and it is out of doubt. Otherwise there is no answer.
+    /// The follower has, and it is out of doubt. Otherwise there is no answer.
     MissesToo(ReplicaId),
     /// From the target, to a replica that is full and behind: it may be dropped, and built anew. A whole
     /// copy takes this much. Since version 19.

@@ -2,11 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::Status;
+use baton_api::{Node, Status};
 use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::json;
 
 use crate::drives::{cluster_with, configure};
-use crate::harness::{TestCluster, fetch, wait_until};
+use crate::harness::{MIB, TestCluster, fetch, noise, wait_until};
 use crate::old_disks::{IN_TIME, attach, begin_read, kill, write};
 
 fn reboot(cluster: &TestCluster, nodes: &[&str]) {
@@ -100,6 +102,37 @@ fn five_of_six_nodes_reboot_beside_a_drained_one_whose_undrain_then_restores_its
     kill(&cluster, &[next]);
     assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
     write(&uri, 5);
+}
+
+/// T44.
+#[test]
+fn a_node_that_returns_during_its_own_rebuild_votes_so_that_another_may_crash() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let uri = attach(&cluster);
+    for at in 1..64 {
+        Client::connect(&uri).unwrap().write(at * MIB, &noise(at, MIB as usize)).unwrap();
+    }
+    let replicas = || cluster.api.volume("disk").replicas;
+    let is_on = |node: &str| replicas().iter().any(|it| it.node == node);
+    let [absent, next, last] = [0, 1, 2].map(|it| replicas()[it].node.clone());
+    let spare = ["n1", "n2", "n3", "n4"].into_iter().find(|it| !is_on(it)).unwrap();
+    // The rebuild then takes a minute, which is time enough to stop it.
+    configure(&cluster, spare, |it| it.emulate = Some(toml::from_str("mib_s = 1").unwrap()));
+    kill(&cluster, &[spare, &absent]);
+    cluster.revive(spare);
+    wait_for_demotions(&cluster, &[&next, &last], 1);
+    write(&uri, 2);
+    cluster.api.post(&format!("nodes/{absent}/remove"), json!({})).ok::<Node>();
+    wait_until("the rebuild had begun", || is_on(spare));
+    cluster.process(spare).pause().unwrap();
+
+    cluster.revive(&absent);
+    wait_until("the volume could spare a node", || {
+        cluster.api.get(&format!("nodes/{next}/can-stop")).body["can_stop"] == true
+    });
+    kill(&cluster, &[&next]);
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(2)));
+    write(&uri, 3);
 }
 
 #[test]

@@ -106,6 +106,11 @@ pub fn second(cx: &mut Context, group: &Group, target: ReplicaId, absent: Replic
     }
 }
 
+/// Whether the member has been out of reach for longer than a restart or a glitch takes.
+pub fn is_away(cx: &Context, member: &Member) -> bool {
+    missed_for(cx, member) > Some(STUCK_AFTER)
+}
+
 fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
     let peer = cx.peers.get(member.shard).filter(|peer| peer.touch() == Touch::Lost)?;
     Some(cx.absences.missed_for(member.shard, peer.found_at()))

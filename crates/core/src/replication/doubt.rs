@@ -252,14 +252,16 @@ impl Doubt {
     fn have_voters_answered(&self, cx: &Context, group: &Group, survey: &Survey) -> bool {
         let voters = || survey.members.iter().chain(&survey.pending).filter(|it| it.is_voter());
         let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
-        if !is_quorum(&self.electorate(cx, group, survey.members), has_spoken)
-            || voters().all(|it| it.id == group.me)
-        {
-            return false;
+        let has_majority = is_quorum(&self.electorate(cx, group, survey.members), has_spoken);
+        if let Some(target) = survey.target.filter(|_| voters().all(|it| it.id != group.me)) {
+            // If we had been promoted, one of any majority would know of it. So would a target that is in
+            // every majority, as one of only two voters is.
+            let is_in_all =
+                survey.pending.is_empty() && !is_quorum(survey.members, |it| it.id != target.id);
+            return has_majority || is_in_all;
         }
-        if voters().all(|it| it.id != group.me) && survey.target.is_some() {
-            // If we had been promoted, one of any majority would know of it.
-            return true;
+        if !has_majority || voters().all(|it| it.id == group.me) {
+            return false;
         }
         // A voter's lost disk can't be told from our own being so old that all whom it names have
         // been replaced. So the catalog must have had its chance to condemn ours.

@@ -476,11 +476,13 @@ impl Election {
     }
 
     /// A target is demoted before it hands over. If its successor then fails to win, the voters may
-    /// still follow it, since its shard stays in touch.
+    /// still follow it, since its shard stays in touch. So it is if it gives way while it regains its vote.
     fn should_resign(&self, cx: &Context, group: &Group) -> bool {
         !group.leads()
             && self.target(cx, group).is_none()
-            && group.member(group.me).is_some_and(|me| me.role == MemberRole::Demoted)
+            && group
+                .member(group.me)
+                .is_some_and(|me| matches!(me.role, MemberRole::Demoted | MemberRole::Incoming))
             && group.members.iter().any(|it| it.id != group.me && cx.peers.reach(it).is_some())
     }
 

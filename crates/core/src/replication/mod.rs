@@ -20,6 +20,7 @@ mod reconfiguration;
 mod renewal;
 mod repair;
 mod target;
+mod vacancy;
 
 use baton_proto::admin::{Busy, Report, Served, Takeover};
 use baton_proto::peer::{Appended, Body, PeerMessage, Remembered};
@@ -35,6 +36,7 @@ use self::intake::Intake;
 use self::repair::Repair;
 use self::target::Target;
 pub use self::target::check;
+use self::vacancy::Vacancy;
 use crate::blocks::{Outcome, Role};
 use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId};
@@ -59,6 +61,7 @@ pub struct Replica {
     intake: Intake,
     reinstatement: Reinstatement,
     repair: Repair,
+    vacancy: Vacancy,
     target: Option<Box<Target>>,
     /// It has heard enough of the others since the start. Until then it neither votes nor answers.
     vouched_for: bool,
@@ -101,6 +104,7 @@ impl Replica {
             intake: Intake::default(),
             reinstatement: Reinstatement::default(),
             repair: Repair::default(),
+            vacancy: Vacancy::default(),
             target: None,
             vouched_for: false,
             doubt,
@@ -436,7 +440,9 @@ impl Replica {
                 target.watch_progress(cx, group);
                 target.add_to_report(cx, group, report)
             }
-            None => !is_leaderless && group.log().weight() == 0,
+            None => self.election.target(cx, group).is_some_and(|target| {
+                !self.vacancy.watch(cx, group, target.id) && group.log().weight() == 0
+            }),
         };
         // Members that return together are not heard at the same instant.
         let waits = self.waits_in_doubt(cx);

@@ -5,6 +5,9 @@
 //! takes that one's place instead, by joint consensus. So every quorum spans two nodes, and two
 //! racks if the volume is placed in three, and the loss of any one domain leaves a quorum.
 //! With a voter demoted for being away, the two that are left are still in two domains.
+//!
+//! The placement says where the votes end up, which a rebuild may take hours to reach. Meanwhile a vote
+//! that is free, or whose holder is away, goes to any member that can use it, placed or not.
 
 use baton_proto::MemberRole::{Demoted, Incoming, Learner, Outgoing, Voter};
 use baton_proto::limits::REPLICAS;
@@ -32,6 +35,8 @@ pub struct Configuration {
     conditions: Vec<Condition>,
     /// Those that are current, and whose copies may stand in for one that is erased.
     whole: Vec<ReplicaId>,
+    /// Those that have been out of reach for longer than a restart takes.
+    away: Vec<ReplicaId>,
 }
 
 impl Configuration {
@@ -39,13 +44,14 @@ impl Configuration {
         placement: Placement,
         seen: impl Iterator<Item = (Member, Condition)>,
         whole: Vec<ReplicaId>,
+        away: Vec<ReplicaId>,
     ) -> Self {
         let (mut members, conditions): (Vec<_>, _) = seen.unzip();
         // A node may have been carried to another rack since its replica was added.
         for (shard, rack) in placement.shards.iter().zip(placement.racks) {
             members.iter_mut().filter(|m| m.shard.node == shard.node).for_each(|m| m.rack = rack);
         }
-        Self { placement, members, conditions, whole }
+        Self { placement, members, conditions, whole, away }
     }
 
     /// A member that is added gets `new_id`. `disk_of` knows the disks of the shards in touch.
@@ -57,10 +63,11 @@ impl Configuration {
         if is_joint(&self.members) {
             return Some(Change::LeaveJoint);
         }
-        let mut learners = self.members.iter().filter(|m| !m.is_voter() && self.is_placed(m));
+        let mut spares = Vec::from_iter(self.members.iter().filter(|it| !it.is_voter()));
+        spares.sort_by_key(|it| !self.is_placed(it));
         let useless = self.members.iter().find(|member| self.is_useless(member));
         (useless.map(|member| Change::Remove(member.id)))
-            .or_else(|| learners.find_map(|learner| self.promotion(learner)))
+            .or_else(|| spares.into_iter().find_map(|it| self.promotion(it)))
             .or_else(|| self.addition(new_id, disk_of))
             .or_else(|| self.retirement())
     }
@@ -113,7 +120,8 @@ impl Configuration {
         match member.role {
             // It may have been given what the voters have lost since.
             Learner => {
-                is_lost || (!self.is_placed(member) && self.voters().any(|it| self.is_whole(it)))
+                let is_wanted = self.is_placed(member) || self.promotion(member).is_some();
+                is_lost || (!is_wanted && self.voters().any(|it| self.is_whole(it)))
             }
             Demoted => is_lost,
             _ => is_lost && self.voters().count() >= REPLICAS,
@@ -139,7 +147,9 @@ impl Configuration {
             // the volume on a replica that it has not needed so far.
             let sound = staying().filter(|voter| self.is_current(voter)).count();
             let is_no_risk = !self.is_current(outgoing) || sound == REPLICAS - 1;
-            !self.is_placed(outgoing) && !staying().any(is_rival) && is_no_risk
+            let is_move = self.is_placed(learner) && !self.is_placed(outgoing) && is_no_risk;
+            let stands_in = self.is_whole(learner) && self.away.contains(&outgoing.id);
+            (is_move || stands_in) && !staying().any(is_rival)
         };
         let outgoing = self.voters().filter(may_go).min_by_key(|voter| self.is_current(voter))?;
         Some(Change::EnterJoint { incoming: learner.id, outgoing: outgoing.id })
@@ -253,8 +263,10 @@ mod tests {
     /// Makes the next change, and returns whether there was one.
     fn step(state: &mut State, conditions: impl Iterator<Item = Condition>) -> bool {
         let seen: Vec<_> = state.members.iter().copied().zip(conditions).collect();
-        let whole = seen.iter().filter(|it| it.1 == Condition::Current).map(|it| it.0.id).collect();
-        let configuration = Configuration::new(state.placement.clone(), seen.into_iter(), whole);
+        let those = |are| seen.iter().filter(|it| it.1 == are).map(|it| it.0.id).collect();
+        let (whole, away) = (those(Condition::Current), those(Condition::Unreachable));
+        let configuration =
+            Configuration::new(state.placement.clone(), seen.into_iter(), whole, away);
         state.last_member.0 += 1;
         let Some(change) = configuration.next_change(state.last_member, |_| Some(DiskId(0))) else {
             return false;
@@ -291,9 +303,23 @@ mod tests {
             for count in 0..=3 {
                 let seen = state.members.iter().map(|member| (*member, Condition::Current));
                 let whole = (1..=count).map(ReplicaId).collect();
-                let change = Configuration::new(state.placement.clone(), seen, whole)
+                let change = Configuration::new(state.placement.clone(), seen, whole, Vec::new())
                     .next_change(ReplicaId(5), |_| None);
                 assert_eq!(change, (count >= needed).then_some(Change::Remove(id)), "{role:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_member_outside_the_placement_takes_a_free_vote_unless_it_is_in_a_voters_rack() {
+        for role in [Demoted, Learner] {
+            for (number, votes) in [(12, true), (2, false)] {
+                let mut state = State::new(1, [0, 4, 8].map(site));
+                let (shard, rack, disk) = site(number);
+                state.members[2] = Member { shard, rack, disk, role, ..state.members[2] };
+                step(&mut state, std::iter::repeat(Condition::Current));
+                let has_vote = state.members.iter().any(|it| it.shard == shard && it.is_voter());
+                assert_eq!(has_vote, votes, "{role:?} at {number}");
             }
         }
     }

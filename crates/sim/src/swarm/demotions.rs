@@ -10,7 +10,7 @@ use super::old_disks::take_away;
 use crate::check::Verdict;
 use crate::dice::{Dice, ms, us};
 use crate::guest::BLOCK_SECTORS;
-use crate::{Ailments, Fault, Kind, Load, Verb, World};
+use crate::{Ailments, Fault, Kind, Load, Pid, Verb, World};
 
 const FOR_GOOD: Duration = ms(1_000_000);
 
@@ -100,10 +100,35 @@ impl DemotionActs {
         match (dice.below(3), backup) {
             (0, Some(backup)) => world.go_back(&backup, true, ms(1)),
             (1, Some(_)) => world.wipe(absent, ms(1)),
-            _ => {}
+            _ => return_during_rebuild(world, dice, absent)?,
         }
         Ok(())
     }
+}
+
+/// The node's replicas are placed elsewhere, and it returns while their rebuild stands still. The volumes
+/// must then do without another node, with no operator.
+fn return_during_rebuild(world: &mut World, dice: &mut Dice, absent: Pid) -> Verdict {
+    let layout = world.layout();
+    let placed = Vec::from_iter(world.volumes().into_iter().flat_map(|it| world.placement(it)));
+    let is_spare = |node: &Pid| placed.iter().all(|&it| layout.machine_of(it) != *node);
+    let Some(spare) = world.node_pids().find(is_spare).filter(|_| world.are_volumes_spread())
+    else {
+        return Ok(());
+    };
+    world.keep_up(None);
+    world.inflict(Fault::Pause(spare), FOR_GOOD);
+    for volume in world.volumes() {
+        let moved = |it| if layout.machine_of(it) == absent { spare } else { it };
+        world.place(volume, world.placement(volume).map(moved));
+    }
+    world.run_for(dice.span(ms(1), ms(1000)))?;
+    world.heal()?;
+    world.inflict(Fault::Pause(spare), FOR_GOOD);
+    world.demand_three_voters()?;
+    let next = layout.machine_of(dice.pick(&placed));
+    take_away(world, dice, next, FOR_GOOD);
+    world.demand_progress()
 }
 
 fn write(world: &mut World, volume: VolumeId) {

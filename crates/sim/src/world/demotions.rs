@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Command};
+use baton_proto::limits::REPLICAS;
 use baton_proto::{MemberRole, Message, VolumeCopy, VolumeId};
 
 use super::World;
+use super::finish::REPAIR;
 use crate::check::Verdict;
 use crate::dice::ms;
 use crate::network::Pid;
@@ -26,6 +28,19 @@ impl World {
     pub fn has_voter_on(&self, volume: VolumeId, node: Pid) -> bool {
         let mut members = self.state(volume).into_iter().flat_map(|state| &state.members);
         members.any(|it| it.is_voter() && it.shard.node == self.layout.shard_of(node).node)
+    }
+
+    /// Each volume must come to have three voters, which all know that and are out of doubt.
+    pub fn demand_three_voters(&mut self) -> Verdict {
+        self.demand(REPAIR, "a replica that is back has no vote", |world| {
+            world.volumes().into_iter().all(|volume| {
+                let members = world.state(volume).into_iter().flat_map(|it| &it.members);
+                let voters = members.filter(|it| it.role == MemberRole::Voter);
+                let shards = voters.filter_map(|it| world.shard(world.layout.pid_of(it.shard)));
+                shards.filter(|it| !it.has_doubts()).count() == REPLICAS
+            })
+        })?;
+        self.run_for(ms(1000))
     }
 
     /// The volumes that are said to wait for one of their only two voters, each with that one's node. It

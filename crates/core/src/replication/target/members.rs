@@ -10,11 +10,11 @@ use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joi
 use super::{Target, announce};
 use crate::context::{AfterFlush, Context};
 use crate::peers::Touch;
-use crate::replication::Fate;
-use crate::replication::demotion::Demoter;
+use crate::replication::demotion::{Demoter, is_away};
 use crate::replication::group::Group;
 use crate::replication::reconfiguration::{Change, Configuration, after_joint, assert_safe_step};
 use crate::replication::renewal::Renewal;
+use crate::replication::{Fate, vacancy};
 use crate::tuning::ELECTION_TIME;
 
 #[derive(Default)]
@@ -71,6 +71,19 @@ impl Target {
         self.reshaping.due = true;
     }
 
+    /// A follower hears this member, and asks whether we miss it.
+    pub(super) fn handle_sighting(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        follower: ReplicaId,
+        member: ReplicaId,
+    ) {
+        if vacancy::is_worth_a_transfer(cx, group, member) {
+            self.begin_transfer(cx, group, None, |it, _| it.id == follower);
+        }
+    }
+
     pub(super) fn handle_renew(&mut self, group: &Group, from: ReplicaId) {
         self.reshaping.renewal.handle_agreed(group, from);
         self.reshaping.due = true;
@@ -79,7 +92,10 @@ impl Target {
     /// Called each second while the volume is busy or degraded.
     pub(super) fn watch_members(&self, cx: &mut Context, group: &mut Group) {
         let Reshaping { demoter, renewal, .. } = &self.reshaping;
-        if self.working && (demoter.is_due(cx, group) || renewal.is_due(cx, group)) {
+        let has_stand_in = group.other_voters().any(|it| is_away(cx, it))
+            && self.followers.whole(cx, group).any(|it| !it.is_voter());
+        if self.working && (has_stand_in || demoter.is_due(cx, group) || renewal.is_due(cx, group))
+        {
             group.wake_now(cx);
         }
     }
@@ -161,6 +177,7 @@ impl Target {
             state.placement.clone(),
             self.followers.conditions(cx, group),
             whole,
+            group.other_voters().filter(|it| is_away(cx, it)).map(|it| it.id).collect(),
         );
         let disk_of = |shard| {
             cx.peers

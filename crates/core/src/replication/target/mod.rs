@@ -212,6 +212,7 @@ impl Target {
     pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
+            Body::Misses(member) => self.handle_sighting(cx, group, envelope.from, member),
             Body::MissesToo(absent) => self.handle_seconded(absent),
             Body::Renew => self.handle_renew(group, envelope.from),
             _ => {
@@ -266,7 +267,7 @@ impl Target {
             (false, true) => announce(cx, group),
             _ => {}
         }
-        if !working && group.member(group.me).is_some_and(|me| !me.is_voter()) {
+        if !working && group.member(group.me).is_some_and(|me| !me.is_old_voter()) {
             // The voters that it still reaches may be a majority, and elect nobody while they follow it.
             return group.follow_nobody(cx, group.epoch());
         }

@@ -1,0 +1,26 @@
+# T60: a whole replica in a voter's rack has no vote
+
+This bug is open. It was found while [T44](T44-a-returned-replica-never-votes.md) was being fixed.
+
+## How it showed
+
+In the simulator, one rack's replica is away and demoted. Meanwhile a second replica moves within its own rack, and the copy ends. The move's source then dies. The volume waits, though the new copy and the third replica are whole, and in two racks (B7).
+
+## Cause
+
+A vote for both the source and the destination would make their rack a quorum, which C2 forbids. So only one of them votes, and the loss of that one stops the volume.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Give both a vote | A write could be acknowledged in one rack, and lost with it. |
+| Give the vote to the destination | Its death then stops the volume instead. |
+| Pass the vote on once the source is down | No quorum is left to commit that, and [to do it without one can lose a write](../demotion.md). |
+| Count a quorum by racks | Not tried. Elections, reads and the recovery after a reboot would all need new arguments. |
+
+No write is lost. The volume goes on when the source returns.
+
+## Tests
+
+`spare_replicas::a_volume_with_two_voters_goes_on_with_the_replica_that_was_built_beside_one_that_dies` is expected to fail.
