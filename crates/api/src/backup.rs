@@ -79,11 +79,12 @@ pub struct BackupReport {
     pub error: Option<String>,
 }
 
-/// The two names that a VM's snapshots for one repository take by turns. One stays between backups,
-/// to tell the next what has changed.
-pub fn backup_snapshots(vm: &str, repository: &str) -> [String; 2] {
+/// The names that a VM's snapshots for one repository take. One stays between backups, to tell the
+/// next what has changed. So two take turns, and the rest stand in for those that can't be deleted.
+pub fn backup_snapshots(vm: &str, repository: &str) -> [String; 8] {
     let sum = blake3::hash(format!("{vm} {repository}").as_bytes()).to_hex();
-    ['a', 'b'].map(|turn| format!("backup.{vm:.100}.{sum:.16}.{turn}"))
+    ['a', 'b', 'c', 'd', 'e', 'f', 'g', 'h']
+        .map(|turn| format!("backup.{vm:.100}.{sum:.16}.{turn}"))
 }
 
 /// Volumes that follow a VM's backups. `baton standby` does the work, and keeps this record.

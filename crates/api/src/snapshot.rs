@@ -40,6 +40,9 @@ impl Snapshot {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotDisk {
     pub volume: String,
+    /// The volume's id, since its name may pass to another.
+    #[serde(default)]
+    pub volume_id: Option<u64>,
     /// The volume's size at the time.
     pub size_bytes: u64,
     /// What deleting it would free on each replica: the space that neither the volume nor another

@@ -21,6 +21,8 @@ pub trait Sink: Send + Sync {
 /// In bytes. More work is found as maps are read.
 pub trait Progress: Send + Sync {
     fn waits(&self, _for_what: &str) {}
+    /// A backup has met this damage, and does not build on it.
+    fn avoids(&self, _damage: &str) {}
     fn found(&self, _bytes: u64) {}
     fn done(&self, _bytes: u64) {}
 }

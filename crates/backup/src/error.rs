@@ -12,6 +12,9 @@ pub enum Error {
     NotFound(String),
     #[error("the repository's object {object} {sign}")]
     Damaged { object: String, sign: String },
+    /// The storage answers for other objects. It may yet do so for this one.
+    #[error("the repository's object {object} can't be read: {cause}")]
+    Unreadable { object: String, cause: String },
     #[error("the repository refuses access: {0}")]
     Denied(String),
     #[error("{0}")]
@@ -57,6 +60,12 @@ impl From<object_store::Error> for Error {
             }
             _ => Self::Storage(text),
         }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        object_store::Error::Generic { store: "folder", source: error.into() }.into()
     }
 }
 

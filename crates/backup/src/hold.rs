@@ -18,6 +18,9 @@ use crate::repository::HOLD;
 use crate::seal::random;
 use crate::{BackupId, Error, Manifest, Result, Vm};
 
+/// Ends the name of a hold that is empty for want of room. It keeps all of its VM's objects.
+pub(crate) const BLANK: &str = ".blank.hold";
+
 /// What a hold keeps. Stored as JSON.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -48,14 +51,17 @@ impl Hold {
     ) -> Result<Option<Self>> {
         let name = format!("{holder}.{}{HOLD}", hex::encode(random::<8>()));
         vm.put_root(&name, kept).await?;
-        let hold = Self { vm: vm.clone(), name: Some(name) };
+        Self { vm: vm.clone(), name: Some(name) }.if_in_time(from).await
+    }
+
+    async fn if_in_time(self, from: &[String]) -> Result<Option<Self>> {
         for root in from {
-            if !vm.has_root(root).await? {
-                hold.release().await;
+            if !self.vm.has_root(root).await? {
+                self.release().await;
                 return Ok(None);
             }
         }
-        Ok(Some(hold))
+        Ok(Some(self))
     }
 
     pub(crate) fn name(&self) -> String {
@@ -69,8 +75,11 @@ impl Hold {
         }
     }
 
-    /// Leaves it in place, and releases all others of this holder.
+    /// Leaves it in place, and releases all others of this holder. A blank one keeps too much to stay.
     pub async fn keep_alone(self, holder: &str) {
+        if self.name.as_ref().is_some_and(|it| it.ends_with(BLANK)) {
+            return self.release().await;
+        }
         for name in self.vm.holds_of(holder).await.unwrap_or_default() {
             if self.name.as_ref().is_some_and(|own| *own != name) {
                 drop(self.vm.delete_root(&name).await);
@@ -85,11 +94,16 @@ impl Vm {
     pub async fn hold(&self, id: BackupId, holder: &str) -> Result<(Manifest, Hold)> {
         let manifest = self.manifest(id).await?;
         let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };
-        match Hold::take_over(self, holder, &kept, &[id.to_string()]).await {
-            Ok(Some(hold)) => Ok((manifest, hold)),
-            Ok(None) => Err(Error::NotFound(format!("backup {id} has just been deleted"))),
-            Err(_) => Ok((manifest, Hold { vm: self.clone(), name: None })),
-        }
+        let hold = match Hold::take_over(self, holder, &kept, &[id.to_string()]).await {
+            Ok(hold) => hold,
+            Err(_) => {
+                let name = format!("{holder}.{}{BLANK}", hex::encode(random::<8>()));
+                let name = self.put_empty_root(&name).await.ok().map(|()| name);
+                Hold { vm: self.clone(), name }.if_in_time(&[id.to_string()]).await?
+            }
+        };
+        let gone = || Error::NotFound(format!("backup {id} has just been deleted"));
+        Ok((manifest, hold.ok_or_else(gone)?))
     }
 
     /// A backup that is listed, or that this holder still keeps.
@@ -107,7 +121,7 @@ impl Vm {
         let mut holds = Vec::new();
         for name in self.holds_of(holder).await? {
             match self.get_root(&name).await {
-                Ok(None) | Err(Error::Damaged { .. }) => {}
+                Ok(None) | Err(Error::Damaged { .. } | Error::Unreadable { .. }) => {}
                 Ok(Some(kept)) => holds.push((name, kept)),
                 Err(error) => return Err(error),
             }

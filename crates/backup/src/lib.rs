@@ -6,21 +6,25 @@
 //! vms/VM/backups/ID.made       empty: it tells a manifest that is lost from one that was deleted
 //! vms/VM/backups/RANDOM.hold   what a running backup or restore needs
 //! vms/VM/data/RUN-SUM          a page, which says where each block of its GiB is; or a pack of blocks
+//! vms/VM/data/RUN-SUM.suspect  empty: a reader has found that pack damaged
 //! ```
 //!
-//! No object ever changes. A backup shares the pages and packs of the one before it, and names them
+//! No object's contents ever change. A backup shares the pages and packs of the one before it, and names them
 //! itself, so no manifest needs another. [`hold`] says why pruning needs no lock.
 //! Users keep these objects for years: `samples/backups` must open in every later release.
 
+mod audit;
 mod disk;
 mod error;
 mod hold;
+mod listing;
 mod location;
 mod manifest;
 mod page;
 mod prune;
 mod read;
 mod repository;
+mod retention;
 mod seal;
 mod tasks;
 #[cfg(test)]
@@ -33,9 +37,10 @@ pub use error::Error;
 pub use hold::Hold;
 pub use location::Location;
 pub use manifest::{BackupId, Disk, Manifest, Origin};
-pub use prune::{ABANDON_AFTER, Swept, expired};
+pub use prune::{ABANDON_AFTER, Swept};
 pub use read::{Before, Verdict};
 pub use repository::{Repository, Vm};
+pub use retention::Expiry;
 pub use seal::Key;
 pub use write::{NewBackup, NewDisk};
 

@@ -1,7 +1,7 @@
 //! Where a repository is, and how its storage is reached.
 
 use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -84,6 +84,31 @@ impl Location {
                 drop(rustls::crypto::ring::default_provider().install_default());
                 Ok(Arc::new(PrefixStore::new(s3.build()?, prefix.clone())))
             }
+        }
+    }
+
+    /// Makes a folder within, and leaves it to its owner and its group. Some file systems have no modes.
+    pub(crate) fn shut_others_out(&self, within: &str) -> io::Result<()> {
+        const OTHERS: u32 = 0o007;
+        let Self::Folder(root) = self else { return Ok(()) };
+        let folder = root.join(within);
+        match DirBuilder::new().mode(0o777 & !OTHERS).create(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            made => made.and_then(|()| File::open(root)?.sync_all())?,
+        }
+        if let Ok(mode) = fs::metadata(&folder).map(|it| it.permissions().mode())
+            && mode & OTHERS != 0
+        {
+            drop(fs::set_permissions(folder, fs::Permissions::from_mode(mode & !OTHERS)));
+        }
+        Ok(())
+    }
+
+    /// Work that has had no answer for this long is hung.
+    pub fn silence_max(&self) -> Duration {
+        match self {
+            Self::Folder(_) => Duration::from_secs(90),
+            Self::S3 { .. } => 2 * REQUEST_TIMEOUT,
         }
     }
 

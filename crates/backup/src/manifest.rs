@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::page::ObjectId;
@@ -12,6 +12,7 @@ use crate::seal::random;
 use crate::{Error, Result};
 
 /// The instant of its snapshot and a random ending: `20270108T172233.123Z-5f3a9c`. It is never reused.
+/// Backups of one snapshot sort as they were made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct BackupId {
@@ -30,6 +31,9 @@ pub struct Manifest {
     pub read_bytes: u64,
     /// What was sent to the repository, by the attempt that finished it.
     pub sent_bytes: u64,
+    /// How many backups lead up to it, each built on the one before.
+    #[serde(default)]
+    pub(crate) depth: u64,
 }
 
 /// The snapshot that a backup holds. Its name may pass to another, but not with the same id and time.
@@ -44,11 +48,20 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Disk {
     pub volume: String,
+    /// Tells the volume from all others, of any name or cluster. Release 0.2.0 recorded none.
+    #[serde(default)]
+    pub identity: Option<String>,
+    /// An earlier backup whose disk of this name is known to be the same volume.
+    #[serde(default)]
+    pub(crate) follows: Option<BackupId>,
     pub size_bytes: u64,
     /// The blocks that are not zeros.
     pub data_bytes: u64,
     /// By the number of their GiB. One that has no page is all zeros.
     pub(crate) pages: BTreeMap<u64, ObjectId>,
+    /// Of each page's packs, for the next backup's [audit](crate::audit).
+    #[serde(default)]
+    pub(crate) fingerprints: BTreeMap<u64, String>,
 }
 
 impl Manifest {
@@ -74,6 +87,21 @@ impl BackupId {
             .and_then(|it: Timestamp| Timestamp::from_millisecond(it.as_millisecond()));
         let instant = instant.map_err(|_| Error::Usage(format!("{created:?} is not a time")))?;
         Ok(Self { instant, ending: random() })
+    }
+
+    /// Moves it behind those of the same snapshot, by a random step that leaves room for more.
+    pub(crate) fn after(mut self, others: &[Self]) -> Self {
+        const ENDINGS: u32 = 1 << 24;
+        let twins = others.iter().filter(|it| it.instant == self.instant);
+        let Some([a, b, c]) = twins.map(|it| it.ending).max() else { return self };
+        let least = u32::from_be_bytes([0, a, b, c]) + 1;
+        if least == ENDINGS {
+            self.instant += SignedDuration::from_millis(1);
+            return self.after(others);
+        }
+        let step = u32::from_be_bytes(random()) % (ENDINGS - least).div_ceil(16);
+        let [_, ending @ ..] = (least + step).to_be_bytes();
+        Self { ending, ..self }
     }
 
     pub fn instant(self) -> Timestamp {

@@ -1,17 +1,13 @@
-//! Which backups have expired, and freeing what no backup needs.
+//! Freeing what no backup needs.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
-use baton_api::Retention;
-use jiff::civil::Date;
-use jiff::tz::Offset;
-
-use crate::hold::Kept;
+use crate::hold::{BLANK, Kept};
 use crate::page::{ObjectId, RunId};
 use crate::read::damage_apart;
 use crate::repository::Roots;
-use crate::{BackupId, Error, Result, Vm};
+use crate::{Error, Result, Vm};
 
 /// Longer than any backup or restore takes.
 pub const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -29,23 +25,13 @@ pub struct Swept {
 struct Reached {
     objects: HashSet<ObjectId>,
     runs: HashSet<RunId>,
+    is_all: bool,
 }
 
-/// Those of a VM's backups, the oldest first, that no rule keeps.
-pub fn expired(backups: &[BackupId], keep: Retention) -> Vec<BackupId> {
-    type Period = fn(Date) -> (i16, i16);
-    let rules: [(u32, Period); 3] = [
-        (keep.daily, |date| (date.year(), date.day_of_year())),
-        (keep.weekly, |date| (date.iso_week_date().year(), date.iso_week_date().week().into())),
-        (keep.monthly, |date| (date.year(), date.month().into())),
-    ];
-    let mut kept = BTreeSet::from_iter(backups.iter().rev().take(keep.last.max(1) as usize));
-    for (count, period) in rules {
-        let period = |id: &BackupId| period(Offset::UTC.to_datetime(id.instant()).date());
-        let periods = backups.chunk_by(|a, b| period(a) == period(b));
-        kept.extend(periods.rev().take(count as usize).filter_map(<[_]>::last));
+impl Reached {
+    fn contains(&self, id: &ObjectId) -> bool {
+        self.is_all || self.objects.contains(id) || self.runs.contains(&id.0)
     }
-    backups.iter().filter(|id| !kept.contains(id)).copied().collect()
 }
 
 impl Vm {
@@ -53,7 +39,7 @@ impl Vm {
     /// `abandon_after` are given up first.
     pub async fn sweep(&self, abandon_after: Duration) -> Result<Swept> {
         for (hold, made) in self.roots().await?.holds {
-            if made.elapsed().unwrap_or_default() >= abandon_after {
+            if made.is_some_and(|it| it.elapsed().unwrap_or_default() >= abandon_after) {
                 self.delete_root(&hold).await?;
             }
         }
@@ -69,12 +55,11 @@ impl Vm {
             }
             let sign = "and so nothing of this VM is freed. Delete the backups that `baton backup verify` names";
             let reached = reached.map_err(|damage| Error::damaged(damage + ",", sign))?;
-            let (kept, freed): (Vec<_>, Vec<_>) = objects
-                .into_iter()
-                .partition(|(id, _)| reached.objects.contains(id) || reached.runs.contains(&id.0));
+            let (kept, freed): (Vec<_>, Vec<_>) =
+                objects.into_iter().partition(|(id, _)| reached.contains(id));
             let [kept_bytes, freed_bytes] =
-                [&kept, &freed].map(|it| it.iter().map(|it| it.1).sum());
-            self.delete_objects(freed.into_iter().map(|(id, _)| id).collect()).await?;
+                [&kept, &freed].map(|it| it.iter().map(|it| it.1.bytes()).sum());
+            self.delete_objects(freed).await?;
             return Ok(Swept { freed_bytes, kept_bytes, holds: roots.holds.len() });
         }
         Err(Error::Overtaken("this VM's backups keep changing, so nothing of it is freed"))
@@ -92,6 +77,10 @@ impl Vm {
         }
         reached.objects.extend(&listed);
         for name in roots.holds.keys() {
+            if name.ends_with(BLANK) {
+                reached.is_all = true;
+                continue;
+            }
             let Kept { backup, run, .. } = match damage_apart(self.get_root(name).await)? {
                 Ok(Some(kept)) => kept,
                 Ok(None) => return Ok(Err(format!("{name} is listed but missing"))),

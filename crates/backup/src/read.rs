@@ -118,16 +118,7 @@ impl Vm {
             let listed = self.packs_of(&unseen).await?;
             let packs = listed.iter().flatten().flatten().copied();
             let packs = BTreeSet::from_iter(packs.filter(|it| !of_packs.contains_key(it)));
-            progress.found(packs.iter().map(Pack::bytes).sum());
-            let job = |pack: Pack| {
-                let (vm, progress) = (self.clone(), progress.clone());
-                async move {
-                    let damage = damage_apart(vm.get_pack(pack).await)?.err();
-                    progress.done(pack.bytes());
-                    Ok((pack, damage))
-                }
-            };
-            of_packs.extend(each(PACKS_AT_ONCE, packs.into_iter().map(job).collect()).await?);
+            of_packs.extend(self.check_packs(Vec::from_iter(packs), progress.clone()).await?);
             for (page, packs) in unseen.into_iter().zip(listed) {
                 let of =
                     |packs: Vec<Pack>| packs.iter().filter_map(|it| of_packs[it].clone()).collect();
@@ -139,6 +130,25 @@ impl Vm {
             }
         }
         Ok(verdicts)
+    }
+
+    /// Reads each, and returns it with its damage.
+    pub(crate) async fn check_packs(
+        &self,
+        packs: Vec<Pack>,
+        progress: Arc<dyn Progress>,
+    ) -> Result<Vec<(Pack, Option<String>)>> {
+        progress.found(packs.iter().map(Pack::bytes).sum());
+        let job = |pack: Pack| {
+            let (vm, progress) = (self.clone(), progress.clone());
+            async move {
+                let _room = vm.room_for_pack().await;
+                let damage = damage_apart(vm.get_pack(pack).await)?.err();
+                progress.done(pack.bytes());
+                Ok((pack, damage))
+            }
+        };
+        each(PACKS_AT_ONCE, packs.into_iter().map(job).collect()).await
     }
 
     /// Each page's packs, or its damage.
@@ -154,10 +164,13 @@ impl Vm {
     }
 }
 
-/// Sets damage, which is a finding, apart from a failure to look.
+/// Sets damage, which is a finding, apart from a failure of the whole storage.
 pub(crate) fn damage_apart<T>(read: Result<T>) -> Result<Result<T, String>> {
     match read {
         Err(Error::Damaged { object, sign }) => Ok(Err(format!("{object} {sign}"))),
+        Err(Error::Unreadable { object, cause }) => {
+            Ok(Err(format!("{object} can't be read: {cause}")))
+        }
         read => read.map(Ok),
     }
 }

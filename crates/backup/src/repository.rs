@@ -2,24 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use baton_proto::{NAME_RULE, is_valid_name};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::{CHANGED, MISSING};
+use crate::listing::{self, Entry, Stamp};
 use crate::page::{ObjectId, Pack, Page};
+use crate::read::damage_apart;
 use crate::seal::{Sealer, Sum};
 use crate::tasks::{PACKS_AT_ONCE, blocking};
 use crate::{BackupId, Error, Key, Location, Manifest, Result};
 
 const LABEL: &str = "baton-backups.json";
+const PROBE: &str = "baton-backups.probe";
 const FORMAT: u32 = 1;
+const SUSPECT: &str = ".suspect";
 const RECEIPT: &str = ".made";
 pub(crate) const HOLD: &str = ".hold";
 
@@ -46,14 +51,29 @@ struct Shared {
 pub struct Vm {
     shared: Arc<Shared>,
     name: Arc<str>,
+    steps: Arc<AtomicU64>,
 }
 
 /// All that keeps a VM's pages and packs from being swept.
 #[derive(Default, PartialEq)]
 pub(crate) struct Roots {
     pub backups: BTreeSet<BackupId>,
-    /// With when each was made.
-    pub holds: BTreeMap<String, SystemTime>,
+    /// With when each was made, if the storage tells.
+    pub holds: BTreeMap<String, Option<SystemTime>>,
+}
+
+/// A page or a pack, as it is listed.
+#[derive(Default)]
+pub(crate) struct Stored {
+    pub stamp: Option<Stamp>,
+    /// A reader has found it damaged.
+    pub is_suspect: bool,
+}
+
+impl Stored {
+    pub fn bytes(&self) -> u64 {
+        self.stamp.as_ref().map_or(0, |it| it.bytes)
+    }
 }
 
 impl Repository {
@@ -113,13 +133,24 @@ impl Repository {
         Err(Error::Usage(format!("{location} {objection}")))
     }
 
+    /// Sees that it is there, and takes writes if it has room for them.
+    pub async fn check_writable(&self) -> Result<()> {
+        self.check(false).await?;
+        match self.0.put_empty(PROBE).await {
+            Err(Error::NoRoom(_)) => return Ok(()),
+            put => put?,
+        }
+        drop(self.0.store.delete(&PROBE.into()).await);
+        Ok(())
+    }
+
     pub fn location(&self) -> &Location {
         &self.0.location
     }
 
     pub fn vm(&self, name: &str) -> Result<Vm> {
         match is_valid_name(name) {
-            true => Ok(Vm { shared: self.0.clone(), name: name.into() }),
+            true => Ok(Vm { shared: self.0.clone(), name: name.into(), steps: Arc::default() }),
             false => {
                 Err(Error::Usage(format!("{name:?} is not a name, which must be {NAME_RULE}")))
             }
@@ -128,13 +159,29 @@ impl Repository {
 
     /// In order of name. Some may have no backups.
     pub async fn vms(&self) -> Result<Vec<Vm>> {
-        let folders = self.0.store.list_with_delimiter(Some(&"vms".into())).await?.common_prefixes;
-        let names = BTreeSet::from_iter(folders.iter().filter_map(Path::filename));
-        Ok(names.into_iter().filter_map(|name| self.vm(name).ok()).collect())
+        let names = BTreeSet::from_iter(
+            self.0.list("vms", Arc::default()).await?.into_iter().map(|it| it.name),
+        );
+        Ok(names.iter().filter_map(|name| self.vm(name).ok()).collect())
     }
 }
 
 impl Shared {
+    async fn put_empty(&self, path: &str) -> Result<()> {
+        Ok(self.store.put(&path.into(), Vec::new().into()).await.map(drop)?)
+    }
+
+    async fn list(&self, folder: &str, steps: Arc<AtomicU64>) -> Result<Vec<Entry>> {
+        if let Location::Folder(root) = &self.location {
+            let folder = root.join(folder);
+            return blocking(move || Ok(listing::of_folder(&folder, &steps)?)).await;
+        }
+        let listed = self.store.list_with_delimiter(Some(&folder.into())).await?;
+        let folders = listed.common_prefixes.iter().filter_map(Path::filename);
+        let folders = folders.map(|name| Entry { name: name.into(), modified: None, stamp: None });
+        Ok(folders.chain(listed.objects.into_iter().map(Entry::from)).collect())
+    }
+
     async fn get(&self, path: &str) -> Result<Option<Vec<u8>>> {
         let bytes = async { self.store.get(&path.into()).await?.bytes().await };
         Ok(if_found(bytes.await)?.map(Vec::from))
@@ -148,6 +195,15 @@ impl Vm {
 
     pub fn location(&self) -> &Location {
         &self.shared.location
+    }
+
+    /// It rises for as long as the work of this handle, or of a clone of it, gets anywhere.
+    pub fn steps(&self) -> u64 {
+        self.steps.load(Relaxed)
+    }
+
+    pub(crate) fn step(&self) {
+        self.steps.fetch_add(1, Relaxed);
     }
 
     /// The oldest first. One that was cut short is not among them.
@@ -177,24 +233,37 @@ impl Vm {
         self.delete_root(&id.to_string()).await
     }
 
+    /// Comes before any data is stored.
+    pub(crate) async fn make_private(&self) -> Result<()> {
+        let shared = self.shared.clone();
+        match (&shared.location, shared.sealer.key_id()) {
+            (Location::Folder(_), None) => {
+                blocking(move || Ok(shared.location.shut_others_out("vms")?)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) async fn publish(&self, manifest: &Manifest) -> Result<()> {
         self.put_root(&manifest.id.to_string(), manifest).await?;
-        let receipt = self.root_path(manifest.id) + RECEIPT;
-        self.shared.store.put(&receipt.into(), Vec::new().into()).await?;
+        self.put_empty_root(&format!("{}{RECEIPT}", manifest.id)).await?;
         // It may have been pruned between the two, which must not look like a loss.
         if !self.has_root(&manifest.id.to_string()).await? {
             self.delete(manifest.id).await?;
+            return Err(Error::Overtaken("this backup was deleted as it was made"));
         }
-        Ok(())
+        // A folder that has been unmounted takes writes all the same.
+        Repository(self.shared.clone()).check(false).await
     }
 
     pub(crate) async fn roots(&self) -> Result<Roots> {
         let mut roots = Roots::default();
-        for object in self.list(self.root_path("")).await? {
-            let name = object.location.filename().unwrap_or_default();
+        for Entry { name, modified, .. } in
+            self.shared.list(&self.root_path(""), self.steps.clone()).await?
+        {
             if name.ends_with(HOLD) {
-                roots.holds.insert(name.into(), object.last_modified.into());
-            } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(name).parse() {
+                roots.holds.insert(name, modified);
+            } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
                 roots.backups.insert(id);
             }
         }
@@ -216,22 +285,46 @@ impl Vm {
         self.put(self.root_path(name), json(root)).await.map(drop)
     }
 
+    pub(crate) async fn put_empty_root(&self, name: &str) -> Result<()> {
+        self.shared.put_empty(&self.root_path(name)).await
+    }
+
     pub(crate) async fn delete_root(&self, name: &str) -> Result<()> {
         if_found(self.shared.store.delete(&self.root_path(name).into()).await).map(drop)
     }
 
-    /// Every page and pack, with the bytes that it takes.
-    pub(crate) async fn objects(&self) -> Result<HashMap<ObjectId, u64>> {
-        let entry = |it: ObjectMeta| Some((ObjectId::parse(it.location.filename()?)?, it.size));
-        Ok(self.list(self.data_path("")).await?.into_iter().filter_map(entry).collect())
+    /// Every page and pack.
+    pub(crate) async fn objects(&self) -> Result<HashMap<ObjectId, Stored>> {
+        let mut objects = HashMap::<ObjectId, Stored>::new();
+        for Entry { name, stamp, .. } in
+            self.shared.list(&self.data_path(""), self.steps.clone()).await?
+        {
+            if let Some(id) = ObjectId::parse(&name) {
+                objects.entry(id).or_default().stamp = stamp;
+            } else if let Some(id) = name.strip_suffix(SUSPECT).and_then(ObjectId::parse) {
+                objects.entry(id).or_default().is_suspect = true;
+            }
+        }
+        Ok(objects)
     }
 
     pub(crate) async fn get_page(&self, id: ObjectId) -> Result<Page> {
         self.get_object(id, |contents| Page::decode(&contents)).await
     }
 
+    /// One that is found damaged is marked, where the keys allow, so that the next backup reads it too.
     pub(crate) async fn get_pack(&self, pack: Pack) -> Result<Vec<u8>> {
-        self.get_object(pack.id, move |it| (it.len() as u64 == pack.bytes()).then_some(it)).await
+        let decode = move |it: Vec<u8>| (it.len() as u64 == pack.bytes()).then_some(it);
+        let read = self.get_object(pack.id, decode).await;
+        let is_changed = matches!(&read, Err(Error::Damaged { sign, .. }) if sign == CHANGED);
+        if is_changed || matches!(read, Err(Error::Unreadable { .. })) {
+            drop(self.shared.put_empty(&(self.data_path(pack.id) + SUSPECT)).await);
+        }
+        read
+    }
+
+    pub(crate) async fn is_whole(&self, id: ObjectId) -> Result<bool> {
+        Ok(damage_apart(self.get_object(id, |_| Some(())).await)?.is_ok())
     }
 
     /// Returns the bytes that it takes.
@@ -239,11 +332,16 @@ impl Vm {
         self.put(self.data_path(id), contents).await
     }
 
-    pub(crate) async fn delete_objects(&self, ids: Vec<ObjectId>) -> Result<()> {
-        let paths = Vec::from_iter(ids.into_iter().map(|id| Ok(self.data_path(id).into())));
+    pub(crate) async fn delete_objects(&self, objects: Vec<(ObjectId, Stored)>) -> Result<()> {
+        let mut paths = Vec::new();
+        for (id, Stored { is_suspect, .. }) in objects {
+            paths.push(Ok(self.data_path(id).into()));
+            paths.extend(is_suspect.then(|| Ok((self.data_path(id) + SUSPECT).into())));
+        }
         let mut deletions = self.shared.store.delete_stream(stream::iter(paths).boxed());
         while let Some(deletion) = deletions.next().await {
             if_found(deletion)?;
+            self.step();
         }
         let this = self.clone();
         blocking(move || {
@@ -270,10 +368,6 @@ impl Vm {
         format!("vms/{}/data/{name}", self.name)
     }
 
-    async fn list(&self, folder: String) -> Result<Vec<ObjectMeta>> {
-        Ok(self.shared.store.list(Some(&folder.into())).try_collect().await?)
-    }
-
     async fn get_object<T: Send + 'static>(
         &self,
         id: ObjectId,
@@ -291,7 +385,14 @@ impl Vm {
         path: String,
         decode: impl FnOnce(&Sealer, Vec<u8>) -> Option<T> + Send + 'static,
     ) -> Result<Option<T>> {
-        let Some(stored) = self.shared.get(&path).await? else { return Ok(None) };
+        let stored = match self.shared.get(&path).await {
+            Err(Error::Storage(cause)) if self.shared.get(LABEL).await.is_ok() => {
+                return Err(Error::Unreadable { object: path, cause });
+            }
+            stored => stored?,
+        };
+        self.step();
+        let Some(stored) = stored else { return Ok(None) };
         let shared = self.shared.clone();
         blocking(move || {
             let decoded =
@@ -306,6 +407,7 @@ impl Vm {
         let stored = blocking(move || Ok(shared.sealer.seal(&path, &contents))).await?;
         let bytes = stored.len() as u64;
         self.shared.store.put(&to, stored.into()).await?;
+        self.step();
         Ok(bytes)
     }
 }

@@ -1,5 +1,7 @@
 //! Backups of a model disk, in storage that can fail, pause and rot.
 
+mod damage;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -63,7 +65,13 @@ impl Model {
         NewBackup {
             origin: Origin { snapshot: "s".into(), id: self.snapshots, created },
             parent: parent.cloned(),
-            disks: vec![NewDisk { volume: "disk".into(), size_bytes: BLOCKS * BLOCK, source }],
+            disks: vec![NewDisk {
+                volume: "disk".into(),
+                identity: Some("1".into()),
+                follows: None,
+                size_bytes: BLOCKS * BLOCK,
+                source,
+            }],
         }
     }
 
@@ -135,6 +143,7 @@ struct Link {
     store: Arc<InMemory>,
     calls_left: Arc<AtomicI64>,
     dies: bool,
+    is_full: bool,
     paused: Arc<Notify>,
     woken: Arc<Notify>,
 }
@@ -142,7 +151,7 @@ struct Link {
 impl Link {
     fn new(store: &Arc<InMemory>, dies: bool) -> Self {
         let (calls_left, (paused, woken)) = (Arc::new(i64::MAX.into()), Default::default());
-        Self { store: store.clone(), calls_left, dies, paused, woken }
+        Self { store: store.clone(), calls_left, dies, is_full: false, paused, woken }
     }
 
     async fn open(&self, calls: i64) -> Vm {
@@ -204,6 +213,9 @@ impl ObjectStore for Link {
         data: os::PutPayload,
         how: os::PutOptions,
     ) -> os::Result<os::PutResult> {
+        if self.is_full && data.content_length() > 0 {
+            return Err(os::Error::Generic { store: "link", source: "full".into() });
+        }
         self.pass().await?.put_opts(at, data, how).await
     }
 
@@ -351,7 +363,7 @@ async fn a_backup_that_dies_at_any_call_is_whole_or_unlisted_and_the_next_sends_
         for id in vm.backups().await.unwrap() {
             assert!(restore(&vm, id).await.unwrap() == disk.data());
         }
-        let stored = vm.objects().await.unwrap().into_values().sum::<u64>();
+        let stored = vm.objects().await.unwrap().values().map(|it| it.bytes()).sum::<u64>();
         assert_eq!(vm.sweep(ABANDON_AFTER).await.unwrap().freed_bytes, 0);
         let resumed = disk.back_up(&vm, None).await.unwrap();
         assert_eq!(vm.sweep(ABANDON_AFTER).await.unwrap().kept_bytes, stored + resumed.sent_bytes);
@@ -551,8 +563,11 @@ fn retention_keeps_the_newest_of_each_period_and_always_the_newest_of_all() {
     let times =
         ["11-30T01", "12-20T01", "12-26T01", "12-27T01", "12-28T01", "12-29T01", "12-29T02"];
     let ids = times.map(|it| BackupId::new(&format!("2026-{it}:00:00Z")).unwrap());
-    let kept =
-        |keep| Vec::from_iter((0..ids.len()).filter(|&it| !expired(&ids, keep).contains(&ids[it])));
+    let kept = |keep| {
+        Vec::from_iter(
+            (0..ids.len()).filter(|&it| retention::kept_by_rules(&ids, keep).contains(&ids[it])),
+        )
+    };
     let none = Retention::default();
     assert_eq!(kept(none), [6]);
     assert_eq!(kept(Retention { last: 2, daily: 2, ..none }), [4, 5, 6]);

@@ -1,12 +1,14 @@
 //! Making a backup.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::audit::Audit;
 use crate::hold::Kept;
 use crate::page::{self, BLOCK_BYTES, ObjectId, PAGE_BLOCKS, Pack, Page, Place, RunId};
+use crate::read::damage_apart;
 use crate::seal::random;
 use crate::tasks::{PACKS_AT_ONCE, PAGES_AT_ONCE, blocking, each};
 use crate::{BackupId, Disk, Error, Hold, Manifest, Map, Origin, Progress, Result, Source, Vm};
@@ -28,6 +30,10 @@ pub struct NewBackup {
 
 pub struct NewDisk {
     pub volume: String,
+    /// See [`Disk::identity`].
+    pub identity: Option<String>,
+    /// An earlier backup whose disk of this name is known to be the same volume.
+    pub follows: Option<BackupId>,
     pub size_bytes: u64,
     pub source: Arc<dyn Source>,
 }
@@ -35,11 +41,16 @@ pub struct NewDisk {
 struct Writer {
     vm: Vm,
     run: RunId,
-    /// What the repository had at the start.
-    present: HashMap<ObjectId, u64>,
+    audit: Audit,
     progress: Arc<dyn Progress>,
     read_bytes: AtomicU64,
     sent_bytes: AtomicU64,
+}
+
+struct WrittenPage {
+    id: ObjectId,
+    packs: Vec<Pack>,
+    data_bytes: u64,
 }
 
 impl Vm {
@@ -50,10 +61,16 @@ impl Vm {
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
         let NewBackup { origin, mut parent, disks } = new;
         let id = BackupId::new(&origin.created)?;
+        self.make_private().await?;
         let (hold, run, is_resumed, unfinished) = loop {
             let holds = self.kept_by(HOLDER).await?.into_iter();
-            let unfinished = Vec::from_iter(holds.filter(|(_, it)| it.run.is_some()));
-            let first = unfinished.iter().find(|(_, it)| !it.is_resumed);
+            let (unfinished, last): (Vec<_>, Vec<_>) = holds.partition(|(_, it)| it.run.is_some());
+            // Keys that may not delete leave the holds of backups that have ended well.
+            let made = last.iter().filter_map(|(_, it)| it.backup.as_ref());
+            let ended: HashSet<RunId> = made.flat_map(Manifest::pages).map(|it| it.0).collect();
+            let can_resume =
+                |it: &Kept| !it.is_resumed && it.run.is_some_and(|it| !ended.contains(&it));
+            let first = unfinished.iter().find(|(_, it)| can_resume(it));
             let (resumed, run) = first.and_then(|(name, it)| Some((name.clone(), it.run?))).unzip();
             let (run, is_resumed) = (run.unwrap_or_else(random), resumed.is_some());
             let parent_id = parent.as_ref().map(|it| it.id.to_string());
@@ -70,30 +87,31 @@ impl Vm {
         };
 
         let (read_bytes, sent_bytes) = Default::default();
-        let (vm, present) = (self.clone(), self.objects().await?);
-        let writer = Arc::new(Writer { vm, run, present, progress, read_bytes, sent_bytes });
-        let mut manifest = Manifest { id, origin, disks: Vec::new(), read_bytes: 0, sent_bytes: 0 };
-        for disk in disks {
-            let before = parent.as_ref().and_then(|it| it.disk(&disk.volume));
-            match writer.disk(disk, before).await {
-                Ok(disk) => manifest.disks.push(disk),
-                Err(error) if !is_resumed => return Err(error),
-                // One hold is enough to keep the run, however often it fails.
-                Err(error) => {
-                    hold.release().await;
-                    return Err(error);
-                }
-            }
+        let (vm, audit) = (self.clone(), Audit::begin(self, parent.as_ref()).await?);
+        let writer = Arc::new(Writer { vm, run, audit, progress, read_bytes, sent_bytes });
+        let disks = writer.disks(disks, parent.as_ref()).await;
+        if matches!(disks, Err(Error::Damaged { .. })) && !self.has_root(&hold.name()).await? {
+            return Err(OVERTAKEN);
         }
-        manifest.read_bytes = writer.read_bytes.load(Relaxed);
-        manifest.sent_bytes = writer.sent_bytes.load(Relaxed);
+        // One hold is enough to keep the run, however often it fails.
+        if disks.is_err() && is_resumed {
+            drop(self.delete_root(&hold.name()).await);
+        }
+        let manifest = Manifest {
+            disks: disks?,
+            id: id.after(&self.backups().await?),
+            origin,
+            read_bytes: writer.read_bytes.load(Relaxed),
+            sent_bytes: writer.sent_bytes.load(Relaxed),
+            depth: writer.audit.depth(),
+        };
 
         // Another backup may end a hold that has a run at any moment, but not this one.
         let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };
         let last = Hold::take_over(self, HOLDER, &kept, &[hold.name()]).await?.ok_or(OVERTAKEN)?;
         self.publish(&manifest).await?;
         if !self.has_root(&last.name()).await? {
-            self.delete(id).await?;
+            self.delete(manifest.id).await?;
             return Err(OVERTAKEN);
         }
         for name in unfinished.into_iter().map(|it| it.0).chain([hold.name(), last.name()]) {
@@ -104,40 +122,84 @@ impl Vm {
 }
 
 impl Writer {
-    async fn disk(self: &Arc<Self>, new: NewDisk, before: Option<&Disk>) -> Result<Disk> {
-        let NewDisk { volume, size_bytes, source } = new;
-        assert!(size_bytes.is_multiple_of(BLOCK_BYTES as u64), "a volume is whole blocks long");
-        let job = |(number, span)| {
-            let before = before.and_then(|it| it.pages.get(&number)).copied();
-            self.clone().page(source.clone(), span, before)
-        };
-        let written = each(PAGES_AT_ONCE, page::spans(size_bytes).map(job).collect()).await?;
-        let data_bytes = written.iter().flatten().map(|(_, bytes)| bytes).sum();
-        let pages = (0..).zip(written).filter_map(|(number, page)| Some((number, page?.0)));
-        Ok(Disk { volume, size_bytes, data_bytes, pages: BTreeMap::from_iter(pages) })
+    async fn disks(
+        self: &Arc<Self>,
+        new: Vec<NewDisk>,
+        parent: Option<&Manifest>,
+    ) -> Result<Vec<Disk>> {
+        let mut written = Vec::new();
+        for disk in &new {
+            written.push(self.pages(disk, parent.and_then(|it| it.disk(&disk.volume))).await?);
+        }
+        let (closing, mut disks) = (self.audit.close().await?, Vec::new());
+        for (new, written) in new.into_iter().zip(written) {
+            let NewDisk { volume, identity, follows, size_bytes, .. } = new;
+            let (mut data_bytes, mut pages, mut fingerprints) =
+                (0, BTreeMap::new(), BTreeMap::new());
+            for (number, page) in (0..).zip(written) {
+                let Some(page) = page else { continue };
+                fingerprints
+                    .extend(closing.check(page.id, &page.packs).await?.map(|it| (number, it)));
+                pages.insert(number, page.id);
+                data_bytes += page.data_bytes;
+            }
+            disks.push(Disk {
+                volume,
+                identity,
+                follows,
+                size_bytes,
+                data_bytes,
+                pages,
+                fingerprints,
+            });
+        }
+        Ok(disks)
     }
 
-    /// Returns the page and how much data it has, unless that is none.
+    async fn pages(
+        self: &Arc<Self>,
+        new: &NewDisk,
+        before: Option<&Disk>,
+    ) -> Result<Vec<Option<WrittenPage>>> {
+        assert!(new.size_bytes.is_multiple_of(BLOCK_BYTES as u64), "a volume is whole blocks long");
+        let job = |(number, span)| {
+            let fingerprint = before.and_then(|it| it.fingerprints.get(&number)).cloned();
+            let before = before.and_then(|it| it.pages.get(&number)).copied();
+            self.clone().page(new.source.clone(), span, before, fingerprint)
+        };
+        each(PAGES_AT_ONCE, page::spans(new.size_bytes).map(job).collect()).await
+    }
+
+    /// `None` if it has no data.
     async fn page(
         self: Arc<Self>,
         source: Arc<dyn Source>,
         span: Range<u64>,
         before: Option<ObjectId>,
-    ) -> Result<Option<(ObjectId, u64)>> {
+        fingerprint: Option<String>,
+    ) -> Result<Option<WrittenPage>> {
         let (start, mapped) = (span.start, source.clone());
         let map = blocking(move || mapped.map(span)).await?;
+        self.vm.step();
         if map.data.is_empty() {
             return Ok(None);
         }
         let old = match before {
-            Some(id) => match self.vm.get_page(id).await {
-                Err(Error::Damaged { .. }) => None,
-                page => Some(page?),
-            },
+            Some(id) => {
+                let page = damage_apart(self.vm.get_page(id).await)?;
+                page.inspect_err(|damage| self.progress.avoids(damage)).ok()
+            }
             None => None,
         };
-        let (mut places, wanted) =
-            plan(start, &map, old.as_ref(), |it| self.present.contains_key(it));
+        let (mut places, mut wanted) = plan(start, &map, old.as_ref());
+        if let Some(old) = &old {
+            let damaged = self.damaged(&old.packs, &places, fingerprint.as_deref()).await?;
+            if !damaged.is_empty() {
+                let is_lost = |it: &mut Place| damaged.contains(&old.packs[it.pack as usize]);
+                wanted.extend((0..PAGE_BLOCKS).filter(|&it| places[it].take_if(is_lost).is_some()));
+                wanted.sort_unstable();
+            }
+        }
         self.progress.found((wanted.len() * BLOCK_BYTES) as u64);
 
         let job = |blocks| self.clone().pack(source.clone(), start, blocks);
@@ -158,7 +220,31 @@ impl Writer {
                 self.store(ObjectId(self.run, self.vm.sum(&contents)), contents).await?
             }
         };
-        Ok(Some((id, page.data_bytes())))
+        Ok(Some(WrittenPage { id, data_bytes: page.data_bytes(), packs: page.packs }))
+    }
+
+    /// Those of the packs that these places are in, and that the audit finds damaged.
+    async fn damaged(
+        &self,
+        packs: &[Pack],
+        places: &[Option<Place>],
+        fingerprint: Option<&str>,
+    ) -> Result<BTreeSet<Pack>> {
+        let (mut doubts, mut doubted) = (self.audit.doubts(packs, fingerprint), Vec::new());
+        for place in places.iter().flatten() {
+            if std::mem::take(&mut doubts[place.pack as usize]) {
+                doubted.push(packs[place.pack as usize]);
+            }
+        }
+        let mut damaged = BTreeSet::new();
+        for (pack, damage) in self.vm.check_packs(doubted, self.progress.clone()).await? {
+            if let Some(damage) = damage
+                && damaged.insert(pack)
+            {
+                self.progress.avoids(&damage);
+            }
+        }
+        Ok(damaged)
     }
 
     /// Stores those of the blocks that are not zeros, and says which they are.
@@ -182,25 +268,23 @@ impl Writer {
             pack = Some((Pack { id, blocks: blocks.len() as u32 }, blocks));
         }
         self.read_bytes.fetch_add(bytes, Relaxed);
+        self.vm.step();
         self.progress.done(bytes);
         Ok(pack)
     }
 
     async fn store(&self, id: ObjectId, contents: Vec<u8>) -> Result<ObjectId> {
-        if !self.present.contains_key(&id) {
-            self.sent_bytes.fetch_add(self.vm.put_object(id, contents).await?, Relaxed);
+        if !(self.audit.was_there(id) && self.vm.is_whole(id).await?) {
+            let bytes = self.vm.put_object(id, contents).await?;
+            self.audit.note_sent(id, bytes);
+            self.sent_bytes.fetch_add(bytes, Relaxed);
         }
         Ok(id)
     }
 }
 
 /// The places that the new page takes from the old one, and the blocks that have to be read.
-fn plan(
-    start: u64,
-    map: &Map,
-    old: Option<&Page>,
-    is_present: impl Fn(&ObjectId) -> bool,
-) -> (Vec<Option<Place>>, Vec<usize>) {
+fn plan(start: u64, map: &Map, old: Option<&Page>) -> (Vec<Option<Place>>, Vec<usize>) {
     let blocks = |bytes: &Range<u64>| {
         (bytes.start - start) as usize / BLOCK_BYTES
             ..((bytes.end - start) as usize).div_ceil(BLOCK_BYTES)
@@ -214,9 +298,9 @@ fn plan(
     for place in data.clone().filter(|&block| !is_changed[block]).filter_map(|it| before[it]) {
         used[place.pack as usize] += 1;
     }
-    let mut shared = Vec::from_iter((0..used.len()).filter(|&pack| {
-        used[pack] * SPARSEST >= old.packs[pack].blocks && is_present(&old.packs[pack].id)
-    }));
+    let mut shared = Vec::from_iter(
+        (0..used.len()).filter(|&pack| used[pack] * SPARSEST >= old.packs[pack].blocks),
+    );
     if shared.len() > PACKS_MAX {
         shared.sort_by_key(|&pack| std::cmp::Reverse(used[pack]));
         shared.truncate(PACKS_MAX / 2);

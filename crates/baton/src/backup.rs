@@ -28,7 +28,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::task::spawn_blocking;
 
-use crate::chain::{BASE_SUM, BUILDS_ON, Chain, Format, HOLDS, SUM, is_labelled};
+use crate::chain::{BASE_SUM, BUILDS_ON, Chain, Format, HOLDS, SUM, file_name, is_labelled};
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
@@ -68,6 +68,18 @@ pub async fn verify(last: &Path, out: Output) -> Result<(), Error> {
     }
 }
 
+/// Two backups of one snapshot on one host would share an export, which the first to end closes.
+/// Returns the snapshot as it is once the turn has come.
+pub async fn turn_at_snapshot(
+    api: &Client,
+    name: &str,
+    host: &str,
+    waiting: impl FnOnce(),
+) -> Result<(Snapshot, UnixDatagram), Error> {
+    let turn = take_turn((name, api.snapshot(name).await?.created, host), waiting).await?;
+    Ok((api.snapshot(name).await?, turn))
+}
+
 /// One volume's file.
 #[derive(Serialize)]
 struct Image {
@@ -96,8 +108,12 @@ enum Step {
 impl Backup {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let folder = path::absolute(&self.folder).map_err(Error::file(&self.folder))?;
-        let _turn = self.take_turn(&api.snapshot(&self.name).await?, out).await?;
-        let snapshot = api.snapshot(&self.name).await?;
+        let waiting = || {
+            if !out.json {
+                eprintln!("waiting for another backup of {} on {}", self.name, self.host);
+            }
+        };
+        let (snapshot, _turn) = turn_at_snapshot(api, &self.name, &self.host, waiting).await?;
         let since = match &self.since {
             Some(since) => Some(api.snapshot(since).await?),
             None => None,
@@ -126,16 +142,6 @@ impl Backup {
         drafts?.into_iter().try_for_each(Draft::publish)?;
         closed?;
         out.list(images)
-    }
-
-    /// Two backups of one snapshot on one host would share an export, which the first to end closes.
-    async fn take_turn(&self, snapshot: &Snapshot, out: Output) -> Result<UnixDatagram, Error> {
-        let waiting = || {
-            if !out.json {
-                eprintln!("waiting for another backup of {} on {}", self.name, self.host);
-            }
-        };
-        take_turn((&snapshot.name, &snapshot.created, &self.host), waiting).await
     }
 
     async fn copy(
@@ -171,7 +177,7 @@ impl Image {
         SnapshotDisk { volume, size_bytes, .. }: &SnapshotDisk,
         since: Option<&Snapshot>,
     ) -> Result<Self, Error> {
-        let file = |snapshot: &Snapshot| format!("{volume}@{}.qcow2", snapshot.name);
+        let file = |snapshot: &Snapshot| file_name(volume, &snapshot.name);
         let identity = |of: &Snapshot| format!("{volume}@{} of {}", of.name, of.created);
         let path = folder.join(file(snapshot));
         if path.symlink_metadata().is_ok() {

@@ -423,7 +423,16 @@ pub fn is_labelled(path: &Path, labels: &[String], backing: Option<&str>) -> io:
 
 /// The name of the backup that a label speaks of.
 fn file_of(label: &str) -> Option<String> {
-    names_in(label).map(|(volume, snapshot)| format!("{volume}@{snapshot}.qcow2"))
+    names_in(label).map(|(volume, snapshot)| file_name(volume, snapshot))
+}
+
+/// Long names are cut, to leave room for a draft's ending in the 255 bytes that file systems allow.
+pub fn file_name(volume: &str, snapshot: &str) -> String {
+    let whole = format!("{volume}@{snapshot}.qcow2");
+    if whole.len() + ".partial".len() <= 255 {
+        return whole;
+    }
+    format!("{volume:.100}@{snapshot:.100}+{:.16}.qcow2", blake3::hash(whole.as_bytes()).to_hex())
 }
 
 /// A label's volume and snapshot.

@@ -101,7 +101,7 @@ impl Error {
                 Backup::NotFound(_) => NOT_FOUND,
                 Backup::Denied(_) => NOT_ALLOWED,
                 Backup::NoRoom(_) => NO_ROOM,
-                Backup::Storage(_) | Backup::Overtaken(_) => TRY_AGAIN,
+                Backup::Storage(_) | Backup::Unreadable { .. } | Backup::Overtaken(_) => TRY_AGAIN,
                 Backup::Disk(_) => FAILED,
             },
             Self::Json(error) => error.exit_code(),

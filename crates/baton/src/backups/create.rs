@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use baton_api::{Client, Code, Snapshot, SnapshotExport, backup_snapshots};
+use baton_api::{Client, Code, Snapshot, SnapshotDisk, SnapshotExport, backup_snapshots};
 use baton_backup::{Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm};
 use jiff::Timestamp;
 
-use super::{Bar, Listed};
+use super::{Bar, Listed, snapshots};
+use crate::backup::turn_at_snapshot;
 use crate::error::Error;
 use crate::output::Output;
 use crate::remote::if_found;
@@ -28,6 +29,9 @@ pub struct Create {
     /// Read and send everything, and share nothing with earlier backups
     #[arg(long)]
     pub full: bool,
+    /// Begin a new repository, though this cluster has made backups to one in that place
+    #[arg(long)]
+    pub new_repository: bool,
 }
 
 impl Create {
@@ -39,16 +43,22 @@ impl Create {
         out: Output,
     ) -> Result<(), Error> {
         api.host(&self.host).await?;
-        self.volumes(api).await?;
+        match &self.snapshot {
+            Some(name) => drop(api.snapshot(name).await?),
+            None => drop(self.attached_volumes(api).await?),
+        }
         let vm = repository.await?.vm(&self.vm)?;
         let bar = Bar::new(out, format!("backing up {}", self.vm));
-        out.one(Listed::new(&vm, self.back_up(api, &vm, bar, &mut Interruptions::catch()?).await?))
+        let volumes = self.all_volumes(api, &vm);
+        let made = self.back_up(api, &vm, volumes, bar, &mut Interruptions::catch()?).await?;
+        out.one(Listed::new(&vm, made))
     }
 
     pub async fn back_up(
         &self,
         api: &Client,
         vm: &Vm,
+        volumes: impl Future<Output = Result<Vec<String>, Error>>,
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
@@ -56,37 +66,48 @@ impl Create {
         // Two at once would take each other's snapshot for a leftover, and so one would fail.
         let waiting = || progress.waits("for another backup of this VM");
         let _turn = interruptions.cut_short(take_turn(&names[0], waiting)).await?;
-        let base = find_base(api, vm).await?;
+        let base = interruptions.cut_short(find_base(api, vm)).await?;
         if let Some(name) = &self.snapshot {
-            return self
-                .copy(api, vm, &api.snapshot(name).await?, base, progress, interruptions)
-                .await;
+            let waiting = || progress.waits("for another backup of this snapshot");
+            let turn = turn_at_snapshot(api, name, &self.host, waiting);
+            let (snapshot, _turn) = interruptions.cut_short(turn).await?;
+            return self.copy(api, vm, &snapshot, base, progress, interruptions).await;
         }
 
-        let [mut next, mut other] = names;
-        if base.as_ref().is_some_and(|(snapshot, _)| snapshot.name == next) {
-            std::mem::swap(&mut next, &mut other);
-        }
-        // One that was cut short has left it.
-        discard(api, if_found(api.snapshot(&next).await)?).await?;
-        let previous = if_found(api.snapshot(&other).await)?;
-        let snapshot = api.take_snapshot(&next, &self.volumes(api).await?).await?;
+        let volumes = interruptions.cut_short(volumes).await?;
+        let (snapshot, earlier) =
+            snapshots::take(api, &names, base.as_ref().map(|it| &it.0), &volumes).await?;
         let made = self.copy(api, vm, &snapshot, base, progress, interruptions).await;
-        // If this fails, the next backup does it.
-        drop(discard(api, if made.is_ok() { previous } else { Some(snapshot) }).await);
+        snapshots::tidy(api, if made.is_ok() { earlier } else { vec![snapshot] }).await;
         made
     }
 
-    async fn volumes(&self, api: &Client) -> Result<Vec<String>, Error> {
-        if let Some(name) = &self.snapshot {
-            return Ok(api.snapshot(name).await?.volumes);
-        }
+    /// `None` if only a volume has the name.
+    async fn attached_volumes(&self, api: &Client) -> Result<Option<Vec<String>>, Error> {
         match api.attachment(&self.vm).await {
             Err(error) if error.code() == Some(Code::NotFound) => {
-                Ok(vec![if_found(api.volume(&self.vm).await)?.ok_or(error)?.name])
+                Ok(if_found(api.volume(&self.vm).await)?.map(|_| None).ok_or(error)?)
             }
-            attachment => Ok(attachment?.volumes),
+            attachment => Ok(Some(attachment?.volumes)),
         }
+    }
+
+    /// A volume that only has the name of a stopped VM must not pass for all of it.
+    async fn all_volumes(&self, api: &Client, vm: &Vm) -> Result<Vec<String>, Error> {
+        if let Some(volumes) = self.attached_volumes(api).await? {
+            return Ok(volumes);
+        }
+        let name = &self.vm;
+        let last = find_newest(vm, async |it| Ok(Some(it.disks))).await?.unwrap_or_default();
+        for other in last.iter().map(|it| &it.volume).filter(|it| *it != name) {
+            if if_found(api.volume(other).await)?.is_some() {
+                return Err(Error::Conflict(format!(
+                    "{name} is not attached, and the volume {name} is not all of it: its last backup \
+                     has {other}. Attach it first, or give --snapshot to back up just that"
+                )));
+            }
+        }
+        Ok(vec![name.clone()])
     }
 
     async fn copy(
@@ -99,7 +120,8 @@ impl Create {
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
         // Or an old backup would pass for the newest, and pruning would delete this one.
-        if let (None, Some(newest)) = (&self.snapshot, vm.backups().await?.pop())
+        let newest = interruptions.cut_short(async { Ok(vm.backups().await?.pop()) }).await?;
+        if let (None, Some(newest)) = (&self.snapshot, newest)
             && snapshot.created.parse().is_ok_and(|now: Timestamp| now < newest.instant())
         {
             return Err(Error::Conflict(format!(
@@ -108,7 +130,8 @@ impl Create {
                 snapshot.created
             )));
         }
-        let (mut since, parent) = base.filter(|_| !self.full).unzip();
+        let authority = api.authority().await?.pem;
+        let (mut since, parent) = base.clone().filter(|_| !self.full).unzip();
         let export = loop {
             match api
                 .export_snapshot(&snapshot.name, &self.host, since.as_ref().map(|it| &*it.name))
@@ -128,7 +151,10 @@ impl Create {
                     return Err(Error::Conflict(format!("{} is another snapshot now", meant.name)));
                 }
             }
-            let (parent, disks) = (parent.filter(|_| since.is_some()), disks(snapshot, &export)?);
+            let (parent, disks) = (
+                parent.filter(|_| since.is_some()),
+                disks(snapshot, &export, base.as_ref(), &authority)?,
+            );
             Ok(vm.back_up(NewBackup { origin: snapshot.into(), parent, disks }, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;
@@ -143,25 +169,54 @@ impl Create {
     }
 }
 
-fn disks(snapshot: &Snapshot, export: &SnapshotExport) -> Result<Vec<NewDisk>, Error> {
-    let disk = |disk: &baton_api::SnapshotDisk| {
-        let source =
-            open_export(&export.exports[&disk.volume], &export.host, export.since.as_deref())?;
-        Ok(NewDisk { volume: disk.volume.clone(), size_bytes: disk.size_bytes, source })
+fn disks(
+    snapshot: &Snapshot,
+    export: &SnapshotExport,
+    base: Option<&(Snapshot, Manifest)>,
+    authority: &str,
+) -> Result<Vec<NewDisk>, Error> {
+    // Every cluster numbers its volumes from 1, but each has an authority of its own.
+    let cluster = blake3::hash(authority.as_bytes()).to_hex();
+    let disk = |SnapshotDisk { volume, volume_id, size_bytes, .. }: &SnapshotDisk| {
+        let is_same = |it: &SnapshotDisk| {
+            volume_id.is_some() && (&it.volume, &it.volume_id) == (volume, volume_id)
+        };
+        let earlier =
+            base.filter(|(snapshot, _)| snapshot.disks.iter().any(is_same)).map(|it| &it.1);
+        // So it outlasts a replacement of the authority.
+        let inherited = earlier.and_then(|it| it.disk(volume)?.identity.clone());
+        Ok(NewDisk {
+            volume: volume.clone(),
+            identity: inherited.or(volume_id.map(|id| format!("{cluster:.16}-{id}"))),
+            follows: earlier.map(|it| it.id),
+            size_bytes: *size_bytes,
+            source: open_export(&export.exports[volume], &export.host, export.since.as_deref())?,
+        })
     };
     snapshot.disks.iter().map(disk).collect()
 }
 
 /// The newest backup whose snapshot this cluster still has.
 async fn find_base(api: &Client, vm: &Vm) -> Result<Option<(Snapshot, Manifest)>, Error> {
+    find_newest(vm, async |manifest| {
+        let snapshot = if_found(api.snapshot(&manifest.origin.snapshot).await)?;
+        Ok(snapshot.filter(|it| Origin::from(it) == manifest.origin).map(|it| (it, manifest)))
+    })
+    .await
+}
+
+async fn find_newest<T>(
+    vm: &Vm,
+    pick: impl AsyncFn(Manifest) -> Result<Option<T>, Error>,
+) -> Result<Option<T>, Error> {
+    use baton_backup::Error::{Damaged, NotFound, Unreadable};
     for id in vm.backups().await?.into_iter().rev().take(PARENTS_MAX) {
         let manifest = match vm.manifest(id).await {
-            Err(baton_backup::Error::NotFound(_) | baton_backup::Error::Damaged { .. }) => continue,
+            Err(NotFound(_) | Damaged { .. } | Unreadable { .. }) => continue,
             manifest => manifest?,
         };
-        let snapshot = if_found(api.snapshot(&manifest.origin.snapshot).await)?;
-        if let Some(snapshot) = snapshot.filter(|it| Origin::from(it) == manifest.origin) {
-            return Ok(Some((snapshot, manifest)));
+        if let Some(found) = pick(manifest).await? {
+            return Ok(Some(found));
         }
     }
     Ok(None)

@@ -4,6 +4,7 @@ mod create;
 mod restore;
 mod schedule;
 mod serve;
+mod snapshots;
 pub mod standby;
 
 use std::fs;
@@ -11,7 +12,8 @@ use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::Retention;
+use baton_api::{Client, Retention};
+use baton_backup::Error::{Damaged, Overtaken, Unreadable};
 use baton_backup::{ABANDON_AFTER, BackupId, Key, Location, Manifest, Progress, Repository, Vm};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -77,7 +79,8 @@ enum Verb {
     },
     /// Delete the backups that no --keep option keeps, and free what no backup needs
     ///
-    /// A VM's newest backup is always kept, and with no --keep option all are. It is safe beside
+    /// Each volume's backups are counted apart from those of others that have had its name. Its newest
+    /// and its last whole one are always kept, and with no --keep option all are. It is safe beside
     /// running backups and restores, and needs no cluster.
     Prune {
         /// [default: every VM]
@@ -136,11 +139,16 @@ impl Backups {
         let (place, remote) = (self.place, self.remote.on_many_threads());
         let open = async |create| place.open(create, &remote).await;
         match self.verb {
-            Verb::Create(it) => remote.call(async |api, out| it.run(api, open(true), out).await),
+            Verb::Create(it) => remote.call(async |api, out| {
+                let repository = place.open_to_write(api, it.new_repository, &remote);
+                it.run(api, repository, out).await
+            }),
             Verb::Restore(it) => {
                 remote.call(async |api, out| it.run(api, &open(false).await?, out).await)
             }
-            Verb::Serve(it) => remote.call(async |api, _| it.run(api, &open(true).await?).await),
+            Verb::Serve(it) => remote.call(async |api, _| {
+                it.run(api, &place.open_to_write(api, false, &remote).await?).await
+            }),
             Verb::Schedule(it) => remote.call(async |api, out| it.run(api, &place, out).await),
             Verb::Unschedule(whom) => remote.call(async |api, out| whom.unschedule(api, out).await),
             Verb::Status => remote.call(schedule::status),
@@ -184,6 +192,29 @@ impl Place {
     async fn open(&self, create: bool, remote: &Remote) -> Result<Repository, Error> {
         let key = self.key_file.as_deref().map(Key::read).transpose()?;
         Ok(Repository::open(self.location()?, key, create, remote.patience()).await?)
+    }
+
+    /// Begins a repository if there is none, unless there should be one: its folder may be unmounted.
+    async fn open_to_write(
+        &self,
+        api: &Client,
+        is_new: bool,
+        remote: &Remote,
+    ) -> Result<Repository, Error> {
+        let is_absent = |it: &_| matches!(it, Err(Error::Backup(baton_backup::Error::NotFound(_))));
+        let (opened, location) = (self.open(is_new, remote).await, self.location()?.to_string());
+        if is_new || !is_absent(&opened) {
+            return opened;
+        }
+        let known = snapshots::backed_up_to(api, &location).await?;
+        // Another backup may have begun it meanwhile.
+        match (self.open(known.is_none(), remote).await, known) {
+            (opened, Some(vm)) if is_absent(&opened) => Err(Error::Conflict(format!(
+                "{location} has no repository, though {vm} has been backed up to it. Is its storage \
+                 mounted? To begin another there, run `baton backup create VM --new-repository`"
+            ))),
+            (opened, _) => opened,
+        }
     }
 }
 
@@ -258,7 +289,7 @@ impl Listed {
         let one = async |id| match vm.manifest(id).await {
             Ok(manifest) => Ok(Some(Self::new(vm, manifest))),
             Err(baton_backup::Error::NotFound(_)) => Ok(None),
-            Err(damage @ baton_backup::Error::Damaged { .. }) => {
+            Err(damage @ (Damaged { .. } | Unreadable { .. })) => {
                 Ok(Some(Self { damage: Some(damage.to_string()), ..Self::bare(vm, id) }))
             }
             Err(error) => Err(error),
@@ -365,7 +396,14 @@ impl Row for Pruned {
 
 async fn expired(vm: &Vm, keep: Option<Retention>) -> Result<Vec<BackupId>, Error> {
     let Some(keep) = keep else { return Ok(Vec::new()) };
-    Ok(baton_backup::expired(&vm.backups().await?, keep))
+    let expiry = vm.expiry(keep).await?;
+    for id in expiry.spared {
+        eprintln!(
+            "warning: backup {id} of {} is kept, since no later one that is whole takes its place",
+            vm.name()
+        );
+    }
+    Ok(expiry.expired)
 }
 
 async fn delete(vm: &Vm, deleted: Vec<BackupId>, abandon_after: Duration) -> Result<Pruned, Error> {
@@ -386,9 +424,8 @@ async fn prune(
     let bar = out.progress("pruning".into(), vms.len() as u64, "{pos} of {len} VMs");
     let (mut pruned, mut outcome) = (Vec::new(), Ok(()));
     for vm in bar.wrap_iter(vms.iter()) {
-        use baton_backup::Error::{Damaged, Overtaken};
-        match delete(vm, expired(vm, keep).await?, abandon_after).await {
-            Err(error @ Error::Backup(Damaged { .. } | Overtaken(_))) => {
+        match async { delete(vm, expired(vm, keep).await?, abandon_after).await }.await {
+            Err(error @ Error::Backup(Damaged { .. } | Unreadable { .. } | Overtaken(_))) => {
                 outcome = outcome.and(Err(error))
             }
             done => pruned.push(done?),
@@ -398,18 +435,30 @@ async fn prune(
     out.list(pruned).and(outcome)
 }
 
+fn avoided(damage: &str) -> String {
+    format!(
+        "the repository's object {damage}. Its data is sent again, but earlier backups may not restore: run `baton backup verify`"
+    )
+}
+
 /// It leaves the screen when it is dropped.
-struct Bar(ProgressBar);
+struct Bar(ProgressBar, Output);
 
 impl Bar {
     fn new(out: Output, label: String) -> Arc<Self> {
-        Arc::new(Self(out.progress(label, 0, BYTES)))
+        Arc::new(Self(out.progress(label, 0, BYTES), out))
     }
 }
 
 impl Progress for Bar {
     fn waits(&self, for_what: &str) {
-        self.0.println(format!("waiting {for_what}"));
+        if !self.1.json {
+            self.0.suspend(|| eprintln!("waiting {for_what}"));
+        }
+    }
+
+    fn avoids(&self, damage: &str) {
+        self.0.suspend(|| eprintln!("warning: {}", avoided(damage)));
     }
 
     fn found(&self, bytes: u64) {

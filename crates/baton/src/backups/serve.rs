@@ -2,17 +2,18 @@
 //!
 //! Its repository and keys are its own settings. Nothing that the cluster says can send data elsewhere.
 
+use std::cell::Cell;
 use std::num::NonZero;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, Client};
-use baton_backup::{ABANDON_AFTER, Manifest, Repository};
+use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Retention};
+use baton_backup::{ABANDON_AFTER, Manifest, Progress, Repository, Vm};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
 use super::create::Create;
-use super::{delete, expired};
+use super::{avoided, delete, expired};
 use crate::error::Error;
 use crate::image::unique;
 use crate::logging::Logging;
@@ -37,6 +38,19 @@ struct Worker<'a> {
     api: &'a Client,
     repository: &'a Repository,
     host: String,
+    /// After a failure it takes no job until it has seen that the fault is not its own.
+    is_in_doubt: Cell<bool>,
+}
+
+/// Keeps the first damage that a backup meets, for the cluster's status.
+#[derive(Default)]
+struct Damage(OnceLock<String>);
+
+impl Progress for Damage {
+    fn avoids(&self, damage: &str) {
+        tracing::warn!(damage, "an earlier backup is damaged");
+        self.0.get_or_init(|| avoided(damage));
+    }
 }
 
 impl Serve {
@@ -44,7 +58,7 @@ impl Serve {
         self.logging.install();
         api.host(&self.host).await?;
         tracing::info!(repository = %repository.location(), "waiting for backups to fall due");
-        let worker = Worker { api, repository, host: self.host };
+        let worker = Worker { api, repository, host: self.host, is_in_doubt: Cell::new(false) };
         try_join_all((0..self.jobs.get()).map(|_| worker.run())).await.map(drop)
     }
 }
@@ -57,7 +71,7 @@ impl Worker<'_> {
                 Ok(true) => continue,
                 Ok(false) => {}
                 Err(Error::Interrupted) => return Ok(()),
-                Err(error) => tracing::warn!(%error, "the cluster gave no usable answer"),
+                Err(error) => tracing::warn!(%error, "no backup can be taken on"),
             }
             if interruptions.pause(POLL).await.is_err() {
                 return Ok(());
@@ -71,20 +85,13 @@ impl Worker<'_> {
         let Some(job) = interruptions.cut_short(self.claim(&worker)).await? else {
             return Ok(false);
         };
-        let renew = async {
-            loop {
-                sleep(RENEWAL).await;
-                match self.api.claim_backup(&job.attachment, &worker).await {
-                    Err(error) if !error.is_retryable() => return Err(error.into()),
-                    _ => {}
-                }
-            }
-        };
+        let (vm, damage) = (self.repository.vm(&job.attachment)?, Arc::<Damage>::default());
         let mut made = false;
         let outcome = tokio::select! {
-            outcome = self.carry_out(&job, &mut made, interruptions) => outcome,
-            lost = renew => lost,
+            outcome = self.carry_out(&job, &vm, damage.clone(), &mut made, interruptions) => outcome,
+            lost = self.keep_claim(&vm, &worker) => Err(lost),
         };
+        self.is_in_doubt.set(outcome.is_err());
         let error = outcome.as_ref().err().map(ToString::to_string);
         if let Some(error) = &error {
             tracing::warn!(
@@ -94,6 +101,7 @@ impl Worker<'_> {
                 "a scheduled backup or its pruning failed"
             );
         }
+        let error = error.or(damage.0.get().cloned());
         let reported =
             self.api.report_backup(&job.attachment, &BackupReport { worker, made, error }).await;
         match outcome {
@@ -102,9 +110,40 @@ impl Worker<'_> {
         }
     }
 
+    /// Returns once the claim is lost, or the work has hung.
+    async fn keep_claim(&self, vm: &Vm, worker: &str) -> Error {
+        let (mut steps, mut since) = (vm.steps(), Instant::now());
+        loop {
+            sleep(RENEWAL).await;
+            if vm.steps() != steps {
+                (steps, since) = (vm.steps(), Instant::now());
+            } else if since.elapsed() >= vm.location().silence_max() {
+                let why = format!("it has got nowhere in {} s", since.elapsed().as_secs());
+                return Error::Program(format!("the worker on {}", self.host), why);
+            }
+            match self.api.claim_backup(vm.name(), worker).await {
+                Err(error) if !error.is_retryable() => return error.into(),
+                _ => {}
+            }
+        }
+    }
+
+    /// A worker that fails at once would take most jobs from those that are well.
+    async fn check_own_health(&self) -> Result<(), Error> {
+        self.repository.check_writable().await?;
+        match self.api.host(&self.host).await?.up {
+            true => Ok(()),
+            false => Err(Error::Conflict(format!("the agent {} is down", self.host))),
+        }
+    }
+
     async fn claim(&self, worker: &str) -> Result<Option<BackupJob>, Error> {
         let repository = self.repository.location().to_string();
         for job in self.api.due_backups(&repository).await? {
+            if self.is_in_doubt.get() {
+                self.check_own_health().await?;
+                self.is_in_doubt.set(false);
+            }
             match self.api.claim_backup(&job.attachment, worker).await {
                 Ok(job) if job.repository == repository => return Ok(Some(job)),
                 Err(error) if !matches!(error.code().map(|it| it.status()), Some(404 | 409)) => {
@@ -119,23 +158,47 @@ impl Worker<'_> {
     async fn carry_out(
         &self,
         job: &BackupJob,
+        vm: &Vm,
+        damage: Arc<Damage>,
         made: &mut bool,
         interruptions: &mut Interruptions,
     ) -> Result<(), Error> {
-        self.repository.check(true).await?;
-        // A volume that only has the name of a VM that is gone must not pass for all of it.
-        let vm = self.repository.vm(&self.api.attachment(&job.attachment).await?.name)?;
+        interruptions.cut_short(async { Ok(self.repository.check(false).await?) }).await?;
         let create = Create {
             vm: job.attachment.clone(),
             host: self.host.clone(),
             snapshot: None,
             full: false,
+            new_repository: false,
         };
-        let Manifest { id, read_bytes, sent_bytes, .. } =
-            create.back_up(self.api, &vm, Arc::new(()), interruptions).await?;
+        // A volume that only has the name of a VM that is gone must not pass for all of it.
+        let volumes = async { Ok(self.api.attachment(&job.attachment).await?.volumes) };
+        let backup = create.back_up(self.api, vm, volumes, damage, interruptions).await;
+        if let Err(Error::Backup(baton_backup::Error::NoRoom(_))) = backup {
+            interruptions.cut_short(self.prune(job, vm)).await?;
+        }
+        let Manifest { id, read_bytes, sent_bytes, .. } = backup?;
         tracing::info!(vm = vm.name(), %id, read_bytes, sent_bytes, "backed up");
         *made = true;
-        let prune = async { delete(&vm, expired(&vm, job.keep).await?, ABANDON_AFTER).await };
-        interruptions.cut_short(prune).await.map(drop)
+        interruptions.cut_short(self.prune(job, vm)).await
+    }
+
+    async fn prune(&self, job: &BackupJob, vm: &Vm) -> Result<(), Error> {
+        let mut expired = expired(vm, job.keep).await?;
+        // The schedule may have been changed since the claim, to save these very backups.
+        if !expired.is_empty() && self.retention(job).await? != job.keep {
+            expired.clear();
+        }
+        delete(vm, expired, ABANDON_AFTER).await.map(drop)
+    }
+
+    /// By the schedules themselves, which a job follows only after a while.
+    async fn retention(&self, job: &BackupJob) -> Result<Option<Retention>, Error> {
+        let schedules = self.api.all::<BackupSchedule>().await?;
+        let of = |vm| schedules.iter().find(|it| it.attachment.as_ref() == vm);
+        let schedule = of(Some(&job.attachment)).or(of(None));
+        Ok(schedule
+            .filter(|it| it.every_s > 0 && it.repository == job.repository)
+            .and_then(|it| it.keep))
     }
 }

@@ -1,5 +1,8 @@
 //! `baton backup` and `baton standby`, with a folder and with a real S3 server.
 
+mod faults;
+mod workers;
+
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;

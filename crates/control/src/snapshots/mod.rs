@@ -324,6 +324,7 @@ async fn subjects(transaction: &mut Transaction, names: &[String]) -> Result<Vec
 fn shown(snapshot: Snapshot, held: &HeldAlone) -> api::Snapshot {
     let disk = |disk: &SnapshotDisk| api::SnapshotDisk {
         volume: disk.volume.clone(),
+        volume_id: Some(disk.id.0),
         size_bytes: disk.size_blocks * BLOCK_BYTES as u64,
         held_bytes: held.get(&(disk.id, snapshot.id)).copied(),
     };

@@ -1,0 +1,135 @@
+//! Which of a VM's backups have expired.
+//!
+//! A name may pass to another VM, and a VM may lose a disk. So the rules count each volume's backups
+//! apart. One that no rule keeps expires only if a later one stays that has all of its volumes, and
+//! restores whenever it does. To know that takes reading what the later one has and it lacks.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use baton_api::Retention;
+use jiff::civil::Date;
+use jiff::tz::Offset;
+
+use crate::page::{ObjectId, Pack};
+use crate::{BackupId, Disk, Error, Manifest, Result, Vm};
+
+/// One volume's backups.
+type Series = BTreeSet<BackupId>;
+
+#[derive(Debug, Default)]
+pub struct Expiry {
+    /// The oldest first.
+    pub expired: Vec<BackupId>,
+    /// No rule keeps these, but no later one that is whole has their volumes.
+    pub spared: BTreeSet<BackupId>,
+}
+
+impl Vm {
+    pub async fn expiry(&self, keep: Retention) -> Result<Expiry> {
+        let (mut ids, mut manifests) = (self.backups().await?, Vec::new());
+        let (mut kept, mut spared) = (kept_by_rules(&ids, keep), BTreeSet::new());
+        if kept.len() == ids.len() {
+            return Ok(Expiry::default());
+        }
+        for &id in &ids {
+            match self.manifest(id).await {
+                Err(Error::NotFound(_) | Error::Damaged { .. }) => {}
+                manifest => manifests.push(manifest?),
+            }
+        }
+        let all = self.series(&manifests).await?;
+        for series in &all {
+            kept.extend(kept_by_rules(&Vec::from_iter(series.iter().copied()), keep));
+        }
+        let mut is_whole = BTreeMap::new();
+        'backups: for (rank, backup) in manifests.iter().enumerate().rev() {
+            if kept.contains(&backup.id) {
+                continue;
+            }
+            let volumes = Vec::from_iter(all.iter().filter(|it| it.contains(&backup.id)));
+            for later in &manifests[rank + 1..] {
+                if (kept.contains(&later.id) || spared.contains(&later.id))
+                    && volumes.iter().all(|it| it.contains(&later.id))
+                    && self.can_replace(later, backup, &mut is_whole).await?
+                {
+                    continue 'backups;
+                }
+            }
+            spared.insert(backup.id);
+        }
+        ids.retain(|id| !kept.contains(id) && !spared.contains(id));
+        Ok(Expiry { expired: ids, spared })
+    }
+
+    async fn series(&self, manifests: &[Manifest]) -> Result<Vec<Series>> {
+        let (mut all, mut by_identity) = (Vec::<Series>::new(), HashMap::new());
+        let mut next_by_name = HashMap::<&str, (usize, &Disk)>::new();
+        for Manifest { id, disks, .. } in manifests.iter().rev() {
+            for disk in disks {
+                let number = match (&disk.identity, next_by_name.get(&*disk.volume)) {
+                    (Some(identity), _) => *by_identity.entry(identity).or_insert(all.len()),
+                    (None, Some(&(number, next))) if self.continues(next, *id, disk).await? => {
+                        number
+                    }
+                    (None, _) => all.len(),
+                };
+                all.resize_with(all.len().max(number + 1), Series::new);
+                all[number].insert(*id);
+                next_by_name.insert(&disk.volume, (number, disk));
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether a disk that has no identity is of the same volume as the next of its name.
+    async fn continues(&self, next: &Disk, id: BackupId, disk: &Disk) -> Result<bool> {
+        let is_rewrite = next.identity.is_none()
+            && (next.size_bytes, next.data_bytes) == (disk.size_bytes, disk.data_bytes);
+        if is_rewrite || next.follows == Some(id) {
+            return Ok(true);
+        }
+        let packs = |disk: &Disk| self.all_packs(disk.pages.values().copied().collect());
+        let both = packs(next).await?.zip(packs(disk).await?);
+        Ok(both.is_some_and(|(next, own)| !next.is_disjoint(&own)))
+    }
+
+    async fn can_replace(
+        &self,
+        later: &Manifest,
+        earlier: &Manifest,
+        is_whole: &mut BTreeMap<Pack, bool>,
+    ) -> Result<bool> {
+        let Some(needed) = self.all_packs(later.pages().collect()).await? else { return Ok(false) };
+        let own = &needed - &self.all_packs(earlier.pages().collect()).await?.unwrap_or_default();
+        let unread = Vec::from_iter(own.iter().copied().filter(|it| !is_whole.contains_key(it)));
+        let found = self.check_packs(unread, Arc::new(())).await?;
+        is_whole.extend(found.into_iter().map(|(pack, damage)| (pack, damage.is_none())));
+        Ok(own.iter().all(|pack| is_whole[pack]))
+    }
+
+    /// `None` if a page is damaged.
+    async fn all_packs(&self, pages: Vec<ObjectId>) -> Result<Option<BTreeSet<Pack>>> {
+        let listed = self.packs_of(&pages).await?;
+        let listed: Result<Vec<_>, _> = listed.into_iter().collect();
+        Ok(listed.ok().map(|it| it.into_iter().flatten().collect()))
+    }
+}
+
+/// `backups` has the oldest first.
+pub(crate) fn kept_by_rules(backups: &[BackupId], keep: Retention) -> BTreeSet<BackupId> {
+    type Period = fn(Date) -> (i16, i16);
+    let rules: [(u32, Period); 3] = [
+        (keep.daily, |date| (date.year(), date.day_of_year())),
+        (keep.weekly, |date| (date.iso_week_date().year(), date.iso_week_date().week().into())),
+        (keep.monthly, |date| (date.year(), date.month().into())),
+    ];
+    let newest = backups.iter().copied().rev().take(keep.last.max(1) as usize);
+    let mut kept = BTreeSet::from_iter(newest);
+    for (count, period) in rules {
+        let period = |id: &BackupId| period(Offset::UTC.to_datetime(id.instant()).date());
+        let periods = backups.chunk_by(|a, b| period(a) == period(b));
+        kept.extend(periods.rev().take(count as usize).filter_map(<[_]>::last));
+    }
+    kept
+}

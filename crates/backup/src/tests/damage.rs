@@ -1,0 +1,169 @@
+//! What backups and pruning make of damage that is there already.
+
+use super::*;
+
+const LAST: Retention = Retention { last: 1, daily: 0, weekly: 0, monthly: 0 };
+
+/// A repository in a folder, whose files can rot with no change to their listing.
+struct Folder {
+    dir: tempfile::TempDir,
+    vm: Vm,
+}
+
+impl Folder {
+    async fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let location = Location::Folder(dir.path().into());
+        let repository = Repository::open(&location, None, true, Duration::ZERO).await.unwrap();
+        Self { dir, vm: repository.vm("vm").unwrap() }
+    }
+
+    async fn spoil(&self, backup: &Manifest, pack: usize, is_silent: bool) {
+        let id = self.vm.get_page(backup.disks[0].pages[&0]).await.unwrap().packs[pack].id;
+        let path = self.dir.path().join(format!("vms/vm/data/{id}"));
+        let (written, mut bytes) =
+            (path.metadata().unwrap().modified(), std::fs::read(&path).unwrap());
+        bytes[9] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        let time = written.unwrap() + Duration::from_secs((!is_silent).into());
+        std::fs::File::open(path).unwrap().set_modified(time).unwrap();
+    }
+}
+
+/// Only of a large VM does a backup leave packs unread.
+fn as_if_large(mut backup: Manifest) -> Manifest {
+    backup.disks[0].data_bytes = 1 << 40;
+    backup
+}
+
+/// Stores it again as release 0.2.0 would have.
+async fn as_if_old(vm: &Vm, mut backup: Manifest) -> Manifest {
+    (backup.disks[0].identity, backup.disks[0].fingerprints) = Default::default();
+    vm.publish(&backup).await.unwrap();
+    backup
+}
+
+/// L79.
+#[tokio::test]
+async fn damage_that_a_listing_or_a_reader_has_shown_or_nothing_rules_out_is_never_built_on() {
+    for (is_silent, is_verified, is_old) in
+        [(false, false, false), (true, true, false), (true, false, true)]
+    {
+        let folder = Folder::new().await;
+        let (vm, (mut disk, [_, (mut parent, blocks)])) =
+            (&folder.vm, two_backups(&folder.vm).await);
+        folder.spoil(&parent, 0, is_silent).await;
+        if is_verified {
+            vm.verify(&[parent.id], Arc::new(())).await.unwrap();
+        }
+        if is_old {
+            parent = as_if_old(vm, parent).await;
+        }
+        let backup = disk.back_up(vm, Some(&as_if_large(parent))).await.unwrap();
+        assert!(restore(vm, backup.id).await.unwrap() == blocks);
+    }
+}
+
+/// L79.
+#[tokio::test]
+async fn rot_is_gone_after_sixteen_backups_that_each_read_a_share() {
+    let (folder, mut disk) = (Folder::new().await, Model::default());
+    disk.write(0..8 * 1024);
+    let (mut last, mut read) = (disk.back_up(&folder.vm, None).await.unwrap(), Vec::new());
+    for pack in 0..8 {
+        folder.spoil(&last, pack, true).await;
+    }
+    for _ in 0..16 {
+        last = disk.back_up(&folder.vm, Some(&as_if_large(last))).await.unwrap();
+        read.push(last.read_bytes >> 20);
+    }
+    assert!(restore(&folder.vm, last.id).await.unwrap() == disk.data());
+    assert!(read.iter().sum::<u64>() == 32 && read.iter().all(|it| *it < 16), "{read:?}");
+}
+
+/// L79.
+#[tokio::test]
+async fn a_resumed_backup_sends_again_what_has_been_damaged_since() {
+    let (store, mut disk) = (Arc::new(InMemory::new()), Model::default());
+    disk.write(0..10);
+    disk.back_up(&Link::new(&store, true).open(4).await, None).await.unwrap_err();
+    let pack = paths(&store).await.into_iter().find(|it| it.as_ref().contains("/data/")).unwrap();
+    store.put(&pack, "rot".into()).await.unwrap();
+    let vm = open(store, None).await.unwrap();
+    let backup = disk.back_up(&vm, None).await.unwrap();
+    assert!(restore(&vm, backup.id).await.unwrap() == disk.data());
+}
+
+/// L80.
+#[tokio::test]
+async fn the_last_whole_backup_is_spared_until_there_is_a_later_one() {
+    let folder = Folder::new().await;
+    let (mut disk, [(first, _), (whole, _)]) = two_backups(&folder.vm).await;
+    disk.write([0]);
+    let rotten = disk.back_up(&folder.vm, Some(&whole)).await.unwrap();
+    folder.spoil(&rotten, 0, true).await;
+    let Expiry { expired, spared } = folder.vm.expiry(LAST).await.unwrap();
+    assert_eq!((expired, spared), (vec![first.id], [whole.id].into()));
+    disk.back_up(&folder.vm, Some(&rotten)).await.unwrap();
+    assert_eq!(folder.vm.expiry(LAST).await.unwrap().expired, [first.id, whole.id, rotten.id]);
+}
+
+/// L80.
+#[test]
+fn backups_of_one_snapshot_sort_as_they_were_made() {
+    let mut ids = vec!["20270101T000000.000Z-fffff0".parse().unwrap()];
+    for _ in 0..1000 {
+        ids.push(BackupId::new("2027-01-01T00:00:00Z").unwrap().after(&ids));
+    }
+    assert!(ids.is_sorted_by(|a, b| a < b));
+}
+
+/// L78.
+#[tokio::test]
+async fn backups_without_identities_expire_for_their_own_volume_and_not_for_a_namesake() {
+    for is_next_old in [false, true] {
+        let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+        let (_, [(first, _), (second, _)]) = two_backups(&vm).await;
+        let mut namesake = Model { snapshots: 2, ..Model::default() };
+        namesake.write(0..10);
+        let third = namesake.back_up(&vm, None).await.unwrap();
+        namesake.write([10]);
+        let fourth = namesake.back_up(&vm, Some(&third)).await.unwrap();
+        let expected = [first.id, third.id];
+        for backup in [first, second, third].into_iter().chain(is_next_old.then_some(fourth)) {
+            as_if_old(&vm, backup).await;
+        }
+        assert_eq!(vm.expiry(LAST).await.unwrap().expired, expected);
+    }
+}
+
+/// H122.
+#[tokio::test]
+async fn a_restore_is_held_though_the_repository_has_no_room_for_its_hold() {
+    let store = Arc::new(InMemory::new());
+    let vm = open(store.clone(), None).await.unwrap();
+    let (_, [(first, blocks), _]) = two_backups(&vm).await;
+    let full = Link { is_full: true, ..Link::new(&store, false) }.open(i64::MAX).await;
+    let (_, hold) = full.hold(first.id, "restore").await.unwrap();
+    vm.delete(first.id).await.unwrap();
+    vm.sweep(ABANDON_AFTER).await.unwrap();
+    assert!(apply(&vm, &first, Before::Zeros, Blocks::new()).await.unwrap().0 == blocks);
+    hold.release().await;
+    assert!(vm.sweep(ABANDON_AFTER).await.unwrap().freed_bytes > 0);
+}
+
+/// L91.
+#[tokio::test]
+async fn a_backup_whose_objects_vanish_as_it_runs_is_not_listed() {
+    let (store, mut disk) = (Arc::new(InMemory::new()), Model::default());
+    let link = Link::new(&store, false);
+    let vm = link.open(4).await;
+    disk.write(0..10);
+    let lose = async {
+        let pack = paths(&store).await.into_iter().find(|it| it.as_ref().contains("/data/"));
+        store.delete(&pack.unwrap()).await.unwrap();
+    };
+    let (made, _) = link.around(disk.back_up(&vm, None), lose).await;
+    assert!(matches!(made, Err(Error::Damaged { .. })));
+    assert_eq!(vm.backups().await.unwrap(), []);
+}

@@ -1,0 +1,113 @@
+//! Workers whose storage fails, and whose schedules change.
+
+use super::faults::start;
+use super::*;
+
+fn job(cluster: &TestCluster) -> Value {
+    cluster.api.get("backup-jobs").ok::<Value>()["items"][0].clone()
+}
+
+fn has_error(cluster: &TestCluster, words: &str) -> bool {
+    job(cluster)["error"].as_str().is_some_and(|it| it.contains(words))
+}
+
+impl Site {
+    fn worker(&self, cluster: &TestCluster, options: &str) -> Background {
+        let mut command = self.command(cluster, &format!("backup serve --host h2 {options}"));
+        let worker = Background::spawn(command.stderr(fs::File::create(self.path("log")).unwrap()));
+        wait_until("it had started", || self.count_in_log("waiting for backups") > 0);
+        worker
+    }
+
+    fn count_in_log(&self, words: &str) -> usize {
+        fs::read_to_string(self.path("log")).unwrap().matches(words).count()
+    }
+}
+
+/// L91.
+#[test]
+fn no_repository_is_begun_in_place_of_one_that_is_unmounted() {
+    let (cluster, site, _) = start();
+    site.back_up(&cluster, "");
+    let worker = site.worker(&cluster, "");
+    fs::rename(site.path("folder"), site.path("away")).unwrap();
+    site.run(&cluster, "backup schedule db --every 2s").ok();
+    wait_until("it had tried", || has_error(&cluster, "") || job(&cluster)["last"].is_string());
+    assert_eq!(job(&cluster)["last"], Value::Null);
+    for verb in ["create db", "serve"] {
+        site.run(&cluster, &format!("backup {verb} --host h1")).failed(4, "mounted?");
+    }
+    assert!(!site.path("folder").exists());
+
+    fs::rename(site.path("away"), site.path("folder")).unwrap();
+    wait_until("it had gone on", || job(&cluster)["last"].is_string());
+    worker.end_with(Signal::TERM);
+    fs::remove_dir_all(site.path("folder")).unwrap();
+    site.back_up(&cluster, "--new-repository");
+}
+
+/// L92.
+#[test]
+fn a_worker_does_not_prune_by_a_rule_that_has_been_withdrawn() {
+    for change in ["schedule db --every 1w --keep-last 100", "unschedule db"] {
+        let (cluster, site, _) = start();
+        let good = site.back_up(&cluster, "");
+        site.run(&cluster, "backup schedule db --every 1w --keep-last 1").ok();
+        let (url, posts) = holding_posts(&cluster.api());
+        let _worker = site.worker(&cluster, &format!("--jobs 1 --api {url}"));
+        let after_claim = posts.iter().find(|_| job(&cluster)["worker"].is_string());
+        site.run(&cluster, &format!("backup {change}")).ok();
+        drop((after_claim, posts));
+        wait_until("the job had ended", || job(&cluster)["worker"].is_null());
+        let ids = site.ids(&cluster);
+        assert!(ids.len() > 1 && ids[0] == good, "{ids:?}");
+    }
+}
+
+/// H120.
+#[test]
+fn a_worker_whose_storage_hangs_gives_its_job_back() {
+    let (cluster, site, _) = start();
+    let (worker, label) = (site.worker(&cluster, ""), site.path("folder/baton-backups.json"));
+    fs::remove_file(&label).unwrap();
+    run(&format!("mkfifo {}", label.display())).ok();
+    site.run(&cluster, "backup schedule db --every 2s").ok();
+    let began = std::time::Instant::now();
+    while !has_error(&cluster, "got nowhere") {
+        assert!(began.elapsed().as_secs() < 3 * baton_api::BACKUP_CLAIM_S, "it keeps the job");
+        thread::sleep(Duration::from_secs(1));
+    }
+    assert!(job(&cluster)["worker"].is_null() && worker.end_with(Signal::TERM).success());
+}
+
+/// H123.
+#[test]
+fn a_worker_whose_storage_fails_leaves_the_other_jobs_alone() {
+    let (cluster, site, _) = start();
+    ["a", "b", "c"].iter().for_each(|vm| drop(cluster.api.vm(vm, "h1", &[vm], GIB)));
+    let _worker = site.worker(&cluster, "--jobs 1");
+    fs::write(site.path("folder/baton-backups.json"), "").unwrap();
+    site.run(&cluster, "backup schedule --all --every 1d").ok();
+    wait_until("it had failed often", || site.count_in_log("is damaged") >= 4);
+    let jobs = cluster.api.get("backup-jobs").ok::<Value>()["items"].take();
+    assert_eq!(jobs.as_array().unwrap().iter().filter(|it| it["error"].is_string()).count(), 1);
+}
+
+/// H124.
+#[test]
+fn a_worker_prunes_a_repository_that_is_too_full_for_a_backup() {
+    let (cluster, site, live) = start();
+    for seed in 2..5 {
+        site.back_up(&cluster, "");
+        fill(&live, seed, 16);
+    }
+    fs::rename(site.path("folder"), site.path("all")).unwrap();
+    let script = format!(
+        "mkdir folder && mount -t tmpfs -o size=56M none folder && cp -a all/. folder && \
+         exec {BATON} backup serve --host h2"
+    );
+    let _worker =
+        Background::spawn(&mut site.unshared(&cluster, "--map-root-user --mount", &script));
+    site.run(&cluster, "backup schedule db --every 8s --keep-last 1").ok();
+    wait_until("it had made a backup", || job(&cluster)["last"].is_string());
+}
