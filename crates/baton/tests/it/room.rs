@@ -414,3 +414,21 @@ fn full_nodes_take_overwrites_without_end_and_catch_up_on_those_that_they_miss()
         assert_eq!(answer.is_err(), request.offset == GIB / 2);
     }
 }
+
+/// H97. A node has room for the image and for the clones' one copy of it, and not for a third.
+#[test]
+fn a_node_that_is_down_is_not_charged_again_for_the_image_that_its_clones_share() {
+    let cluster = TestCluster::with(shape(3));
+    let (api, bytes) = (&cluster.api, 120 * MIB);
+    fill(&mut disk(&cluster, "image", GIB), 0, bytes);
+    api.snapshot("base", &["image"]);
+    try_to_clone(api, "first").ok::<Volume>();
+    wait_until("every node had both copies", || {
+        status(api).nodes.iter().all(|it| it.used_bytes >= 2 * bytes)
+    });
+    cluster.process("n3").kill().unwrap();
+    try_to_clone(api, "second").ok::<Volume>();
+    cluster.revive("n3");
+    wait_until("it was full", || !api.volume("second").filling);
+    api.wait_healthy("second");
+}

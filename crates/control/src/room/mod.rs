@@ -156,14 +156,13 @@ impl Reservation<'_> {
         let elsewhere =
             Vec::from_iter(self.shards.iter().copied().filter(|it| it.node != shard.node));
         self.release_all_but(&elsewhere).await;
-        let account = self.room.account(shard.node);
         let lacked = match self.room.versions.in_force() >= Version::RESERVED_ROOM {
-            // A node that is down counts the fill once it is back.
-            true => self
-                .tell(shard, self.footprint_bytes())
-                .await
-                .or_else(|| Some(account?.reserving(self.more_bytes).lacked_bytes())),
-            false => account.map(|it| self.room.promises.make(shard.node, it, self.more_bytes)),
+            true => self.tell(shard, self.footprint_bytes()).await.or_else(|| {
+                // A node that is down counts the fill once it is back. Only it knows if it has the base.
+                let bytes = if self.base.is_some() { 0 } else { self.more_bytes };
+                Some(self.room.account(shard.node)?.reserving(bytes).lacked_bytes())
+            }),
+            false => self.room.promises.make(shard.node, self).await,
         };
         if lacked.is_none_or(|bytes| bytes == 0) {
             self.shards.insert(shard);
@@ -176,7 +175,7 @@ impl Reservation<'_> {
         if self.room.versions.in_force() >= Version::RESERVED_ROOM {
             join_all(released.into_iter().map(|shard| self.tell(shard, 0))).await;
         } else {
-            released.iter().for_each(|it| self.room.promises.take_back(it.node, self.more_bytes));
+            released.iter().for_each(|it| self.room.promises.take_back(it.node, self.volume));
         }
     }
 

@@ -50,3 +50,30 @@ fn nodes_keep_the_guests_room_from_clones_and_take_overwrites_before_finalising(
     fill(&mut vm, 0, GROWTH);
     assert_eq!(api.get("status").ok::<Status>().versions.cluster, OLD);
 }
+
+/// W127. Together the clones would take twice the nodes' room.
+#[test]
+fn clones_that_are_deleted_or_trimmed_give_their_room_back_before_finalising() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::with_flags(folder.path(), &etcd, &format!("--capacity {CAPACITY}"));
+    let (cluster, api, bytes) = (&site.cluster, &site.apis[0], CAPACITY / 10);
+    roll_all(&site, |_| ());
+    fill(&mut disk(cluster, "image", GIB), 0, bytes);
+    api.snapshot("base", &["image"]);
+    for round in 0..20 {
+        let name = format!("c{round}");
+        try_to_clone(api, &name).ok::<Volume>();
+        wait_until("it was full", || !api.volume(&name).filling);
+        match round < 10 {
+            true => assert_eq!(api.delete(&format!("volumes/{name}")).status, 204),
+            false => {
+                let vm = json!({ "name": name, "host": "h1", "volumes": [name] });
+                let uri = &api.post("attachments", vm).ok::<Attachment>().exports[&name];
+                Client::connect(uri).unwrap().trim(0, bytes as u32).unwrap();
+            }
+        }
+        wait_until("the nodes had freed it", || {
+            api.get("status").ok::<Status>().nodes.iter().all(|it| it.used_bytes < 4 * bytes)
+        });
+    }
+}
