@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::time::Duration;
 
-use baton_api::{Attachment, Client, is_scaffolding};
+use baton_api::{Attachment, Client, MigrationState, is_scaffolding};
 use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 
@@ -91,10 +91,10 @@ impl Evacuate {
         };
 
         for vm in api.all::<Attachment>().await? {
-            if self.is_to_leave(&vm) {
+            if let Some(problem) = self.why_still_here(api, &vm).await {
                 let outcome =
                     outcomes.entry(vm.name.clone()).or_insert_with(|| Outcome::new(&vm, None));
-                outcome.problem.get_or_insert("it has arrived meanwhile".into());
+                outcome.problem.get_or_insert(problem);
             }
             outcomes.entry(vm.name).and_modify(|it| it.host = Some(vm.host));
         }
@@ -131,6 +131,22 @@ impl Evacuate {
         self.hosts.contains(&vm.host) && !is_scaffolding(&vm.name)
     }
 
+    /// Until its migration has ended, a guest may be at either end, wherever its disks are.
+    async fn why_still_here(&self, api: &Client, vm: &Attachment) -> Option<String> {
+        let arrived = || "it has arrived meanwhile".to_owned();
+        let Some(id) = &vm.migration else { return self.is_to_leave(vm).then(arrived) };
+        let migration = match api.migration(id).await {
+            Ok(migration) => migration,
+            Err(error) => return Some(format!("its migration {id} can't be looked into: {error}")),
+        };
+        let [is_from, is_to] = [&migration.from, &migration.to].map(|it| self.hosts.contains(it));
+        match migration.state {
+            MigrationState::Finished => is_to.then(arrived),
+            MigrationState::Aborted => is_from.then(arrived),
+            _ => (is_from || is_to).then(|| unsettled(id)),
+        }
+    }
+
     /// Says where it has gone, or else why not.
     async fn move_one(
         &self,
@@ -139,7 +155,7 @@ impl Evacuate {
         is_interrupted: &Cell<bool>,
     ) -> Result<String, String> {
         if let Some(id) = &vm.migration {
-            return Err(format!("migration {id} is under way, or has yet to be settled"));
+            return Err(unsettled(id));
         } else if !vm.connections.is_empty() {
             return Err("its orchestrator has connected its disks, and must move it".into());
         }
@@ -199,6 +215,10 @@ impl Evacuate {
         let said = Vec::from_iter(said.lines().filter(|it| !it.is_empty())).join("; ");
         Ok((output.status.code(), if said.is_empty() { output.status.to_string() } else { said }))
     }
+}
+
+fn unsettled(id: &str) -> String {
+    format!("migration {id} is under way, or has yet to be settled")
 }
 
 impl Outcome {

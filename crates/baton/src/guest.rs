@@ -10,7 +10,7 @@ use tokio::net::UnixStream;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
-use crate::tool::{Interruptions, VIRSH};
+use crate::tool::{Interruptions, VIRSH, take_turn};
 
 /// How long an agent has to hang up by itself, or to grow a block device.
 const AGENT_PATIENCE: Duration = Duration::from_secs(1);
@@ -69,10 +69,16 @@ impl Options {
             link.and_then(|it| it.split_once('.')).is_some_and(|it| it.1 == name)
         };
         let disks = monitor.ask("query-block", json!({})).await?;
-        for disk in disks.as_array().into_iter().flatten().map(|it| &it["inserted"]) {
+        for disk in inserted(&disks) {
             if let (Some(file), Some(node)) = (disk["file"].as_str(), disk["node-name"].as_str())
                 && (is_export(file) || is_device(file))
             {
+                if !maps_straight(&disk["drv"], file) {
+                    return Err(Error::Usage(format!(
+                        "that guest's disk is an image on {name}, or a part of it, and so has a size \
+                         of its own. Grow the volume without --domain or --qmp"
+                    )));
+                }
                 let header = &disk["image"]["format-specific"]["data"]["payload-offset"];
                 let (node, header_bytes) = (node.into(), header.as_u64().unwrap_or(0));
                 return Ok(Some(GuestDisk {
@@ -90,8 +96,29 @@ impl Options {
     }
 }
 
+fn inserted(disks: &Value) -> impl Iterator<Item = &Value> {
+    disks.as_array().into_iter().flatten().map(|it| &it["inserted"])
+}
+
+/// Whether the guest sees all of the volume, but for a LUKS header. QEMU spells any stack of nodes
+/// that a plain name can't express as `json:{…}`.
+fn maps_straight(driver: &Value, file: &str) -> bool {
+    const STRAIGHT: [&str; 7] =
+        ["nbd", "host_device", "file", "raw", "luks", "throttle", "copy-on-read"];
+    let top = match file.strip_prefix("json:") {
+        Some(text) => serde_json::from_str(text).unwrap_or_default(),
+        None => json!({ "driver": driver }),
+    };
+    std::iter::successors(Some(&top), |node| node.get("file")).all(|node| {
+        STRAIGHT.iter().any(|it| node["driver"] == *it)
+            && node.get("offset").or(node.get("size")).is_none()
+    })
+}
+
 impl GuestDisk {
     pub async fn show_size(mut self, api: &Client, volume: &Volume) -> Result<(), Error> {
+        // QEMU can't be told only to grow a disk, so no other growth may come between a look and an order.
+        let _turn = take_turn(("grow", volume.id), || ()).await?;
         let size = volume.size_bytes - self.header_bytes;
         if self.is_device {
             return self.resize(size, QEMU_PATIENCE).await;
@@ -123,6 +150,13 @@ impl GuestDisk {
         let Self { monitor, node, .. } = self;
         let began = Instant::now();
         loop {
+            let disks = monitor.ask("query-block", json!({})).await?;
+            let disk = inserted(&disks).find(|it| it["node-name"] == **node);
+            let shown = disk.and_then(|it| it["image"]["virtual-size"].as_u64());
+            if shown.ok_or_else(|| Error::Conflict("the guest has let that disk go".into()))? > size
+            {
+                return Ok(());
+            }
             // QEMU connects anew only when it has a request to send.
             let read = json!({ "command-line": format!("qemu-io {node} \"read -q 0 4k\"") });
             monitor.ask("human-monitor-command", read).await?;

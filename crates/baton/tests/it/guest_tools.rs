@@ -1,0 +1,71 @@
+//! What `volume grow` and `host evacuate` do with guests that are not as Baton would have set them up.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+
+use serde_json::Value;
+
+use crate::harness::{Background, GIB, MIB, TestCluster, run, temporary_folder, wait_until};
+
+fn size_in_guest(monitor: &str) -> u64 {
+    let mut stream = UnixStream::connect(monitor).unwrap();
+    stream.write_all(br#"{"execute": "qmp_capabilities"} {"execute": "query-block"}"#).unwrap();
+    let size = |line: String| {
+        let answer: Value = serde_json::from_str(&line).unwrap();
+        answer["return"][0]["inserted"]["image"]["virtual-size"].as_u64()
+    };
+    BufReader::new(stream).lines().map(Result::unwrap).find_map(size).unwrap()
+}
+
+/// L76. Each volume has 64 MiB, and holds a thin qcow2 image of 1 GiB.
+#[test]
+fn growth_resizes_only_a_guests_disk_that_is_the_whole_volume() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let image = folder.path().join("thin.qcow2").display().to_string();
+    run(&format!("qemu-img create -f qcow2 {image} 1G")).ok();
+    for (name, nodes, kept) in [
+        ("image", "driver=qcow2,file=disk", Some(GIB)),
+        ("wrapped", "driver=raw,file.driver=qcow2,file.file=disk", Some(GIB)),
+        ("part", "driver=raw,offset=1048576,file=disk", Some(63 * MIB)),
+        ("whole", "driver=raw,file=disk", None),
+        ("filtered", "driver=copy-on-read,file.driver=raw,file.file=disk", None),
+    ] {
+        let uri = &cluster.api.vm(name, "h1", &[name], 64 * MIB).exports[name];
+        run(&format!("qemu-img convert -n -f raw -O raw {image} {uri}")).ok();
+        let (socket, monitor) = (baton_api::socket_of(uri).unwrap(), format!("{image}.{name}"));
+        let qemu = format!(
+            "qemu-system-x86_64 -accel tcg -m 32 -nodefaults -display none -S \
+             -qmp unix:{monitor},server=on,wait=off \
+             -blockdev driver=nbd,node-name=disk,server.type=unix,server.path={socket},export={name},reconnect-delay=60 \
+             -blockdev node-name=top,{nodes} -device virtio-blk,drive=top"
+        );
+        let _qemu = Background::start(&qemu, &[]);
+        wait_until("QEMU listened", || UnixStream::connect(&monitor).is_ok());
+        let grown = cluster.baton(&format!("volume grow {name} --size 128M --qmp {monitor}"));
+        assert_eq!(size_in_guest(&monitor), kept.unwrap_or(128 * MIB), "{name}: {grown:?}");
+        match kept {
+            Some(_) => grown.failed(2, "a size of its own"),
+            None => drop(grown.ok()),
+        }
+        assert_eq!(cluster.api.volume(name).size_bytes, kept.map_or(128 * MIB, |_| 64 * MIB));
+    }
+}
+
+/// W125. An idle guest runs at the destination before the switch, and one in post-copy needs its source after it.
+#[test]
+fn neither_end_of_an_unsettled_migration_is_called_empty() {
+    let cluster = TestCluster::with(baton_local::Shape { hosts: 3, ..Default::default() });
+    let evacuate = |from, to| cluster.baton(&format!("host evacuate {from} --to {to}"));
+    let assert_left_on = |host| {
+        let ran = evacuate(host, "h3");
+        assert!(ran.code == Some(7) && ran.stdout.contains("migration m is under way"), "{ran:?}");
+    };
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.api.begin_held("m", "vm", "h2");
+    for step in ["switch", "finish"] {
+        ["h1", "h2"].into_iter().for_each(assert_left_on);
+        evacuate("h3", "h1").ok();
+        cluster.api.step("m", step).ok::<Value>();
+    }
+    evacuate("h1", "h3").ok();
+}
