@@ -4,6 +4,7 @@
 
 A tester of members found it on six nodes. One volume waited for node N. Another had no running replica, and its only current copy was on N.
 `status` advised the expulsion, which exited with 0, and an acknowledged write was lost.
+In a second case the command gave up the last good copy of blocks that were damaged on both other nodes. No report calls those unreadable while their holder is away.
 
 ## Cause
 

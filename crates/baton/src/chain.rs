@@ -76,6 +76,13 @@ pub struct Chain {
     layers: Vec<Layer>,
 }
 
+/// One backup of a chain.
+pub struct Link {
+    pub file: File,
+    /// The disk's, when it was made.
+    pub size_bytes: u64,
+}
+
 #[derive(Default, PartialEq)]
 struct Layer {
     /// The inode, and when it last changed.
@@ -129,14 +136,15 @@ impl Chain {
     }
 
     /// Each file from the oldest on, with the name of the snapshot that it holds.
-    pub fn links(&self) -> Result<Vec<(&str, File)>, Error> {
+    pub fn links(&self) -> Result<Vec<(&str, Link)>, Error> {
         let mut links = Vec::new();
         for (path, layer) in self.paths().iter().zip(&self.layers).rev() {
             let (_, snapshot) = layer
                 .label(HOLDS)
                 .and_then(names_in)
                 .ok_or_else(|| refuse(path, "is not a backup"))?;
-            links.push((snapshot, self.file(path).map_err(Error::file(path))?));
+            let file = self.file(path).map_err(Error::file(path))?;
+            links.push((snapshot, Link { file, size_bytes: layer.size_bytes }));
         }
         Ok(links)
     }
@@ -221,6 +229,13 @@ impl Chain {
                 let said = said.lines().next().unwrap_or_default();
                 return Err(refuse(path, format!("is damaged, or has been cut short: {said}")));
             }
+            if self.format == Format::Qcow2 {
+                let checked = async { crate::qcow2::check_length(&self.file(path)?).await }.await;
+                checked.map_err(|error| match error.kind() {
+                    ErrorKind::UnexpectedEof => damaged(path, "it has been cut short"),
+                    _ => Error::file(path)(error),
+                })?;
+            }
         }
         Ok(())
     }
@@ -236,10 +251,12 @@ impl Chain {
     /// What makes qemu-img open one of its files, and no backing file.
     fn alone(&self, path: &Path) -> io::Result<String> {
         let file = json!({ "driver": "file", "filename": self.in_folder(path)?.to_string_lossy() });
-        Ok(format!(
-            "json:{}",
-            json!({ "driver": self.format.name(), "backing": null, "file": file })
-        ))
+        let mut node = json!({ "driver": self.format.name(), "backing": null, "file": file });
+        if self.format == Format::Vhd {
+            // For some creators QEMU would go by the geometry, which is rounded down.
+            node["force_size_calc"] = "current_size".into();
+        }
+        Ok(format!("json:{node}"))
     }
 
     /// A header can be changed and put back unseen, through a mapping or on a device. So qemu-img

@@ -66,6 +66,18 @@ const KINDS: &[Kind] = &[
     kind("a Parallels image", &[(0, b"WithoutFreeSpace"), (0, b"WithouFreSpacExt")], &[], CONVERT),
 ];
 
+impl Kind {
+    fn is_named_by(&self, path: &Path) -> bool {
+        let extension = path.extension().unwrap_or_default();
+        self.extensions.iter().any(|it| extension.eq_ignore_ascii_case(it))
+    }
+}
+
+/// What a file of this name would pass for, if that is nothing that an export writes.
+pub fn named_by(path: &Path) -> Option<&'static str> {
+    KINDS.iter().find(|it| it.is_named_by(path)).map(|it| it.name)
+}
+
 /// Why a file is not to be imported, if it isn't. `start` is its first sector, and `format` is what
 /// the user or its name has said that it is.
 pub fn objection(
@@ -77,8 +89,7 @@ pub fn objection(
     if start.starts_with(QCOW2_MAGIC) {
         return format.is_none().then(|| "looks like a qcow2 image: give --format".into());
     }
-    let extension = path.extension().unwrap_or_default();
-    let is_named = |it: &&Kind| it.extensions.iter().any(|it| extension.eq_ignore_ascii_case(it));
+    let is_named = |it: &&Kind| it.is_named_by(path);
     let has = |&(at, magic): &(usize, _)| start.get(at..).is_some_and(|it| it.starts_with(magic));
     let found = KINDS.iter().find(|kind| kind.magics.iter().any(has));
     let Kind { name, cure, extensions, format: its, .. } = match format {

@@ -4,6 +4,7 @@
 //! of a file that has been cut short. So only an image that is whole in its one file passes.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 
 use crate::chain::Format;
@@ -24,6 +25,19 @@ pub fn check(file: &File, format: Format) -> Result<(), &'static str> {
         Format::Vhdx => require(image.bytes(0, 8)? == b"vhdxfile", UNREADABLE),
         Format::Raw | Format::Qcow2 => unreachable!("those are our own formats"),
     }
+}
+
+/// qemu-img names a VMDK's extent after the path that it was given, and VMware opens that name.
+pub fn name_extent(vmdk: &File, name: &str) -> io::Result<()> {
+    let mut descriptor = vec![0; 20 * SECTOR_BYTES as usize];
+    vmdk.read_exact_at(&mut descriptor, SECTOR_BYTES)?;
+    let text = String::from_utf8(descriptor).map_err(io::Error::other)?;
+    let parts = text.split_once("SPARSE \"").and_then(|it| Some((it.0, it.1.split_once('"')?.1)));
+    let (before, after) =
+        parts.ok_or_else(|| io::Error::other("its descriptor names no extent"))?;
+    let mut descriptor = format!("{before}SPARSE \"{name}\"{after}").into_bytes();
+    descriptor.resize(text.len(), 0);
+    vmdk.write_all_at(&descriptor, SECTOR_BYTES)
 }
 
 struct Image<'a> {

@@ -14,15 +14,15 @@ use baton_proto::union;
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::chain::{Chain, Format};
+use crate::chain::{Chain, Format, Link};
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output};
 use crate::remote::if_found;
-use crate::size;
 use crate::sums::{Contents, NO_BASE};
 use crate::tool::{Interruptions, QEMU_IMG, check_in_reach, open_export};
 use crate::unpack::unpack;
+use crate::{foreign, headers, size};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -56,7 +56,7 @@ pub struct Export {
     /// The host agent that runs on this machine
     #[arg(long)]
     host: String,
-    /// [default: qcow2 if the image's name ends in .qcow2, and otherwise raw]
+    /// [default: what the image's name ends in, and otherwise raw]
     #[arg(long)]
     format: Option<Format>,
     #[command(flatten)]
@@ -85,7 +85,7 @@ impl Import {
             Err(error) => return Err(error.into()),
             Ok(_) => return Err(exists()),
         }
-        let links = if self.snapshots { self.links(api, &image).await? } else { Vec::new() };
+        let links = if self.snapshots { self.links(api, &image, size).await? } else { Vec::new() };
         interruptions.cut_short(image.verify()).await?;
         let volume = match api.create_new_volume(&self.name, size, &run, None).await {
             Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
@@ -104,8 +104,10 @@ impl Import {
                     return convert(&options, source.as_ref(), uri.as_ref(), &bar).await;
                 }
                 let export = open_export(uri, &self.host, None)?;
-                for (snapshot, file) in &links {
-                    write_link(file, &*export, &bar).await?;
+                let mut earlier_bytes = 0;
+                for (snapshot, link) in &links {
+                    write_link(link, earlier_bytes, &*export, &bar).await?;
+                    earlier_bytes = link.size_bytes;
                     api.take_snapshot(snapshot, &[&self.name]).await?;
                 }
                 Ok(())
@@ -133,11 +135,22 @@ impl Import {
     }
 
     /// The chain's files from the oldest on, each with the name that its snapshot is to have.
-    async fn links(&self, api: &Client, chain: &Chain) -> Result<Vec<(String, File)>, Error> {
-        let name = |(snapshot, file)| (format!("{}.{snapshot}", self.name), file);
+    async fn links(
+        &self,
+        api: &Client,
+        chain: &Chain,
+        size_bytes: u64,
+    ) -> Result<Vec<(String, Link)>, Error> {
+        let name = |(snapshot, link)| (format!("{}.{snapshot}", self.name), link);
         let links = Vec::from_iter(chain.links()?.into_iter().map(name));
         if links.len() > SNAPSHOTS_MAX {
             return Err(Error::Usage(format!("a volume can have only {SNAPSHOTS_MAX} snapshots")));
+        }
+        if let Some(needed) =
+            links.iter().map(|it| it.1.size_bytes).max().filter(|it| *it > size_bytes)
+        {
+            let why = "an earlier link is of a larger disk, so its snapshot needs";
+            return Err(Error::Usage(format!("{why} --size {needed}")));
         }
         for (name, _) in &links {
             if if_found(api.snapshot(name).await)?.is_some() {
@@ -150,8 +163,13 @@ impl Import {
     }
 }
 
-/// Writes what one file adds to its chain.
-async fn write_link(file: &File, export: &dyn Sink, bar: &ProgressBar) -> Result<(), Error> {
+/// Writes what one file adds to its chain. Whatever the link before it had beyond its end is gone.
+async fn write_link(
+    link: &Link,
+    earlier_bytes: u64,
+    export: &dyn Sink,
+    bar: &ProgressBar,
+) -> Result<(), Error> {
     const CLUSTERS_AT_ONCE: usize = 256;
     let (mut data, mut parts, mut zeros) = (Vec::new(), Vec::new(), Vec::new());
     let each = |place: Range<u64>, cluster: &[u8]| {
@@ -166,7 +184,8 @@ async fn write_link(file: &File, export: &dyn Sink, bar: &ProgressBar) -> Result
         }
         Ok(())
     };
-    Contents::visit(file, NO_BASE, each).await?;
+    Contents::visit(&link.file, NO_BASE, each).await?;
+    zeros.extend(Some(link.size_bytes..earlier_bytes).filter(|it| !it.is_empty()));
     Ok(export.write(&data, &parts).and_then(|()| export.zero(&union(zeros)))?)
 }
 
@@ -177,17 +196,32 @@ impl Export {
             let image = image.display();
             return Err(Error::Conflict(format!("{image} exists; export to a new file")));
         }
+        if let Some(kind) = foreign::named_by(&image) {
+            return Err(Error::Usage(format!(
+                "{} is named like {kind}, which an export is not: export a .raw or .qcow2, and make it of that",
+                image.display()
+            )));
+        }
         let format = self.format.or(Format::named_by(&image)).unwrap_or(Format::Raw);
         let volume = api.volume(&self.name).await?;
         let bar = out.progress(format!("exporting {}", self.name), volume.size_bytes, BYTES);
         let mut interruptions = Interruptions::catch()?;
         let draft = Draft::create(&image)?;
         let mut copy = async |uri: &str| {
-            let options = ["-t", "writeback", "-f", "raw", "-O", format.name()];
+            let mut options = vec!["-t", "writeback", "-f", "raw", "-O", format.name()];
+            if format == Format::Vhd {
+                // Or it is rounded up to whole cylinders.
+                options.extend(["-o", "force_size=on"]);
+            }
             let target = draft.target()?;
             let copy_and_check = async {
                 convert(&options, uri.as_ref(), target.as_ref(), &bar).await?;
-                if format == Format::Qcow2 { compare(uri, &target).await } else { Ok(()) }
+                if format == Format::Vmdk {
+                    let vmdk = File::options().read(true).write(true).open(&target)?;
+                    let name = image.file_name().unwrap_or_default().to_string_lossy();
+                    headers::name_extent(&vmdk, &name).map_err(Error::file(&image))?;
+                }
+                if format == Format::Raw { Ok(()) } else { compare(uri, &target, format).await }
             };
             interruptions.cut_short(copy_and_check).await
         };
@@ -274,9 +308,9 @@ async fn convert(
     Ok(())
 }
 
-/// qemu-img writes a qcow2 image's tables as it closes it, and ignores any failure of that.
-async fn compare(uri: &str, image: &Path) -> Result<(), Error> {
-    let compare = ["compare", "-q", "-f", "raw", "-F", "qcow2", uri];
+/// qemu-img writes an image's tables as it closes it, and ignores any failure of that.
+async fn compare(uri: &str, image: &Path, format: Format) -> Result<(), Error> {
+    let compare = ["compare", "-q", "-f", "raw", "-F", format.name(), uri];
     QEMU_IMG.run(|it| it.args(compare).arg(image)).await.map(drop).map_err(|error| {
         QEMU_IMG.failed(format!("the image does not read back; is its folder full? {error}"))
     })

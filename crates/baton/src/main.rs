@@ -26,6 +26,7 @@ mod migration;
 mod node;
 mod output;
 mod pasted;
+mod qcow2;
 mod rack;
 mod remote;
 mod role;

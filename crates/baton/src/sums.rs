@@ -9,6 +9,8 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use crate::qcow2::numbers;
+
 pub const CLUSTER_BYTES: u64 = 64 << 10;
 /// Stands for the sum of what a full backup builds on.
 pub const NO_BASE: &str = "none";
@@ -91,10 +93,4 @@ fn place(entry: u64) -> io::Result<Option<u64>> {
         0 => Ok(Some(entry & OFFSET).filter(|at| *at != 0)),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "its tables are not a backup's")),
     }
-}
-
-fn numbers(file: &File, at: u64, count: u64) -> io::Result<Vec<u64>> {
-    let mut numbers = vec![[0; 8]; count as usize];
-    file.read_exact_at(numbers.as_flattened_mut(), at)?;
-    Ok(numbers.into_iter().map(u64::from_be_bytes).collect())
 }

@@ -1,5 +1,7 @@
 //! Taking the disks that users have: other formats, archives, old chains, and those of running VMs.
 
+mod exactness;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
