@@ -110,7 +110,7 @@ pub struct Standby {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StandbyUpdate {
-    /// The backup's id, which begins with its instant.
+    /// The backup's id, which begins with its instant. It is empty if a rebuild of the catalog could not tell.
     pub backup: String,
     /// In the VM's order.
     pub volumes: Vec<String>,

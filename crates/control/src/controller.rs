@@ -12,6 +12,7 @@ use crate::attachments::disks::Disks;
 use crate::attachments::exports::Exports;
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
+use crate::backups::deposits::Deposits;
 use crate::backups::schedules::Schedules;
 use crate::backups::standbys::Standbys;
 use crate::catalog::Catalog;
@@ -89,6 +90,7 @@ pub struct Controller {
     pub keys: Arc<Keys>,
     pub metrics: Arc<Metrics>,
     pub reception: Arc<Reception>,
+    pub deposits: Arc<Deposits>,
     pub unheld: Arc<Unheld>,
     pub reconciler: Arc<Reconciler>,
     pub leadership: Arc<Leadership>,
@@ -319,8 +321,9 @@ impl Controller {
         let doubts = Doubts::new(&catalog, &links, &fleet, &holds);
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
+        let deposits = Deposits::new(&catalog, &links, &versions);
         let schedules =
-            Schedules::new(&catalog, &versions, &metrics, &snapshots, &snapshot_exports);
+            Schedules::new(&catalog, &versions, &deposits, &metrics, &snapshots, &snapshot_exports);
         let status = Status::new(
             &name,
             &catalog,
@@ -386,7 +389,7 @@ impl Controller {
             schedules,
             snapshot_exports,
             snapshots,
-            standbys: Standbys::new(&catalog, &versions),
+            standbys: Standbys::new(&catalog, &versions, &deposits),
             status,
             usage,
             versions: versions.clone(),
@@ -407,6 +410,7 @@ impl Controller {
             keys,
             metrics,
             reception,
+            deposits,
             unheld,
             reconciler,
             leadership,

@@ -11,6 +11,7 @@ use baton_proto::{Link, Message, Party, Time};
 use mio::{Events, Poll};
 
 use crate::Config;
+use crate::deposits::Deposits;
 
 /// The node speaks as a shard that no node has, so that nothing meant for a real one waits for it.
 const NO_SHARD: u16 = u16::MAX;
@@ -21,6 +22,7 @@ pub struct Approval {
     poll: Poll,
     endpoint: Endpoint,
     directory: Directory,
+    deposits: Deposits,
     ask_at: Time,
 }
 
@@ -37,6 +39,7 @@ impl Approval {
             poll,
             endpoint,
             directory,
+            deposits: Deposits::new(&config.data),
             ask_at: now(),
         })
     }
@@ -74,6 +77,7 @@ impl Approval {
                     let result = match command {
                         _ if approves => Ok(Done::Drives(Vec::new())),
                         Command::Roster(command) => self.directory.obey(command),
+                        Command::Deposit(command) => self.deposits.obey(command),
                         _ => Err(CommandError::Late),
                     };
                     self.send(from, AdminMessage::Done { tag, result });

@@ -9,6 +9,7 @@ mod approval;
 mod bookmark;
 mod config;
 mod cpu_clock;
+mod deposits;
 mod driver;
 mod drives;
 mod keeper;

@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
-use baton_proto::admin::{AdminMessage, Command, Done, Listing, Site};
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Listing, Site};
+use baton_proto::deposit::{Deposit, DepositCommand};
 use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::roster::RosterCommand;
 use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
 use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::Config;
+use crate::deposits::Deposits;
 
 /// A shard with this many messages waiting is stuck, and further calls to it are dropped.
 const WAITING_MAX: usize = 16 * 1024;
@@ -27,6 +29,7 @@ const WAITING_MAX: usize = 16 * 1024;
 const GATHERING_TIME: Duration = Duration::from_millis(20);
 /// A node with this many rosters waiting to be saved has a hung disk, and drops any more.
 const ROSTERS_WAITING_MAX: usize = 8;
+const DEPOSITS_WAITING_MAX: usize = Deposit::SEAL as usize;
 
 /// What the uplink passes on to a shard.
 #[allow(clippy::large_enum_variant, reason = "nearly all news is an event")]
@@ -68,7 +71,8 @@ pub struct Uplink {
     /// Each shard's, by its index.
     inboxes: Vec<Arc<Mailbox<News>>>,
     outbox: Arc<Mailbox<(Party, Forwarded)>>,
-    roster_orders: SyncSender<RosterOrder>,
+    roster_orders: SyncSender<Order<RosterCommand>>,
+    deposit_orders: SyncSender<Order<DepositCommand>>,
     /// Taken from the outbox, and due to be sent at `send_at`.
     gathered: Vec<(Party, Forwarded)>,
     send_at: Time,
@@ -89,6 +93,7 @@ impl Uplink {
         endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &config.controllers);
         let outbox = Mailbox::new(poll.registry(), Token(0))?;
+        let (rosters, mut deposits) = (directory.clone(), Deposits::new(&config.data));
         Ok(Self {
             me: Listing {
                 node: NodeId::named(&config.name),
@@ -101,7 +106,12 @@ impl Uplink {
             directory: directory.clone(),
             revision: directory.revision(),
             inboxes: Vec::new(),
-            roster_orders: keep_roster(directory.clone(), outbox.clone())?,
+            roster_orders: keep("roster", ROSTERS_WAITING_MAX, &outbox, move |it| {
+                rosters.obey(it)
+            })?,
+            deposit_orders: keep("deposits", DEPOSITS_WAITING_MAX, &outbox, move |it| {
+                deposits.obey(it)
+            })?,
             outbox,
             gathered: Vec::new(),
             send_at: NEVER,
@@ -177,8 +187,15 @@ impl Uplink {
                     command: Command::Roster(command),
                 }) = forwarded.message
                 {
-                    let order = RosterOrder { controller, member: forwarded.member, tag, command };
+                    let order = Order { controller, member: forwarded.member, tag, command };
                     drop(self.roster_orders.try_send(order));
+                } else if let ControlMessage::Admin(AdminMessage::Command {
+                    tag,
+                    command: Command::Deposit(command),
+                }) = forwarded.message
+                {
+                    let order = Order { controller, member: forwarded.member, tag, command };
+                    drop(self.deposit_orders.try_send(order));
                 } else if let Party::Shard(shard) = forwarded.member
                     && shard.node == self.me.node
                     && let Some(inbox) = self.inboxes.get(usize::from(shard.index))
@@ -229,23 +246,25 @@ impl Uplink {
     }
 }
 
-struct RosterOrder {
+struct Order<C> {
     controller: Party,
     /// The shard that was asked.
     member: Party,
     tag: u64,
-    command: RosterCommand,
+    command: C,
 }
 
-/// Starts a thread, since the uplink must not wait for a flush.
-fn keep_roster(
-    directory: Directory,
-    outbox: Arc<Mailbox<(Party, Forwarded)>>,
-) -> io::Result<SyncSender<RosterOrder>> {
-    let (sender, orders) = mpsc::sync_channel(ROSTERS_WAITING_MAX);
-    std::thread::Builder::new().name("roster".into()).spawn(move || {
-        for RosterOrder { controller, member, tag, command } in orders {
-            let done = AdminMessage::Done { tag, result: directory.obey(command) };
+/// Starts a thread for commands that write files, since the uplink must not wait for a flush.
+fn keep<C: Send + 'static>(
+    name: &str,
+    waiting_max: usize,
+    outbox: &Arc<Mailbox<(Party, Forwarded)>>,
+    mut obey: impl FnMut(C) -> Result<Done, CommandError> + Send + 'static,
+) -> io::Result<SyncSender<Order<C>>> {
+    let ((sender, orders), outbox) = (mpsc::sync_channel(waiting_max), outbox.clone());
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        for Order { controller, member, tag, command } in orders {
+            let done = AdminMessage::Done { tag, result: obey(command) };
             outbox.post((controller, Forwarded { member, message: ControlMessage::Admin(done) }));
         }
     })?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::deposit::{DepositCommand, Receipt, SignedDeposit};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::roster::{Register, RosterCommand, SignedRoster};
@@ -585,6 +586,8 @@ pub enum Command {
     Waits { attachment: String },
     /// To a host: hang up on the disk's clients that were told a smaller size than it has now.
     Reconnect { volume: VolumeId, generation: Generation },
+    /// To a node, as any of its shards.
+    Deposit(DepositCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -627,6 +630,8 @@ pub enum Done {
     Growth(u64),
     Usage(Vec<crate::usage::Usage>),
     Waits(Vec<crate::usage::DiskWaits>),
+    Receipts(std::collections::BTreeMap<u16, Receipt>),
+    Deposit(Option<Box<SignedDeposit>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

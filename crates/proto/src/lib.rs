@@ -6,6 +6,7 @@ mod base;
 mod blocks;
 mod buffer;
 mod copy;
+pub mod deposit;
 pub mod fetch;
 pub mod gateway;
 pub mod health;

@@ -41,6 +41,11 @@ pub struct Holder {
 }
 
 impl Holder {
+    /// Whether any write or marker of its has landed.
+    pub fn has_written(&self) -> bool {
+        self.next_sequence > 0
+    }
+
     fn has_landed(&self, writer: Writer) -> bool {
         self.session == Some(writer.session) && writer.sequence < self.next_sequence
     }

@@ -48,6 +48,8 @@ impl Version {
     pub const FLEET_TOOLS: Self = Self(19);
     /// A disk is given a serial number when it is attached.
     pub const DISK_SERIALS: Self = Self(19);
+    /// The nodes keep the schedules of backups, and the standbys.
+    pub const DEPOSITS: Self = Self(20);
 }
 
 thread_local! {

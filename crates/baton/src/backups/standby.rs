@@ -3,6 +3,7 @@
 //! Each update attaches the volumes under a name of its own, writes the differences, and takes a
 //! snapshot of that name. They stay attached, so nothing else writes to them. Volumes under any other
 //! attachment, or none, may be half written, and are first reverted to the last update's snapshot.
+//! Those that a VM has had since are never reverted or deleted, whatever the record says.
 //!
 //! Whoever is to touch the volumes first stores a new revision of the standby's record. It then reads
 //! a volume, sees that its revision is still the last, and acts only on the volume as it was read. So
@@ -12,7 +13,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_api::{
-    Client, Code, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange, is_scaffolding,
+    Change, Client, Code, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
+    is_scaffolding,
 };
 use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm};
 use futures_util::future::try_join_all;
@@ -234,6 +236,7 @@ impl<'a> Turn<'a> {
         for volume in volumes.iter().filter(|_| self.record.revision == 0) {
             if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
         }
+        self.check_unused().await?;
         let update = StandbyUpdate {
             backup: manifest.id.to_string(),
             volumes: volumes.clone(),
@@ -275,7 +278,10 @@ impl<'a> Turn<'a> {
         let earlier = std::mem::replace(&mut self.record.applied, self.record.applying.take());
         let saved = self.save().await;
         if is_overtaken(&saved) {
-            discard(api, Some(snapshot)).await?;
+            // A save whose answer was lost is refused too, if another has followed it.
+            let applied = if_found(api.standby(vm.name()).await)?.and_then(|it| it.applied);
+            discard(api, Some(snapshot).filter(|_| applied.is_none_or(|it| it.name != name)))
+                .await?;
         }
         saved?;
         self.discard(earlier).await?;
@@ -320,6 +326,7 @@ impl<'a> Turn<'a> {
             )));
         }
         if self.record.state != StandbyState::Promoted {
+            self.check_unused().await?;
             self.record.state = StandbyState::Promoting;
             let unfinished = self.record.applying.take();
             self.save().await?;
@@ -333,7 +340,13 @@ impl<'a> Turn<'a> {
     }
 
     async fn delete(mut self) -> Result<(), Error> {
-        if self.record.state == StandbyState::Following {
+        if self.record.state != StandbyState::Promoted
+            && let Some(used) = self.used_volume().await?
+        {
+            eprintln!("warning: {used} has been in use, so the standby's volumes stay as they are");
+            self.detach().await?;
+            self.discard(self.record.applied.clone()).await?;
+        } else if self.record.state == StandbyState::Following {
             let updates = [self.record.applying.take(), self.record.applied.take()];
             self.save().await?;
             for update in updates {
@@ -344,24 +357,67 @@ impl<'a> Turn<'a> {
         Ok(self.api.delete_standby(&self.record.name).await?)
     }
 
+    async fn check_unused(&mut self) -> Result<(), Error> {
+        let Some(used) = self.used_volume().await? else { return Ok(()) };
+        Err(Error::Conflict(format!(
+            "{used} has been in use since its last update, so it is left as it is. `baton standby \
+             delete {}` keeps the volumes. To give up their writes, first revert them to their snapshot",
+            self.record.name
+        )))
+    }
+
+    /// One of the volumes that a VM may have written to since the last update.
+    async fn used_volume(&mut self) -> Result<Option<String>, Error> {
+        for (name, id) in self.record.volumes.clone() {
+            if let Some(volume) = if_found(self.api.volume(&name).await)?.filter(|it| it.id == id)
+                && self.may_be_used(&volume).await?
+            {
+                // That counts only if the record is still the latest.
+                return self.save().await.map(|()| Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn may_be_used(&self, volume: &Volume) -> Result<bool, Error> {
+        if let Some(attachment) = &volume.attachment {
+            return Ok(!is_scaffolding(attachment));
+        }
+        let mut owners = self.api.history(&volume.name).await?.events;
+        owners.retain(|it| it.change == Change::Owner);
+        let last = owners.last();
+        // The reason for a change of owner ends with the attachment's name.
+        if last.is_some_and(|it| !it.reason.rsplit(' ').next().is_some_and(is_scaffolding)) {
+            return Ok(true);
+        } else if last.map_or(0, |it| it.number) == volume.generation {
+            return Ok(false);
+        }
+        // A revert has taken a generation, or else a rebuild of the catalog has forgotten an owner.
+        // A promotion would have deleted the snapshot.
+        match &self.record.applied {
+            Some(applied) => Ok(if_found(self.api.snapshot(&applied.name).await)?.is_none()),
+            None => Ok(true),
+        }
+    }
+
+    /// Ends the updates' attachments. Returns the volumes that are still as of the last whole backup.
+    async fn detach(&self) -> Result<Vec<String>, Error> {
+        let mut unchanged = Vec::new();
+        for name in self.record.volumes.keys() {
+            let attachment = self.volume(name).await?.and_then(|it| it.attachment);
+            let Some(attachment) = attachment.filter(|it| is_scaffolding(it)) else { continue };
+            if let Some(applied) = self.record.applied.as_ref().filter(|it| it.name == attachment) {
+                unchanged = applied.volumes.clone();
+            }
+            self.api.detach(&attachment).await?;
+        }
+        Ok(unchanged)
+    }
+
     /// Leaves the volumes of the last whole backup, detached and as of that backup, and no others.
     async fn settle(&mut self) -> Result<(), Error> {
         let (api, names) = (self.api, Vec::from_iter(self.record.volumes.keys().cloned()));
-        let (applied, mut unchanged) = (self.record.applied.clone(), Vec::new());
-        for name in &names {
-            let Some(attachment) = self.volume(name).await?.and_then(|it| it.attachment) else {
-                continue;
-            };
-            if !is_scaffolding(&attachment) {
-                return Err(Error::Conflict(format!(
-                    "{name} is a standby's, but is attached to {attachment}"
-                )));
-            }
-            if let Some(applied) = applied.as_ref().filter(|it| it.name == attachment) {
-                unchanged = applied.volumes.clone();
-            }
-            api.detach(&attachment).await?;
-        }
+        let (applied, unchanged) = (self.record.applied.clone(), self.detach().await?);
         for name in names.iter().filter(|name| !unchanged.contains(name)) {
             match (
                 self.volume(name).await?,

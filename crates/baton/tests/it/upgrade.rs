@@ -7,6 +7,7 @@ mod histories;
 mod holds;
 mod members;
 mod room;
+pub mod standbys;
 
 use std::collections::BTreeMap;
 use std::fs;

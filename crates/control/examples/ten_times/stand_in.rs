@@ -130,7 +130,7 @@ impl StandIn {
             (_, Message::Admin(AdminMessage::Command { tag, command })) => {
                 let done = match command {
                     Command::List { .. } => Done::Volumes(Vec::new()),
-                    Command::Roster(_) => Done::Saved(true),
+                    Command::Roster(_) | Command::Deposit(_) => Done::Saved(true),
                     Command::Exports => Done::Generations(Vec::new()),
                     Command::Drive(_) => Done::Drives(vec![drive()]),
                     command => unreachable!("{command:?} needs a volume"),

@@ -2,9 +2,13 @@
 //!
 //! No data passes through a controller, and no key of a repository. Workers have those, and ask for work.
 
+pub mod deposits;
 pub mod job;
 pub mod schedules;
 pub mod standbys;
+pub mod v19;
+
+use std::time::{Duration, Instant};
 
 use baton_proto::Version;
 
@@ -12,6 +16,14 @@ use crate::failure::{Failure, Result};
 use crate::members::Versions;
 
 const TEXT_CHARS_MAX: usize = 1024;
+/// A survey reads every VM's rows. So the pause after it is this many times as long as it took.
+const REST: u32 = 50;
+const PAUSE_MIN: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_secs(baton_api::BACKUP_CLAIM_S);
+
+fn pause_after(survey_began: Instant) -> Duration {
+    (REST * survey_began.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX)
+}
 
 fn check_finalised(versions: &Versions) -> Result<()> {
     (versions.in_force() >= Version::BACKUP_SCHEDULES)

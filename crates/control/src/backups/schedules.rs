@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use baton_api::{BackupJob, BackupReport, BackupSchedule, Meant, Page, Paging, Problem};
 use futures_util::future::join_all;
@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::deposits::Deposits;
 use super::job::Job;
-use super::{check_finalised, check_repository};
+use super::{PAUSE_MAX, check_finalised, check_repository, pause_after, v19};
 use crate::catalog::rows::{Attachment, Snapshot, now_ms};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name, known};
@@ -24,16 +25,13 @@ use crate::repeat::repeat;
 use crate::snapshots::Snapshots;
 use crate::snapshots::exports::SnapshotExports;
 
-/// A survey reads every VM's rows. So the pause after it is this many times as long as it took.
-const REST: u32 = 50;
-const PAUSE_MIN: Duration = Duration::from_secs(2);
-const PAUSE_MAX: Duration = Duration::from_secs(baton_api::BACKUP_CLAIM_S);
 const CHANGES_AT_ONCE: usize = 16;
 
 part! {
     pub struct Schedules {
         catalog: Catalog,
         versions: Arc<Versions>,
+        deposits: Arc<Deposits>,
         metrics: Arc<Metrics>,
         snapshots: Arc<Snapshots>,
         snapshot_exports: Arc<SnapshotExports>,
@@ -52,6 +50,7 @@ struct Seen {
     repositories: Option<BTreeSet<String>>,
     /// The last worker that asked for work in any other, and when.
     stray: Option<(String, Instant)>,
+    forgotten: Vec<Problem>,
 }
 
 impl Schedules {
@@ -64,24 +63,22 @@ impl Schedules {
             check_name(vm)?;
             self.catalog.known::<Attachment>("attachment", vm).await?;
         }
-        let mut transaction = self.catalog.transaction();
-        transaction.get::<BackupSchedule>(&schedule.key()).await?;
-        Caller::check_current()?;
-        transaction.put(schedule);
-        transaction.commit().await?;
-        self.changed.notify_one();
+        self.commit(&schedule.key(), Some(schedule)).await?;
         Ok(schedule.clone())
     }
 
     /// Without a VM, the default.
     pub async fn delete(&self, vm: Option<&str>) -> Result<()> {
+        self.commit(key(vm), None).await
+    }
+
+    async fn commit(&self, key: &str, schedule: Option<&BackupSchedule>) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        if let Some(schedule) = transaction.get::<BackupSchedule>(key(vm)).await? {
-            Caller::check_current()?;
-            transaction.delete(&schedule);
-            transaction.commit().await?;
-            self.changed.notify_one();
-        }
+        transaction.get::<BackupSchedule>(key).await?;
+        v19::end_doubt(&mut transaction).await?;
+        Caller::check_current()?;
+        self.deposits.commit(transaction, key, schedule).await?;
+        self.changed.notify_one();
         Ok(())
     }
 
@@ -167,10 +164,10 @@ impl Schedules {
         {
             problems.push(warning(
                 format!("a backup worker serves {repository}, but no schedule names that"),
-                "Run `baton backup schedule`, or stop the worker. A rebuild of the catalog forgets \
-                 the schedules.",
+                "Run `baton backup schedule`, or stop the worker.",
             ));
         }
+        problems.extend(seen.forgotten.clone());
         problems
     }
 
@@ -186,13 +183,13 @@ impl Schedules {
             let overdue =
                 self.seen.lock().jobs.values().filter(|it| it.is_overdue(now_ms())).count();
             self.metrics.backups_overdue.set(overdue as i64);
-            let pause = (REST * began.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX);
-            let _ = timeout(pause, self.changed.notified()).await;
+            let _ = timeout(pause_after(began), self.changed.notified()).await;
         }
     }
 
     /// Gives each VM that a schedule covers a job, and no other.
     async fn survey(&self) -> Result<()> {
+        let forgotten = v19::problems(&self.catalog).await?;
         let schedules = by_key(self.catalog.all::<BackupSchedule>("").await?);
         let jobs = by_key(self.catalog.all::<Job>("").await?);
         let mut wanted = BTreeMap::new();
@@ -210,7 +207,7 @@ impl Schedules {
         {
             let mut seen = self.seen.lock();
             seen.repositories = Some(schedules.values().map(|it| it.repository.clone()).collect());
-            seen.jobs = jobs;
+            (seen.jobs, seen.forgotten) = (jobs, forgotten);
         }
         let mut outcome = Ok(());
         for some in Vec::from_iter(stale).chunks(CHANGES_AT_ONCE) {

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use baton_api::{Page, Paging, Standby};
+use baton_api::{Page, Paging, Standby, StandbyState};
 
+use super::deposits::Deposits;
 use super::{check_finalised, check_repository};
 use crate::catalog::Catalog;
 use crate::failure::{Failure, Result, check_name};
@@ -16,6 +17,7 @@ part! {
     pub struct Standbys {
         catalog: Catalog,
         versions: Arc<Versions>,
+        deposits: Arc<Deposits>,
     }
 }
 
@@ -36,24 +38,36 @@ impl Standbys {
             return Err(Failure::Changed("standby", new.name.clone()));
         }
         Caller::check_current()?;
-        transaction.put(new);
-        transaction.commit().await?;
+        self.deposits.commit(transaction, &new.name, Some(new)).await?;
         Ok(new.clone())
     }
 
     pub async fn get(&self, name: &str) -> Result<Standby> {
-        self.catalog.known("standby", name).await
+        let standby = self.catalog.known("standby", name).await?;
+        self.confirm_promotion(&standby).await?;
+        Ok(standby)
     }
 
     pub async fn page(&self, paging: &Paging) -> Result<Page<Standby>> {
-        crate::paging::page(&self.catalog, paging).await
+        let page = crate::paging::page(&self.catalog, paging).await?;
+        for standby in &page.items {
+            self.confirm_promotion(standby).await?;
+        }
+        Ok(page)
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        let Some(standby) = transaction.get::<Standby>(name).await? else { return Ok(()) };
+        transaction.get::<Standby>(name).await?;
         Caller::check_current()?;
-        transaction.delete(&standby);
-        Ok(transaction.commit().await?)
+        self.deposits.commit::<Standby>(transaction, name, None).await
+    }
+
+    /// Whoever sees a promotion may start the VM, so none is shown that a rebuild could undo.
+    async fn confirm_promotion(&self, standby: &Standby) -> Result<()> {
+        match standby.state {
+            StandbyState::Promoted => self.deposits.confirm::<Standby>(&standby.name).await,
+            StandbyState::Following | StandbyState::Promoting => Ok(()),
+        }
     }
 }

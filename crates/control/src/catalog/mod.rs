@@ -278,11 +278,11 @@ impl Transaction {
     }
 }
 
-fn path<R: Row>(key: &str) -> String {
+pub fn path<R: Row>(key: &str) -> String {
     format!("{}/{key}", R::TABLE)
 }
 
-fn decode<R: Row>(value: &Value) -> Result<R, CatalogError> {
+pub fn decode<R: Row>(value: &Value) -> Result<R, CatalogError> {
     // Unlike `serde_json::from_slice`, this ignores what follows the JSON: the stamp.
     R::deserialize(&mut serde_json::Deserializer::from_slice(value))
         .map_err(|error| CatalogError::Unreadable { table: R::TABLE, why: error.to_string() })

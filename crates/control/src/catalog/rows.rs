@@ -92,6 +92,7 @@ tables! {
     baton_api::BackupSchedule: "backup-schedules", |row| schedules::key(row.attachment.as_deref()).into();
     Job: "backup-jobs", long = true, |job| job.attachment.clone();
     baton_api::Standby: "standbys", long = true, |standby| standby.name.clone();
+    Deposited: "deposits", |row| row.deposit.slot.to_string();
     Format: "format", |_| String::new();
 }
 
@@ -930,6 +931,14 @@ pub struct Rebuilt {
     pub unlisted: BTreeSet<NodeId>,
     /// The nodes that may have tombstones of volumes that a rebuild has brought back.
     pub behind: BTreeSet<NodeId>,
+}
+
+/// What the nodes are to hold in one slot.
+#[derive(Serialize, Deserialize)]
+pub struct Deposited {
+    pub deposit: baton_proto::deposit::Deposit,
+    /// A majority of them has flushed it.
+    pub is_confirmed: bool,
 }
 
 /// The cluster's version. No row is of a later one.

@@ -31,7 +31,7 @@ pub use marks::Marks;
 pub use muster::{Mustered, muster};
 pub use peers::Peers;
 pub use registrar::Registrar;
-pub use roster::Roster;
+pub use roster::{Roster, SAVING_TIME};
 pub use switchboard::{Machine, Notice};
 pub use tally::{Reports, Tally};
 pub use targets::{Described, Targets};

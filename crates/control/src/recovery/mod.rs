@@ -11,6 +11,7 @@
 //! That a catalog is old is written in it, so every controller knows, and no restart forgets. Only a
 //! rebuild's last commit takes that back.
 
+mod backups;
 mod continuity;
 mod rows;
 mod survey;
@@ -28,6 +29,7 @@ use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use self::backups::Backups;
 pub use self::continuity::Continuity;
 use self::survey::Surveyed;
 use crate::catalog::rewrite::Rewrite;
@@ -43,7 +45,6 @@ const RESULT_LIFE: Duration = Duration::from_secs(10);
 
 pub struct Rebuilder {
     parts: Parts,
-    version: ClusterVersion,
     job: Mutex<Option<(api::RebuildOptions, Job)>>,
 }
 
@@ -58,6 +59,7 @@ struct Parts {
     targets: Arc<Targets>,
     continuity: Arc<Continuity>,
     write_offs: Arc<WriteOffs>,
+    version: ClusterVersion,
 }
 
 impl Rebuilder {
@@ -69,8 +71,9 @@ impl Rebuilder {
         version: ClusterVersion,
     ) -> Self {
         let targets = Arc::new(Targets::new(links.clone()));
-        let parts = Parts { catalog: catalog.unguarded(), links, targets, continuity, write_offs };
-        Self { parts, version, job: Mutex::default() }
+        let parts =
+            Parts { catalog: catalog.unguarded(), links, targets, continuity, write_offs, version };
+        Self { parts, job: Mutex::default() }
     }
 
     /// Has the catalog count as old, unless it could then not be rebuilt.
@@ -97,7 +100,7 @@ impl Rebuilder {
     }
 
     fn check_version(&self) -> Result<()> {
-        match self.version.get() >= Version::ROSTER {
+        match self.parts.version.get() >= Version::ROSTER {
             true => Ok(()),
             // A controller that has lost its folder learns the version from the nodes.
             false
@@ -141,12 +144,19 @@ impl Parts {
             },
         };
         let Self { catalog, links, targets, write_offs, .. } = &self;
-        let surveyed = Surveyed::gather(catalog, links, targets, write_offs, &options).await?;
+        let mut surveyed = Surveyed::gather(catalog, links, targets, write_offs, &options).await?;
+        let (muster, contents) = (&surveyed.mustered.muster, &mut surveyed.contents);
+        // Only a dry run goes on while any is absent.
+        let nodes = &muster.roster.nodes() - &muster.absent;
+        let backups = Backups::gather(catalog, links, self.version.get(), &nodes, contents).await?;
+        // They come first, since a long list is cut short.
+        contents.notes.splice(..0, backups.notes.clone());
         let mut report = surveyed.report(&options.expel);
         let Some(mut rewrite) = rewrite else { return Ok(report) };
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
         surveyed.mustered.promise(&self.links).await?;
+        backups.write(&mut rewrite).await?;
         rows::write(&mut rewrite, links, targets, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");

@@ -1,7 +1,8 @@
-//! A controller's signature on a roster, so that any node can carry it and none can forge it.
+//! A controller's signature on a roster or a deposit, so that any node can carry it and none can forge it.
 
 use baton_proto::Role;
 use baton_proto::admin::{Revocation, SignedRevocations};
+use baton_proto::deposit::{Deposit, SignedDeposit};
 use baton_proto::roster::{Roster, SignedRoster};
 use rcgen::PublicKeyData;
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
@@ -11,12 +12,18 @@ use super::{Credentials, Trust};
 
 /// Nothing that the same key signs in TLS begins like these.
 const ROSTER: &[u8] = b"Baton roster\0";
+const DEPOSIT: &[u8] = b"Baton deposit\0";
 const REVOCATIONS: &[u8] = b"Baton revokes\0";
 
 impl Credentials {
     pub fn sign_roster(&self, roster: Roster) -> SignedRoster {
         let (chain, signature) = self.sign(&signed_text(ROSTER, &roster));
         SignedRoster { roster, chain, signature }
+    }
+
+    pub fn sign_deposit(&self, deposit: Deposit) -> SignedDeposit {
+        let (chain, signature) = self.sign(&signed_text(DEPOSIT, &deposit));
+        SignedDeposit { deposit, chain, signature }
     }
 
     pub(crate) fn sign_revocations(&self, members: Vec<Revocation>) -> SignedRevocations {
@@ -28,6 +35,10 @@ impl Credentials {
 impl Trust {
     pub fn vouches_for(&self, signed: &SignedRoster) -> bool {
         self.is_signed(&signed_text(ROSTER, &signed.roster), &signed.chain, &signed.signature)
+    }
+
+    pub fn vouches_for_deposit(&self, signed: &SignedDeposit) -> bool {
+        self.is_signed(&signed_text(DEPOSIT, &signed.deposit), &signed.chain, &signed.signature)
     }
 
     pub(crate) fn is_from_a_controller(&self, list: &SignedRevocations) -> bool {

@@ -55,7 +55,7 @@ fn lacks_majority(header: &Header, witnesses: &BTreeSet<NodeId>) -> bool {
         && !Bug::MinorityKeepsIncarnation.is_planted()
 }
 
-fn is_majority(some: &BTreeSet<NodeId>, of: &BTreeSet<NodeId>) -> bool {
+pub fn is_majority(some: &BTreeSet<NodeId>, of: &BTreeSet<NodeId>) -> bool {
     2 * some.intersection(of).count() > of.len()
 }
 

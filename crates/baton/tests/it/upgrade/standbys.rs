@@ -1,0 +1,297 @@
+//! Schedules and standbys, through the loss of the catalog and its return from a backup.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use baton_api::Attachment;
+use baton_local::{Program, Shape};
+use baton_nbd_client::Client;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::control_edges::{kill, revive};
+use crate::half_done::{lose_catalog, rebuild};
+use crate::harness::{BATON, Background, MIB, Ran, TestCluster, temporary_folder, wait_until};
+
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+const FOLLOW: &str = "standby follow vm --host h1 --once";
+
+/// A VM with one disk on the `first` cluster, and a standby of it on the `second`.
+pub struct Pair {
+    pub first: TestCluster,
+    pub second: TestCluster,
+    /// It has the repository.
+    pub folder: TempDir,
+    live: String,
+}
+
+impl Pair {
+    pub fn new() -> Self {
+        Self::with(TestCluster::start(), temporary_folder())
+    }
+
+    /// The second cluster runs release 0.2.0.
+    pub fn at_version_19() -> Self {
+        let (folder, dir) = (temporary_folder(), temporary_folder());
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+        let link = folder.path().join("baton");
+        symlink(Ran::from(Command::new(script).arg("19")).ok().trim(), &link).unwrap();
+        let up = format!("{} up --dir {}", link.display(), dir.path().display());
+        let founder = Background::start(&up, &[]);
+        wait_until("the cluster was up", || dir.path().join("cluster.json").exists());
+        assert!(founder.end_with(Signal::INT).success());
+        let shape = Shape::of(dir.path()).unwrap().unwrap();
+        Self::with(TestCluster::in_folder(dir, &shape, &Program::at(&link)), folder)
+    }
+
+    fn with(second: TestCluster, folder: TempDir) -> Self {
+        let first = TestCluster::start();
+        let live = first.api.vm("vm", "h1", &["disk"], 16 * MIB).exports["disk"].clone();
+        Self { first, second, folder, live }
+    }
+
+    /// It does not finalise.
+    pub fn upgrade(&self) {
+        let link = self.folder.path().join("baton");
+        fs::remove_file(&link).unwrap();
+        symlink(BATON, link).unwrap();
+        for process in self.second.processes() {
+            process.stop().unwrap();
+            self.second.revive(process.name());
+        }
+    }
+
+    pub fn run(&self, words: &str) -> Ran {
+        Ran::from(&mut self.command(&self.second, words))
+    }
+
+    pub fn command(&self, cluster: &TestCluster, words: &str) -> Command {
+        let mut command = Background::command(&format!("{BATON} {words}"));
+        command.env("BATON_API", cluster.api()).env("BATON_TOKEN", cluster.token());
+        command.env("BATON_REPOSITORY", self.folder.path().join("repository"));
+        command
+    }
+
+    pub fn items(&self, collection: &str) -> Value {
+        self.second.api.get(collection).ok::<Value>()["items"].take()
+    }
+
+    pub fn back_up(&self, byte: u8) {
+        Client::connect(&self.live).unwrap().write(0, &[byte; 4096]).unwrap();
+        Ran::from(&mut self.command(&self.first, "backup create vm --host h2")).ok();
+    }
+
+    pub fn update(&self, byte: u8) {
+        self.back_up(byte);
+        self.run(FOLLOW).ok();
+    }
+
+    /// Starts the VM on the second cluster, where it must find one byte, and leaves another.
+    #[track_caller]
+    pub fn boot(&self, finds: u8, leaves: u8) {
+        let vm = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
+        let vm: Attachment = self.second.api.post("attachments", vm).ok();
+        let mut disk = Client::connect(&vm.exports["disk"]).unwrap();
+        assert_eq!(disk.read(0, 4096).unwrap()[0], finds);
+        disk.write(0, &[leaves; 4096]).unwrap();
+        self.second.api.delete("attachments/vm").ok::<Value>();
+    }
+
+    pub fn record(&self) -> Value {
+        self.second.api.get("standbys/vm").ok()
+    }
+
+    fn schedules(&self) -> Value {
+        self.items("backup-schedules")
+    }
+
+    fn has_problem(&self, words: &str) -> bool {
+        self.second.api.get("status").ok::<Value>()["problems"].to_string().contains(words)
+    }
+
+    fn copy_catalog(&self, is_restoring: bool) {
+        let file = self.second.process("c1").entry().data.join("catalog.redb");
+        let copy = self.folder.path().join("catalog");
+        let (from, to) = if is_restoring { (copy, file) } else { (file, copy) };
+        kill(&self.second, &["c1"]);
+        fs::copy(from, to).unwrap();
+        self.second.revive("c1");
+    }
+
+    fn back_up_catalog(&self) {
+        self.copy_catalog(false);
+    }
+
+    /// With the record as it is during the first update.
+    fn back_up_catalog_early(&self) {
+        let swap = || {
+            let (old, mut new) = (self.record(), self.record());
+            (new["applied"], new["applying"]) = (old["applying"].clone(), old["applied"].clone());
+            new["revision"] = json!(old["revision"].as_u64().unwrap() + 1);
+            self.second.api.post("standbys", new).ok::<Value>();
+        };
+        swap();
+        self.back_up_catalog();
+        swap();
+    }
+
+    fn restore_catalog(&self) {
+        self.copy_catalog(true);
+        rebuild(&self.second);
+    }
+
+    fn lose_catalog(&self) {
+        lose_catalog(&self.second);
+        rebuild(&self.second);
+    }
+
+    fn wait_for_deposits(&self, node: &str, count: usize) {
+        let folder = self.second.process(node).entry().data.join("deposits");
+        wait_until("the node had the deposits", || {
+            let files = fs::read_dir(&folder).into_iter().flatten().flatten();
+            files.filter(|it| it.path().extension().is_none()).count() == count
+        });
+    }
+}
+
+fn unfinalised() -> Pair {
+    let pair = Pair::at_version_19();
+    pair.upgrade();
+    pair
+}
+
+fn promoted_standby_keeps_its_writes(pair: &Pair, back_up_catalog: fn(&Pair)) {
+    pair.update(1);
+    back_up_catalog(pair);
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
+    pair.restore_catalog();
+    assert!(!pair.run("standby list").ok().contains("following"));
+    pair.back_up(3);
+    pair.run(FOLLOW);
+    pair.run("standby delete vm").ok();
+    pair.boot(2, 2);
+    pair.run("volume delete disk").ok();
+}
+
+/// L77.
+#[test]
+fn a_promotion_outlasts_an_old_catalog() {
+    let pair = Pair::new();
+    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog);
+    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog_early);
+}
+
+/// L77.
+#[test]
+fn a_promotion_outlasts_an_old_catalog_before_finalising() {
+    let pair = unfinalised();
+    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog);
+    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog_early);
+}
+
+/// L77.
+#[test]
+fn a_record_that_the_last_release_has_brought_back_destroys_nothing() {
+    for back_up_catalog in [Pair::back_up_catalog, Pair::back_up_catalog_early] {
+        let pair = Pair::at_version_19();
+        pair.update(1);
+        back_up_catalog(&pair);
+        pair.run("standby promote vm").ok();
+        pair.boot(1, 2);
+        pair.restore_catalog();
+        pair.upgrade();
+        pair.back_up(3);
+        pair.run(FOLLOW).failed(4, "has been in use");
+        pair.run("standby delete vm").ok();
+        pair.boot(2, 2);
+    }
+}
+
+/// L77.
+#[test]
+fn a_standby_goes_on_from_its_last_update_after_an_old_catalog() {
+    for start in [Pair::new, unfinalised] {
+        let pair = start();
+        for byte in [1, 3] {
+            pair.update(byte);
+            pair.back_up_catalog();
+            pair.update(byte + 1);
+            pair.restore_catalog();
+        }
+        pair.run("standby promote vm").ok();
+        pair.boot(4, 4);
+        assert_eq!(pair.items("snapshots"), json!([]));
+    }
+}
+
+/// L81.
+#[test]
+fn schedules_and_standbys_of_the_last_release_outlast_the_catalog_once_finalised() {
+    let pair = Pair::at_version_19();
+    pair.update(1);
+    pair.run("backup schedule --all --every 1d --keep-last 3").ok();
+    let before = (pair.record(), pair.schedules());
+    pair.upgrade();
+    pair.run("upgrade finalise").ok();
+    pair.wait_for_deposits("n1", 3);
+    pair.lose_catalog();
+    assert_eq!((pair.record(), pair.schedules()), before);
+    pair.update(2);
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 2);
+}
+
+/// L81.
+#[test]
+fn a_schedule_is_confirmed_by_a_majority_and_reaches_the_nodes_that_were_away() {
+    let pair = Pair::new();
+    pair.second.api.vm("own", "h1", &["own"], MIB);
+    pair.run("backup schedule own --every 1h --keep-last 1").ok();
+    pair.back_up_catalog();
+    kill(&pair.second, &["n1"]);
+    pair.run("backup unschedule own").ok();
+    revive(&pair.second, &["n1"]);
+    pair.restore_catalog();
+    assert_eq!(pair.schedules(), json!([]));
+
+    kill(&pair.second, &["n1", "n2"]);
+    pair.run("backup schedule --all --every 1d --retry-for 1").failed(7, "no majority");
+    revive(&pair.second, &["n2"]);
+    pair.run("backup schedule --all --every 1d --keep-last 9").ok();
+    let confirmed = pair.schedules();
+    revive(&pair.second, &["n1"]);
+    pair.wait_for_deposits("n1", 3);
+    kill(&pair.second, &NODES);
+    for node in ["n2", "n3"] {
+        fs::remove_dir_all(pair.second.process(node).entry().data.join("deposits")).unwrap();
+    }
+    lose_catalog(&pair.second);
+    revive(&pair.second, &NODES);
+    rebuild(&pair.second);
+    assert_eq!(pair.schedules(), confirmed);
+}
+
+/// L81.
+#[test]
+fn before_finalising_an_old_schedule_prunes_nothing_and_what_is_forgotten_is_told() {
+    let pair = unfinalised();
+    pair.update(1);
+    pair.second.api.vm("own", "h1", &["own"], MIB);
+    pair.run("backup create own --host h1").ok();
+    pair.run("backup schedule own --every 1h --keep-last 1").ok();
+    pair.back_up_catalog();
+    pair.run("backup schedule own --every 1h --keep-last 100").ok();
+    pair.restore_catalog();
+    let schedule = pair.schedules()[0].take();
+    assert_eq!((&schedule["every_s"], &schedule["keep"]), (&json!(3600), &Value::Null));
+    wait_until("it was told", || pair.has_problem("schedules of backups may be missing"));
+    pair.run("backup schedule own --every 1h --keep-last 100").ok();
+    wait_until("the warning had ended", || !pair.has_problem("schedules of backups"));
+
+    pair.lose_catalog();
+    wait_until("it was told", || pair.has_problem("schedules of backups may be missing"));
+    assert!(pair.has_problem("1 standbys are forgotten"));
+}

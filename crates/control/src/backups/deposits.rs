@@ -1,0 +1,235 @@
+//! Keeps the schedules and the standbys on the nodes, where a rebuild of the catalog finds them.
+//!
+//! ```text
+//!  one transaction changes a row and its slot ──▶ a majority flushes the slot ──▶ the call is answered
+//! ```
+//!
+//! Each controller also sends the nodes whose gateway it is whatever they lack.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use baton_api::{BackupSchedule, Standby};
+use baton_plan::roster::is_majority;
+use baton_proto::admin::{Command, Done};
+use baton_proto::deposit::{Deposit, DepositCommand, Receipt};
+use baton_proto::{NodeId, Party, Version};
+use futures_util::StreamExt;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::rows::{Deposited, Format, RosterHead};
+use crate::catalog::{Catalog, CatalogError, Row, Transaction, path};
+use crate::failure::{CONTENDED, Failure, Result};
+use crate::members::{Links, Machine, SAVING_TIME, Versions};
+use crate::part::part;
+use crate::repeat::repeat;
+
+/// Keeps a slot within what etcd takes as one row, even if every byte needs an escape.
+const SLOT_BYTES_MAX: usize = 512 * 1024;
+
+part! {
+    pub struct Deposits {
+        catalog: Catalog,
+        links: Arc<Links>,
+        versions: Arc<Versions>,
+    }
+}
+
+impl Deposits {
+    /// Sets or deletes a row. Returns once no loss of the catalog could undo that.
+    pub async fn commit<R: Row + Sync>(
+        &self,
+        mut transaction: Transaction,
+        key: &str,
+        new: Option<&R>,
+    ) -> Result<()> {
+        match (transaction.get::<R>(key).await?, new) {
+            (_, Some(new)) => transaction.put(new),
+            (Some(old), None) => transaction.delete(&old),
+            (None, None) => {}
+        }
+        // Reading the format keeps a change from slipping in behind a finalisation.
+        let format = transaction.get("").await?.map(|Format(version)| version);
+        if format.max(Some(self.versions.in_force())) >= Some(Version::DEPOSITS) {
+            let old = read(&mut transaction, slot_of::<R>(key)).await?;
+            let mut rows = old.rows.clone();
+            match new.map(|it| serde_json::to_string(it).expect("rows have plain keys")) {
+                Some(json) => rows.insert(path::<R>(key), json),
+                None => rows.remove(&path::<R>(key)),
+            };
+            if rows.iter().map(|it| it.0.len() + it.1.len()).sum::<usize>() > SLOT_BYTES_MAX {
+                return Err(Failure::Malformed("the record is too large to be kept".into()));
+            } else if rows != old.rows {
+                self.put_next(&mut transaction, Deposit { rows, ..old }).await?;
+            }
+        }
+        if transaction.has_writes() {
+            transaction.commit().await?;
+        }
+        self.confirm::<R>(key).await
+    }
+
+    /// Returns once a rebuild would find this row as it is now, or as it is changed later.
+    pub async fn confirm<R: Row>(&self, key: &str) -> Result<()> {
+        self.confirm_slot(slot_of::<R>(key)).await
+    }
+
+    async fn confirm_slot(&self, slot: u16) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let row = transaction.get::<Deposited>(&slot.to_string()).await?;
+        let Some(Deposited { deposit, is_confirmed: false }) = row else { return Ok(()) };
+        let nodes = self.catalog.get::<RosterHead>("").await?.ok_or(CONTENDED)?.nodes;
+        let (mut reached, save) = (self.links.nodes(), self.save(&deposit));
+        reached.retain(|node, _| nodes.contains(node));
+        let save = async |(node, at): (NodeId, _)| (node, ask(&self.links, at, save.clone()).await);
+        let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(save));
+        let mut saved = BTreeSet::new();
+        while !nodes.is_empty() && !is_majority(&saved, &nodes) {
+            let Some((node, done)) = asked.next().await else {
+                let latest = read(&mut self.catalog.transaction(), slot).await?;
+                return Err(if latest == deposit { Failure::Unconfirmed } else { CONTENDED });
+            };
+            saved.extend((done == Some(Done::Saved(true))).then_some(node));
+        }
+        transaction.put(&Deposited { deposit, is_confirmed: true });
+        match transaction.commit().await {
+            // Whoever has changed the slot since will confirm it.
+            Err(CatalogError::Contended) => Ok(()),
+            committed => Ok(committed?),
+        }
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            self.catalog.opened().await;
+            let began = Instant::now();
+            let slots = self.catalog.all::<Deposited>("").await;
+            let pause = super::pause_after(began);
+            if let Ok(slots) = slots
+                && self.versions.in_force() >= Version::DEPOSITS
+            {
+                if let Err(failure) = self.complete(&slots).await {
+                    tracing::debug!(%failure, "the schedules and standbys could not be deposited");
+                }
+                self.spread(&slots).await;
+            }
+            sleep(pause).await;
+        }
+    }
+
+    /// Confirms what calls have left unconfirmed, and deposits the rows of version 19.
+    async fn complete(&self, slots: &[Deposited]) -> Result<()> {
+        for row in slots.iter().filter(|it| !it.is_confirmed) {
+            self.confirm_slot(row.deposit.slot).await?;
+        }
+        if slots.iter().any(|it| it.deposit.slot == Deposit::SEAL) {
+            return Ok(());
+        }
+        let mut transaction = self.catalog.transaction();
+        let seal = read(&mut transaction, Deposit::SEAL).await?;
+        self.deposit_all::<Standby>().await?;
+        self.deposit_all::<BackupSchedule>().await?;
+        self.put_next(&mut transaction, seal).await?;
+        transaction.commit().await?;
+        self.confirm_slot(Deposit::SEAL).await
+    }
+
+    async fn deposit_all<R: Row + Send + Sync>(&self) -> Result<()> {
+        for row in self.catalog.all::<R>("").await? {
+            let key = row.key();
+            repeat(|| self.deposit::<R>(&key)).await?;
+        }
+        Ok(())
+    }
+
+    async fn deposit<R: Row + Sync>(&self, key: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let row = transaction.get::<R>(key).await?;
+        self.commit(transaction, key, row.as_ref()).await
+    }
+
+    async fn spread(&self, slots: &[Deposited]) {
+        let (mut nodes, here) = (self.links.nodes(), self.links.machines());
+        nodes.retain(|&node, _| here.contains(&Machine::Node(node)));
+        let chain = self.links.credentials().certificates().chain;
+        let supply = async |party: Party| {
+            let held = receipts(&self.links, party).await?;
+            for Deposited { deposit, .. } in slots {
+                if held.get(&deposit.slot) != Some(&Receipt::new(deposit, &chain)) {
+                    ask(&self.links, party, self.save(deposit)).await?;
+                }
+            }
+            Some(())
+        };
+        join_all(Vec::from_iter(nodes.into_values().map(supply))).await;
+    }
+
+    async fn put_next(&self, transaction: &mut Transaction, mut deposit: Deposit) -> Result<()> {
+        deposit.version = deposit.version.max(self.catalog.era().await?) + 1;
+        transaction.put(&Deposited { deposit, is_confirmed: false });
+        Ok(())
+    }
+
+    fn save(&self, deposit: &Deposit) -> DepositCommand {
+        DepositCommand::Save(self.links.credentials().sign_deposit(deposit.clone()).into())
+    }
+}
+
+/// For a rebuild: each slot's latest deposit that a controller has signed. Every node must answer.
+pub async fn collect(links: &Links, nodes: &BTreeSet<NodeId>) -> Result<BTreeMap<u16, Deposit>> {
+    let reached = links.nodes();
+    let list = async |node: &NodeId| {
+        let party = *reached.get(node).ok_or(Failure::Rebuilding)?;
+        Ok::<_, Failure>((party, receipts(links, party).await.ok_or(Failure::Rebuilding)?))
+    };
+    let mut offers = BTreeMap::<u16, BTreeSet<(u64, Party)>>::new();
+    for (party, held) in try_join_all(Vec::from_iter(nodes.iter().map(list))).await? {
+        for (slot, receipt) in held.into_iter().filter(|it| it.0 <= Deposit::SEAL) {
+            offers.entry(slot).or_default().insert((receipt.version, party));
+        }
+    }
+    let (trust, mut found) = (links.credentials().trust(), BTreeMap::new());
+    for (slot, offers) in offers {
+        for (version, party) in offers.into_iter().rev() {
+            let Some(Done::Deposit(held)) = ask(links, party, DepositCommand::Show { slot }).await
+            else {
+                return Err(Failure::Rebuilding);
+            };
+            let held = held.filter(|it| trust.vouches_for_deposit(it)).map(|it| it.deposit);
+            if let Some(deposit) = held.filter(|it| it.slot == slot && it.version >= version) {
+                found.insert(slot, deposit);
+                break;
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Those of one table.
+pub fn rows_in<R: Row>(deposit: &Deposit) -> impl Iterator<Item = Result<R, CatalogError>> {
+    let rows = deposit.rows.iter().filter(|(key, _)| key.starts_with(&path::<R>("")));
+    rows.map(|(_, json)| crate::catalog::decode(&json.clone().into()))
+}
+
+pub fn slot_of<R: Row>(key: &str) -> u16 {
+    Deposit::slot_of(&path::<R>(key))
+}
+
+async fn read(transaction: &mut Transaction, slot: u16) -> Result<Deposit> {
+    let row = transaction.get::<Deposited>(&slot.to_string()).await?;
+    Ok(row.map_or(Deposit { slot, ..Deposit::default() }, |it| it.deposit))
+}
+
+async fn receipts(links: &Links, node: Party) -> Option<BTreeMap<u16, Receipt>> {
+    match ask(links, node, DepositCommand::List).await? {
+        Done::Receipts(receipts) => Some(receipts),
+        _ => None,
+    }
+}
+
+async fn ask(links: &Links, node: Party, command: DepositCommand) -> Option<Done> {
+    timeout(SAVING_TIME, links.command(node, Command::Deposit(command))).await.ok()??.ok()
+}
