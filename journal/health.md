@@ -23,6 +23,7 @@ Each of these was settled by reasoning or by one failure, and not by building bo
 
 A shard's latency is the sum of its round trip, its cost of loss, how late its timer is, and the slower of a flush and a read. It is sick once that has been four times its median peer's, and
 5 ms more, for a second. Good moments take back half as much as bad ones add. Peers advertise a figure that stays near their peaks, so that where all are erratic nobody stands out.
+Heavy loss is [also weighed by itself](bugs/T61-slow-drives-hide-a-lossy-node.md).
 
 A target leaves only if each of the other replicas is well, or four times quicker. Nothing brings it back. The balancer gives the shard no target for 10 s after it recovers, and twice as long after each relapse.
 

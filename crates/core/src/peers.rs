@@ -312,8 +312,8 @@ impl Peers {
             peer.link.handle_queue(Duration::from_micros(heartbeat.queue_us.into()));
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());
-            peer.link.handle_latency(peer.latency);
             peer.best_links = Duration::from_micros(heartbeat.link_us.into());
+            peer.link.handle_latency(peer.latency, peer.best_links);
             (peer.is_overloaded, peer.share) = (heartbeat.is_overloaded, heartbeat.share.0);
             self.has_any_share |= peer.share.is_some();
             peer.complete_round_trip(now, life, sent, self.monitor.slack());

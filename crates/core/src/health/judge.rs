@@ -21,6 +21,30 @@ pub fn is_far_slower(latency: Duration, other: Duration) -> bool {
     latency >= (other * FAR_SLOWER).max(other + JITTER)
 }
 
+/// The cost of losing one packet in twenty. Less is not worth an election on slow drives.
+const HEAVY_LOSS: Duration = JITTER.saturating_mul(FAR_SLOWER);
+
+/// What a shard's peers show of one measure.
+#[derive(Clone, Copy)]
+pub struct Norm {
+    pub typical: Duration,
+    /// Most have lately been as slow as this.
+    pub common: Duration,
+}
+
+impl Norm {
+    /// What a moment counts for in which the shard has measured `own`.
+    fn weight_of(self, own: Duration) -> f32 {
+        if !is_far_slower(own, self.typical) {
+            return 0.0;
+        }
+        // A trouble that goes round would be at the next target soon. So it must last for as long as
+        // the peers' is remembered, unless requests can't wait for that.
+        let goes_round = !is_far_slower(own, self.common) && own < LASTING;
+        if goes_round { LASTING.div_duration_f32(RECENT) } else { 1.0 }
+    }
+}
+
 #[derive(Default)]
 pub struct Judge {
     /// The time spent far slower, less half of the time spent otherwise. So a fault that bites
@@ -39,17 +63,18 @@ pub struct Judge {
 }
 
 impl Judge {
-    /// Takes in that the shard's latency and its peers' have been these for the `span` just past.
-    /// Most peers have lately been as slow as `common`.
-    pub fn weigh(&mut self, span: Duration, own: Latency, peers: Duration, common: Duration) {
-        if is_far_slower(own.total(), peers) {
-            // A trouble that goes round would be at the next target soon. So it must last for as long as
-            // the peers' is remembered, unless requests can't wait for that.
-            let goes_round = !is_far_slower(own.total(), common) && own.total() < LASTING;
-            let weight = if goes_round { LASTING.div_duration_f32(RECENT) } else { 1.0 };
+    /// Takes in that the shard's latency and its peers' have been these for the `span` just past. Its loss
+    /// is also weighed against their `links` alone, since drives that are all slow would hide it.
+    pub fn weigh(&mut self, span: Duration, own: Latency, peers: Norm, links: Norm) {
+        let loss = if own.loss >= HEAVY_LOSS { links.weight_of(own.loss) } else { 0.0 };
+        let weight = peers.weight_of(own.total()).max(loss);
+        if weight > 0.0 {
+            // Only what stands out is a symptom.
+            let only_loss = Latency { loss: own.loss, ..Latency::default() };
+            let cause = if is_far_slower(own.total(), peers.typical) { own } else { only_loss };
             self.evidence = (self.evidence + span.mul_f64(weight.into())).min(2 * LASTING);
-            self.causes = self.worst.map_or(own, |_| self.causes + own);
-            let diagnosis = diagnose(self.causes.worst_symptom(), own, peers);
+            self.causes = self.worst.map_or(cause, |_| self.causes + cause);
+            let diagnosis = diagnose(self.causes.worst_symptom(), own, peers.typical);
             let worse = self.worst.filter(|worst| worst.latency_us > diagnosis.latency_us);
             self.worst =
                 Some(Diagnosis { symptom: diagnosis.symptom, ..worse.unwrap_or(diagnosis) });

@@ -27,8 +27,9 @@ pub struct LinkMonitor {
     lasting_round_trip: Duration,
     /// How long ago the peer last sent us data, if that was lately.
     unloaded_for: Option<Duration>,
-    /// The worst latency that the peer has advertised in this half of [`RECENT`], and in the last.
+    /// The worst that the peer has advertised in this half of [`RECENT`], and in the last.
     worst_latency: [Duration; 2],
+    worst_links: [Duration; 2],
     half_age: Duration,
 }
 
@@ -56,13 +57,18 @@ impl LinkMonitor {
         }
     }
 
-    pub fn handle_latency(&mut self, latency: Duration) {
+    pub fn handle_latency(&mut self, latency: Duration, best_links: Duration) {
+        self.worst_links[0] = self.worst_links[0].max(best_links);
         self.worst_latency[0] = self.worst_latency[0].max(latency);
     }
 
     /// The worst that the peer has lately advertised.
     pub fn worst_latency(&self) -> Duration {
         self.worst_latency[0].max(self.worst_latency[1])
+    }
+
+    pub fn worst_links(&self) -> Duration {
+        self.worst_links[0].max(self.worst_links[1])
     }
 
     pub fn handle_data(&mut self) {
@@ -86,6 +92,7 @@ impl LinkMonitor {
         self.half_age += HEARTBEAT_INTERVAL;
         if self.half_age >= RECENT / 2 {
             self.worst_latency = [Duration::ZERO, self.worst_latency[0]];
+            self.worst_links = [Duration::ZERO, self.worst_links[0]];
             self.half_age = Duration::ZERO;
         }
         self.recent.fade(kept_for(HICCUP));

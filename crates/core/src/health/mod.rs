@@ -29,8 +29,8 @@ use baton_proto::{NodeId, Time};
 
 pub use self::cpu::CpuMonitor;
 use self::drive::DriveMonitor;
-use self::judge::Judge;
 pub use self::judge::{FAR_SLOWER, is_far_slower};
+use self::judge::{Judge, Norm};
 pub use self::link::LinkMonitor;
 use self::load::LoadMonitor;
 use crate::store::DriveSample;
@@ -162,14 +162,14 @@ impl Monitor {
         self.jitter.add(latency.jitter().min(ANSWER_TIME + JITTER));
 
         self.unjudged += elapsed;
-        // Stale figures alone prove nothing, since the peers may have our trouble too by now.
-        if let Some(fresh) = typical_latency(peers.iter().filter(|peer| peer.is_fresh)) {
-            let typical = typical_latency(peers.iter()).map_or(fresh, |all| all.max(fresh));
+        let whole = norm(peers, |it| it.latency.max(it.best_links), LinkMonitor::worst_latency);
+        let links = norm(peers, |it| it.best_links, LinkMonitor::worst_links);
+        if let Some((whole, links)) = whole.zip(links) {
             // One long pause or silence is no pattern.
             let span = std::mem::take(&mut self.unjudged);
             let own = latency.without(own_queue);
-            self.judge.weigh(span.min(HICCUP), own, typical, common_latency(peers));
-            let is_slow = is_far_slower(latency.total(), typical);
+            self.judge.weigh(span.min(HICCUP), own, whole, links);
+            let is_slow = is_far_slower(latency.total(), whole.typical);
             self.load.weigh(span, is_slow, self.judge.has_evidence());
         }
     }
@@ -219,20 +219,30 @@ impl Monitor {
     }
 }
 
+fn norm(
+    peers: &[PeerSample],
+    now: fn(&PeerSample) -> Duration,
+    lately: fn(&LinkMonitor) -> Duration,
+) -> Option<Norm> {
+    // Stale figures alone prove nothing, since the peers may have our trouble too by now.
+    let fresh = typical_latency(peers.iter().filter(|peer| peer.is_fresh).map(now).collect())?;
+    let typical = typical_latency(peers.iter().map(now).collect())?.max(fresh);
+    Some(Norm { typical, common: common_latency(peers, lately) })
+}
+
 /// The median. Of two peers it is the slower, since a commit without this shard needs both.
-fn typical_latency<'a>(peers: impl Iterator<Item = &'a PeerSample<'a>>) -> Option<Duration> {
-    let mut latencies: Vec<_> = peers.map(|peer| peer.latency.max(peer.best_links)).collect();
+fn typical_latency(mut latencies: Vec<Duration>) -> Option<Duration> {
     latencies.sort_unstable();
     latencies.get(latencies.len() / 2).copied()
 }
 
 /// The worst that more than half of the peers have each had at some time lately. Fewer than three
 /// nodes show no pattern, since each may take a bad link to this shard for its own.
-fn common_latency(peers: &[PeerSample]) -> Duration {
+fn common_latency(peers: &[PeerSample], lately: fn(&LinkMonitor) -> Duration) -> Duration {
     if BTreeSet::from_iter(peers.iter().map(|peer| peer.node)).len() < REPLICAS {
         return Duration::ZERO;
     }
-    let mut worst: Vec<_> = peers.iter().map(|peer| peer.link.worst_latency()).collect();
+    let mut worst: Vec<_> = peers.iter().map(|peer| lately(peer.link)).collect();
     worst.sort_unstable();
     worst.into_iter().nth_back(peers.len() / 2).unwrap_or_default()
 }

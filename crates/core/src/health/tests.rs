@@ -86,6 +86,16 @@ fn every_kind_of_sickness_is_condemned_after_a_second_and_named() {
 }
 
 #[test]
+fn drives_that_are_all_slow_hide_no_heavy_loss_unless_that_is_everyones_too() {
+    let verdict = |percent, peers_best_links| {
+        let slow = Conditions { flush: ms(200), peers: [ms(200); 2], peers_best_links, ..calm() };
+        Rig::default().run(ms(2000), Conditions { lost_percent: [percent; 2], ..slow })
+    };
+    assert!(matches!(verdict(10, ms(1)), Verdict::Sick(it) if it.symptom == Symptom::Loss));
+    assert_eq!([verdict(2, ms(1)), verdict(10, ms(30))], [Verdict::Healthy; 2]);
+}
+
+#[test]
 fn a_shard_is_not_blamed_for_a_peers_trouble_or_everyones_or_its_own_load() {
     let blameless = [
         Conditions { round_trips: [ms(300), ms(0)], ..calm() },

@@ -128,6 +128,22 @@ fn targets_leave_a_node_that_loses_packets() -> Verdict {
     survive_sudden(&[Symptom::Loss, Symptom::Silence], |fleet| fleet.lose(SICK, 30, FOREVER))
 }
 
+/// T61.
+#[test]
+fn targets_leave_a_node_that_loses_packets_though_every_drive_is_slow() -> Verdict {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut fleet = Fleet::new(seed)?;
+        let slow = Ailments { delay: ms(30), ..Ailments::default() };
+        (0..NODES).for_each(|node| fleet.world.inflict(Fault::Disk(node, slow), FOREVER));
+        fleet.work(ms(2000))?;
+        fleet.lose(SICK, 10, FOREVER);
+        fleet.work(ms(7000))?;
+        fleet.assert_evacuated();
+        assert_eq!(fleet.diagnosis(SICK), Some(Symptom::Loss));
+        Ok(())
+    })
+}
+
 #[test]
 fn targets_leave_a_node_that_is_further_away() -> Verdict {
     [20, 200, 350].into_iter().try_for_each(|by| {
