@@ -19,7 +19,7 @@ A vote for both the source and the destination would make their rack a quorum, w
 | Pass the vote on once the source is down | No quorum is left to commit that, and [to do it without one can lose a write](../demotion.md). |
 | Count a quorum by racks | Not tried. Elections, reads and the recovery after a reboot would all need new arguments. |
 
-No write is lost. The volume goes on when the source returns.
+No write is lost. The volume goes on when the source returns, or at `node expel`.
 
 ## Tests
 

@@ -49,12 +49,19 @@ pub enum Wait {
     Writes,
     /// The others have its entries, and lack some of its blocks.
     Blocks,
+    /// It is one of only two voters. Its loss would stop the volume until an operator expelled it, and
+    /// its node may yet start with all of its drives.
+    Vote,
 }
 
 pub fn may_release(copy: AtStake, others: &Others) -> Result<(), Wait> {
     // A repair or a fill may yet meet rot, so any that can run is waited for.
     let is_stalled = others.lineage.iter().any(|found| members(found).any(|it| it.is_in_doubt));
-    stands_in(copy, others, is_stalled)
+    stands_in(copy, others, is_stalled)?;
+    let found = others.lineage.first().map_or(&[][..], Vec::as_slice);
+    let partners = latest(found).and_then(|it| partners(copy.node, it, found));
+    let is_one_of_two = partners.is_some_and(|it| it.len() < REPLICAS - 1);
+    if is_one_of_two && copy.described.is_none() { Err(Wait::Vote) } else { Ok(()) }
 }
 
 /// As [`may_release`], for an operator who has asked. A repair or a fill that needs only other copies
@@ -122,7 +129,7 @@ impl Others {
 /// Every quorum has a voter on another node. So those have every acknowledged write between them, unless
 /// one may have forgotten some in a reboot. Then the copy's own word is needed too.
 fn bar_of_partners(copy: AtStake, found: &[Found]) -> Option<Bar> {
-    let latest = members(found).max_by_key(|it| (it.id.salvages(), it.applied))?;
+    let latest = latest(found)?;
     let Some(partners) = partners(copy.node, latest, found) else {
         return v18::bar_of_partners(copy, latest, found);
     };
@@ -136,6 +143,10 @@ fn bar_of_partners(copy: AtStake, found: &[Found]) -> Option<Bar> {
         true => copy.listed.map(|listed| listed.max(longest)),
         false => Some(longest),
     }
+}
+
+fn latest(found: &[Found]) -> Option<&VolumeCopy> {
+    members(found).max_by_key(|it| (it.id.salvages(), it.applied))
 }
 
 /// The voters on other nodes, and those that a change under way would add.

@@ -84,8 +84,8 @@ pub fn is_joint(members: &[Member]) -> bool {
     members.iter().any(|member| member.is_old_voter() != member.is_new_voter())
 }
 
-/// One of a volume's only two voters is gone for good, and a member that it had demoted can take that
-/// one's vote.
+/// One of a volume's only two voters is gone for good, and a member that is demoted, or else a learner,
+/// can take that one's vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Succession {
     pub gone: Member,
@@ -116,7 +116,15 @@ impl Succession {
             |it: &Member| [gone, left].iter().all(|of| !placement.shares_failure_domain(it, of));
         let is_any_apart = heirs().any(is_apart);
         let heirs = heirs().filter(|it| is_here(it) && is_apart(it) == is_any_apart);
-        let heir = heirs.max_by_key(|it| placement.shards.contains(&it.shard))?;
+        let is_placed = |it: &&Member| placement.shards.contains(&it.shard);
+        // A learner can get all that it lacks from the voter that is left, unless an outgoing one has more.
+        let learners = members.iter().filter(|it| {
+            (it.role, role) == (MemberRole::Learner, MemberRole::Demoted)
+                && !placement.shares_failure_domain(it, left)
+                && !is_gone(it)
+                && is_here(it)
+        });
+        let heir = heirs.max_by_key(is_placed).or_else(|| learners.max_by_key(is_placed))?;
         Some(Self { gone: *gone, heir: *heir })
     }
 
@@ -135,7 +143,7 @@ fn with_role(members: &[Member], id: ReplicaId, role: MemberRole) -> Vec<Member>
     members.iter().map(|&it| if it.id == id { Member { role, ..it } } else { it }).collect()
 }
 
-/// Whether the members that are left could ever commit an entry, counting one that is demoted.
+/// Whether the members that are left could ever commit an entry, counting one that could inherit a vote.
 pub fn may_regain_quorum(
     members: &[Member],
     placement: &Placement,

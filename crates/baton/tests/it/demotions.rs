@@ -38,6 +38,17 @@ fn wait_for_demotions(cluster: &TestCluster, survivors: &[&str], count: u32) {
     });
 }
 
+fn fill(uri: &str) {
+    let mut disk = Client::connect(uri).unwrap();
+    (1..128).for_each(|at| disk.write(at * MIB, &noise(at, MIB as usize)).unwrap());
+}
+
+/// Starts the node with drives that need a minute or more for what `fill` wrote.
+fn slow_down(cluster: &TestCluster, node: &str) {
+    configure(cluster, node, |it| it.emulate = Some(toml::from_str("mib_s = 1").unwrap()));
+    cluster.revive(node);
+}
+
 fn wait_until_status_names(cluster: &TestCluster, what: &str) {
     wait_until("the status named the wait", || {
         cluster.api.get("status").ok::<Status>().problems.iter().any(|it| {
@@ -109,17 +120,13 @@ fn five_of_six_nodes_reboot_beside_a_drained_one_whose_undrain_then_restores_its
 fn a_node_that_returns_during_its_own_rebuild_votes_so_that_another_may_crash() {
     let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
     let uri = attach(&cluster);
-    for at in 1..64 {
-        Client::connect(&uri).unwrap().write(at * MIB, &noise(at, MIB as usize)).unwrap();
-    }
+    fill(&uri);
     let replicas = || cluster.api.volume("disk").replicas;
     let is_on = |node: &str| replicas().iter().any(|it| it.node == node);
     let [absent, next, last] = [0, 1, 2].map(|it| replicas()[it].node.clone());
     let spare = ["n1", "n2", "n3", "n4"].into_iter().find(|it| !is_on(it)).unwrap();
-    // The rebuild then takes a minute, which is time enough to stop it.
-    configure(&cluster, spare, |it| it.emulate = Some(toml::from_str("mib_s = 1").unwrap()));
     kill(&cluster, &[spare, &absent]);
-    cluster.revive(spare);
+    slow_down(&cluster, spare);
     wait_for_demotions(&cluster, &[&next, &last], 1);
     write(&uri, 2);
     cluster.api.post(&format!("nodes/{absent}/remove"), json!({})).ok::<Node>();
@@ -188,6 +195,32 @@ fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
     assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
     cluster.api.wait_healthy("late");
     cluster.api.wait_healthy("disk");
+}
+
+/// H130 and H131.
+#[test]
+fn one_of_two_voters_is_not_written_off_unasked_and_a_learner_inherits_its_vote() {
+    let cluster = cluster_with(2, 1);
+    let uri = attach(&cluster);
+    fill(&uri);
+    write(&uri, 2);
+    kill(&cluster, &["n3"]);
+    cluster.process("n3").empty_data().unwrap();
+    slow_down(&cluster, "n3");
+    wait_until("the rebuild had begun", || {
+        cluster.api.get("nodes/n3").body["rebuilding_extents"].as_u64() > Some(0)
+    });
+    kill(&cluster, &["n2"]);
+    std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d0")).unwrap();
+    cluster.process("n2").start().unwrap();
+    wait_until("the write-off waited for the vote", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.message.ends_with("a vote that is needed by disk"))
+    });
+    wait_until_status_names(&cluster, "wait for node n2");
+    cluster.baton("node expel n2").ok();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(2)));
+    write(&uri, 3);
 }
 
 #[test]

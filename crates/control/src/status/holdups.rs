@@ -67,12 +67,12 @@ impl Holdups {
         critical(
             format!(
                 "{count} volumes wait for {what} {name}, with their I/O held, since their third replica \
-                 lost its vote while it was away: {}",
+                 was away or is being rebuilt, and has no vote: {}",
                 list(&first)
             ),
             format!(
                 "Bring back {what} {name}, and they go on by themselves. If that can't be done, \
-                 `baton node expel {name}` gives that vote back, {cost}. {effect}."
+                 `baton node expel {name}` passes its vote on, {cost}. {effect}."
             ),
         )
     }
@@ -80,8 +80,11 @@ impl Holdups {
     async fn of_write_off(&self, wanted: Wanted) -> Problem {
         let obstacles = self.approvals.obstacles(&wanted, baton_proto::limits::SILENCE);
         let waits = or_else(async { obstacles.await.ok() }, || None).await;
-        let reasons =
-            [(&[Wait::Unknown, Wait::Writes][..], "writes to"), (&[Wait::Blocks], "blocks of")];
+        let reasons = [
+            (&[Wait::Unknown, Wait::Writes][..], "writes to"),
+            (&[Wait::Blocks], "blocks of"),
+            (&[Wait::Vote], "a vote that is needed by"),
+        ];
         let at_stake = reasons.into_iter().filter_map(|(kinds, what)| {
             let waits = waits.iter().flatten().filter(|(wait, _)| kinds.contains(wait));
             let names = Vec::from_iter(waits.map(|(_, name)| name.clone()));

@@ -110,7 +110,8 @@ impl Approvals {
             let found = join_all(found.collect::<Vec<_>>()).await.into_iter().zip(some);
             let waits = Vec::from_iter(found.filter_map(|((copy, others), of)| {
                 let wait = may_release(copy, &others).err()?;
-                let is_excused = is_vouched_for(wait, of, node.id(), vouched_for, &sound);
+                let is_excused = (wait == Wait::Vote && vouched_for.contains(&of.id))
+                    || is_vouched_for(wait, of, node.id(), vouched_for, &sound);
                 (!is_excused).then(|| (wait, of.name.clone()))
             }));
             if !waits.is_empty() {

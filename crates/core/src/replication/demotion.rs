@@ -116,7 +116,7 @@ fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
     Some(cx.absences.missed_for(member.shard, peer.found_at()))
 }
 
-/// Passes the vote of an expelled survivor to the demoted member. No quorum is left to
+/// Passes the vote of an expelled survivor to the demoted member, or a learner. No quorum is left to
 /// commit that, so this is the one change of members that is made without one.
 #[derive(Default)]
 pub struct Reinstatement {
@@ -217,7 +217,7 @@ fn commit_alone(cx: &mut Context, group: &mut Group, succession: Succession) {
             return;
         }
     }
-    tracing::warn!(%volume, ?succession, "a voter is expelled; a demoted member takes its vote");
+    tracing::warn!(%volume, ?succession, "a voter is expelled; another member takes its vote");
     cx.stats.reinstatements += 1;
     cx.absences.forget_expelled(volume, succession.gone.id);
     // Nobody can have led in this epoch without our vote.

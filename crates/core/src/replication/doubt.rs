@@ -42,6 +42,8 @@ pub struct Doubt {
     callers: BTreeSet<ShardId>,
     /// Once informed: the longest log that we may have acknowledged.
     recovery_point: Option<Stamp>,
+    /// An operator's word stands for the answers that are missing.
+    is_waived: bool,
     /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
     suspect_epoch: Option<Epoch>,
     ask_at: Time,
@@ -126,6 +128,10 @@ impl Doubt {
     /// Becomes informed, if the answers allow it.
     pub fn weigh(&mut self, cx: &mut Context, group: &mut Group) {
         let own = group.remembered(cx);
+        if self.is_waived {
+            // The word has deposed any target. If that one has no vote, nobody will get the end of its log.
+            return self.inform(cx, group, &own);
+        }
         let survey = self.survey(&own);
         if !self.have_voters_answered(cx, group, &survey) {
             return;
@@ -199,6 +205,7 @@ impl Doubt {
     /// Takes an operator's word that the members who are away or frozen know of nothing more.
     pub fn waive(&mut self, cx: &mut Context, group: &mut Group) {
         self.answers.retain(|&shard, it| cx.peers.touch(shard) > Touch::Lost && !is_final(it));
+        self.is_waived = true;
         let own = group.remembered(cx);
         if !self.is_informed() {
             // If an epoch were used twice, nothing would tell the two histories apart.

@@ -9,7 +9,7 @@
 //!  Voter ── it agrees ──▶ demoted, jointly ──▶ removed, and erased ──▶ added anew, as demoted
 //! ```
 //!
-//! A voter's successor is not a learner, so that it can inherit a vote (`demotion`).
+//! A voter's successor is not a learner, so that it is the first to inherit a vote (`demotion`).
 
 use std::time::Duration;
 

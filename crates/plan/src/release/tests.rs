@@ -117,7 +117,9 @@ fn a_log_that_cannot_be_read_is_kept_while_another_voter_is_away_or_in_doubt() {
 fn one_of_two_voters_speaks_for_the_other_unless_a_third_may_have_been_promoted() {
     let (survivor, demoted) = (sure(voting(copy(1, 10), &[1, 3])), copy(1, 2));
     let survivor = VolumeCopy { applied: 9, ..survivor };
-    assert_eq!(judge(unknown(), &[survivor.clone(), demoted.clone()]), Ok(()));
+    let both = Others { lineage: vec![found(&[survivor.clone(), demoted.clone()])], served: None };
+    assert_eq!(is_replaceable(unknown(), &both), Ok(()));
+    assert_eq!(may_release(unknown(), &both), Err(Wait::Vote), "H130");
     assert_eq!(judge(unknown(), std::slice::from_ref(&survivor)), Err(Wait::Unknown));
     let promoted = with(demoted, |it| it.voters_as_of = 10);
     assert_eq!(judge(unknown(), &[survivor, promoted]), Err(Wait::Unknown));

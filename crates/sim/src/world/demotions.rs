@@ -59,7 +59,7 @@ impl World {
         let roles = || self.state(volume).into_iter().flat_map(|it| &it.members).map(|it| it.role);
         self.has_voter_on(volume, node)
             && roles().filter(|it| *it == MemberRole::Voter).count() == 2
-            && roles().any(|it| matches!(it, MemberRole::Outgoing | MemberRole::Demoted))
+            && roles().any(|it| it != MemberRole::Voter)
     }
 
     /// From now on an operator expels a lost voter as soon as a volume is truly said to wait for it.

@@ -1,5 +1,6 @@
 //! T44: a replica that is current votes whenever its volume lacks a voter, whether it is placed or not.
 
+use baton_core::store::prelude::*;
 use baton_proto::{MemberRole, Version};
 use baton_sim::{Fault, Verb, shard_of};
 
@@ -118,6 +119,44 @@ fn a_member_that_returns_to_both_survivors_moves_no_target() {
         world.run_for(ms(15_000))?;
         assert_eq!(world.targets(LEAD), [TARGET]);
         Ok(())
+    });
+}
+
+/// H131.
+#[test]
+fn a_replica_that_is_being_rebuilt_inherits_the_vote_of_a_survivor_that_is_expelled() {
+    for lost in [TARGET, SURVIVOR] {
+        tell_in(&one_volume(), |world| {
+            world.wipe(ABSENT, ms(10));
+            let has_begun = |it: &World| {
+                role(it, ABSENT) == Some(MemberRole::Learner)
+                    && it.store(ABSENT).is_some_and(|it| it.state(LEAD).is_some())
+            };
+            assert!(world.run_until(ms(5000), has_begun)?);
+            world.inflict(Fault::PowerOff(lost), FOREVER);
+            world.run_for(ms(12_000))?;
+            assert!(world.waiting_since().is_some());
+            assert_eq!(world.awaited_voters(), [(LEAD, lost)]);
+            world.expel(lost, FOREVER)?;
+            drain(world, STALL_MAX)
+        });
+    }
+}
+
+/// H101. The move's source still leads, and logs a write that the word then keeps it from ever sending.
+#[test]
+fn an_operators_word_ends_the_wait_though_it_deposes_a_target_that_has_no_vote() {
+    tell_in(&one_volume(), |world| {
+        world.place(LEAD, [SPARE, SURVIVOR, ABSENT]);
+        assert!(world.run_until(ms(5000), |it| role(it, TARGET) == Some(MemberRole::Outgoing))?);
+        world.inflict(Fault::PowerOff(ABSENT), FOREVER);
+        wait_for_role(world, TARGET, MemberRole::Demoted)?;
+        [SURVIVOR, SPARE].into_iter().for_each(|it| world.inflict(Fault::PowerOff(it), ms(1)));
+        world.request(Verb::Write, LEAD, 800..808);
+        world.run_for(ms(5000))?;
+        wait_in_doubt(world)?;
+        world.trust_disks();
+        drain(world, ms(5000))
     });
 }
 
