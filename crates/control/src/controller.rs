@@ -143,8 +143,16 @@ impl Controller {
             &stakes,
             &drives,
         );
-        let node_modes =
-            NodeModes::new(&catalog, &targets, &fleet, &registrar, &stakes, &drives, &node_views);
+        let node_modes = NodeModes::new(
+            &catalog,
+            &targets,
+            &fleet,
+            &registrar,
+            &stakes,
+            &drives,
+            &node_views,
+            &remnants,
+        );
         let racks = Racks::new(&catalog, &fleet, &registrar, &versions, &node_views, &node_modes);
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
         let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);

@@ -188,6 +188,11 @@ pub enum Failure {
     )]
     WouldLoseMajority { node: String, volume: String, obstacles: String },
     #[error(
+        "{node} has a remnant of volume {volume}, which a salvaged volume, a clone or an export still \
+         reads: wait until that has its own copies, or close the export"
+    )]
+    RemnantIsRead { node: String, volume: String },
+    #[error(
         "no other node can take the replicas of {0}: add one first, in the same rack if there \
          are only three"
     )]
@@ -439,7 +444,10 @@ impl Failure {
             Migrating(_) | GuestStayed(..) => Code::Migrating,
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
-            WouldLoseMajority { .. } | Irreplaceable(_) | BeingRemoved(_) => Code::Unsafe,
+            WouldLoseMajority { .. }
+            | RemnantIsRead { .. }
+            | Irreplaceable(_)
+            | BeingRemoved(_) => Code::Unsafe,
             RevokesLastCopies(..) | ExpelsLastCopies(_) => Code::Unsafe,
             OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)

@@ -55,10 +55,9 @@ impl Absences {
         self.missed.get(&shard).filter(|_| found_at <= self.counted_at).copied().unwrap_or_default()
     }
 
-    /// The peers that have been away for a second or more, with how many.
+    /// The peers that are lost, each with for how many whole seconds.
     pub fn seconds(&self) -> Vec<(ShardId, u64)> {
-        let seconds = self.missed.iter().map(|(&shard, span)| (shard, span.as_secs()));
-        seconds.filter(|&(_, seconds)| seconds > 0).collect()
+        self.missed.iter().map(|(&shard, span)| (shard, span.as_secs())).collect()
     }
 
     /// Books the next free moment for a demotion or a promotion.
@@ -102,7 +101,7 @@ mod tests {
         assert_eq!(absences.seconds(), [(PEER, 12)]);
         assert_eq!(absences.missed_for(PEER, at(101)), Duration::ZERO);
         absences.count(at(102), [(PEER, at(101))].into_iter());
-        assert_eq!(absences.seconds(), []);
+        assert_eq!(absences.seconds(), [(PEER, 0)]);
     }
 
     #[test]

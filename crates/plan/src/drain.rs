@@ -22,8 +22,14 @@ pub struct Volume<'a> {
 }
 
 impl Volume<'_> {
-    /// It must have a majority elsewhere that is current, and here to stay.
-    pub fn can_spare(&self, node: NodeId, fitness: impl Fn(ShardId) -> Fitness) -> bool {
+    /// It must have a majority elsewhere that is current, here to stay, and in touch with one of its own.
+    /// The target knows only of its own links, so `are_linked` tells of the others.
+    pub fn can_spare(
+        &self,
+        node: NodeId,
+        fitness: impl Fn(ShardId) -> Fitness,
+        are_linked: impl Fn(ShardId, ShardId) -> bool,
+    ) -> bool {
         let &Self { replicas, placed, leaving } = self;
         let members: Vec<_> = replicas.iter().map(|(member, _)| *member).collect();
         let is_here = |shard: ShardId| shard.node == node;
@@ -35,12 +41,15 @@ impl Volume<'_> {
         let stays = |shard| !is_here(shard) && !fitness(shard).may_stop;
         // A volume that takes no writes as it is loses none, and its nodes may need restarts for room.
         let is_full = !is_quorum(&members, |it| fitness(it.shard).has_room);
-        let has_majority = is_quorum(&members, |it| {
+        let counts = |it: &Member| {
             let Fitness { commits, has_room, .. } = fitness(it.shard);
             stays(it.shard)
                 && replicas.contains(&(*it, Condition::Current))
                 && commits
                 && (is_full || has_room)
+        };
+        let has_majority = members.iter().filter(|it| it.is_voter() && counts(it)).any(|next| {
+            is_quorum(&members, |it| counts(it) && (it == next || are_linked(next.shard, it.shard)))
         });
         // A move may end while the node is away.
         let will_have = !placed.into_iter().any(is_here)
@@ -81,7 +90,7 @@ mod tests {
         let conditions = [Condition::Current, second, Condition::Current];
         let replicas = &Vec::from_iter(members.into_iter().zip(conditions));
         let volume = Volume { replicas, placed: placed.map(shard), leaving: &[] };
-        volume.can_spare(NodeId(0), |it| nodes[it.node.0 as usize])
+        volume.can_spare(NodeId(0), |it| nodes[it.node.0 as usize], |_, _| true)
     }
 
     #[test]
@@ -95,6 +104,16 @@ mod tests {
         ] {
             assert!(!can_spare(Condition::Current, [0, 1, 2], [FIT, unfit, FIT, FIT]));
         }
+    }
+
+    #[test]
+    fn a_cut_link_holds_up_the_drain_of_the_node_that_is_at_neither_end() {
+        let members = State::new(1, [0, 1, 2].map(|it| (shard(it), RackId(0), DiskId(0)))).members;
+        let replicas = &Vec::from_iter(members.iter().map(|&it| (it, Condition::Current)));
+        let volume = Volume { replicas, placed: [0, 1, 2].map(shard), leaving: &[] };
+        let are_linked = |a, b| [a, b].contains(&shard(0));
+        let spared = [0, 1, 2].map(|it| volume.can_spare(NodeId(it), |_| FIT, are_linked));
+        assert_eq!(spared, [false, true, true]);
     }
 
     #[test]
@@ -113,7 +132,10 @@ mod tests {
     #[test]
     fn a_volume_with_no_target_needs_the_nodes_that_it_is_leaving() {
         let volume = Volume { replicas: &[], placed: [1, 2, 3].map(shard), leaving: &[shard(0)] };
-        assert_eq!([0, 1, 4].map(|it| volume.can_spare(NodeId(it), |_| FIT)), [false, false, true]);
+        assert_eq!(
+            [0, 1, 4].map(|it| volume.can_spare(NodeId(it), |_| FIT, |_, _| true)),
+            [false, false, true]
+        );
         assert_eq!([0, 1, 4].map(|it| volume.has_back(NodeId(it))), [false, false, true]);
     }
 
@@ -128,7 +150,7 @@ mod tests {
             let replicas = &Vec::from_iter(members.iter().map(|&it| (it, Condition::Current)));
             let volume = Volume { replicas, placed: [0, 1, 2].map(shard), leaving: &[] };
             assert_eq!(volume.has_back(NodeId(1)), has_vote, "{role:?}");
-            assert_eq!(volume.can_spare(NodeId(0), |_| FIT), has_vote, "{role:?}");
+            assert_eq!(volume.can_spare(NodeId(0), |_| FIT, |_, _| true), has_vote, "{role:?}");
         }
     }
 }

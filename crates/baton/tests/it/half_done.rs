@@ -346,10 +346,14 @@ fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
 
 /// For a test that has a network of its own.
 pub fn cluster_that_can_be_cut() -> TestCluster {
+    allow_cuts();
+    TestCluster::start()
+}
+
+pub fn allow_cuts() {
     run("ip link set lo up").ok();
     run("nft add table ip cut").ok();
     run("nft add chain ip cut in { type filter hook input priority 0 ; }").ok();
-    TestCluster::start()
 }
 
 pub fn cut(cluster: &TestCluster, a: &str, b: &str) {

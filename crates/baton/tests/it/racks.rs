@@ -8,7 +8,9 @@ use baton_local::Shape;
 use serde_json::Value;
 
 use crate::control_edges::{kill, status};
-use crate::harness::{GIB, Load, TestCluster, wait_until};
+use crate::half_done::{cluster_that_can_be_cut, cut};
+use crate::harness::{GIB, Load, TestCluster, run, wait_until};
+use crate::wrong_mtu::has_run_isolated;
 
 fn drained(cluster: &TestCluster) -> Vec<String> {
     let nodes = status(&cluster.api).nodes.into_iter();
@@ -53,6 +55,33 @@ fn a_rack_is_restarted_under_load_and_no_other_may_stop_meanwhile() {
     load.stop().assert_on(uri);
     kill(&cluster, &["n3"]);
     cluster.baton("node can-stop n2").failed(4, "majority");
+}
+
+/// W126.
+#[test]
+fn a_cut_between_two_followers_is_reported_and_their_target_may_not_stop() {
+    if has_run_isolated(
+        "racks::a_cut_between_two_followers_is_reported_and_their_target_may_not_stop",
+    ) {
+        return;
+    }
+    let cluster = cluster_that_can_be_cut();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.api.wait_healthy("disk");
+    let target = cluster.api.volume("disk").target.unwrap();
+    let rest = Vec::from_iter(nodes_of_disk(&cluster).into_iter().filter(|it| *it != target));
+    cut(&cluster, &rest[0], &rest[1]);
+    let named = format!("can't reach each other: {}", rest.join(" and "));
+    let is_named = || status(&cluster.api).problems.iter().any(|it| it.message.ends_with(&named));
+    wait_until("the status named the cut", is_named);
+    for command in ["can-stop", "drain"] {
+        cluster.baton(&format!("node {command} {target}")).failed(4, "can't reach each other");
+    }
+    cluster.baton(&format!("node can-stop {}", rest[0])).ok();
+
+    run("nft flush chain ip cut in").ok();
+    wait_until("the link was mended", || !is_named());
+    cluster.baton(&format!("node can-stop {target}")).ok();
 }
 
 #[test]

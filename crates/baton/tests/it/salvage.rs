@@ -340,6 +340,36 @@ fn a_vm_that_was_detached_while_the_old_volume_was_away_is_fenced_when_that_retu
     });
 }
 
+/// H102.
+#[test]
+fn the_old_volume_holds_up_a_drain_only_while_its_remnant_is_read() {
+    let cluster = TestCluster::start();
+    fill(&cluster, "disk");
+    wait_until_level(&cluster.api, "disk");
+    kill(&cluster, &["n2", "n3"]);
+    let start = |node, limit| {
+        crate::drives::configure(&cluster, node, |it| it.emulate = limit);
+        cluster.revive(node);
+    };
+    for node in ["n2", "n3"] {
+        cluster.process(node).empty_data().unwrap();
+        start(node, Some(toml::from_str("mib_s = 2").unwrap()));
+    }
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    cluster.baton("node can-stop n1").failed(4, "has a remnant");
+
+    kill(&cluster, &["n2", "n3"]);
+    ["n2", "n3"].into_iter().for_each(|node| start(node, None));
+    wait_until("the remnant was no longer needed", || {
+        cluster.api.get("nodes/n1/can-stop").body["can_stop"] == true
+    });
+    cluster.api.wait_healthy("disk");
+    for node in NODES {
+        cluster.baton(&format!("node drain {node}")).ok();
+        cluster.baton(&format!("node undrain {node}")).ok();
+    }
+}
+
 #[test]
 fn the_last_node_exports_a_salvaged_volume_which_takes_writes_once_there_is_a_second() {
     let cluster = TestCluster::start();

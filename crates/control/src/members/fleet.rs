@@ -267,6 +267,32 @@ impl Fleet {
         self.inner.lock().sightings.iter().map(|(&shard, it)| (shard, it.clone())).collect()
     }
 
+    /// Whether either shard says that it misses the other. Version 18's reports never do.
+    pub fn is_cut(&self, a: ShardId, b: ShardId) -> bool {
+        let misses = |shard, peer| {
+            let sighting = self.sighting(shard).filter(|it| it.up);
+            sighting.is_some_and(|it| it.report.missed.0.iter().any(|missed| missed.0 == peer))
+        };
+        misses(a, b) || misses(b, a)
+    }
+
+    /// The pairs of nodes that both report, and have been out of touch for longer than a dead one seems up.
+    pub fn lasting_cuts(&self) -> BTreeSet<[String; 2]> {
+        let (inner, mut cuts) = (self.inner.lock(), BTreeSet::new());
+        let is_long_up =
+            |it| inner.sightings.get(it).is_some_and(|it| it.up && is_overdue(it.since));
+        for (shard, sighting) in inner.sightings.iter().filter(|(it, _)| is_long_up(*it)) {
+            for (peer, seconds) in &sighting.report.missed.0 {
+                if *seconds > REPORTS_MISSED_MAX.into() && is_long_up(peer) {
+                    let mut names = [*shard, *peer].map(|it| inner.roster.node_name(it));
+                    names.sort();
+                    cuts.insert(names);
+                }
+            }
+        }
+        cuts
+    }
+
     pub fn reports(&self) -> Reports {
         Reports::new(self.sightings().into_iter().map(|(_, it)| it.report).collect())
     }

@@ -51,10 +51,13 @@ impl CatchUps {
         })
     }
 
-    /// With no target to ask, a replica is not known to be current.
+    /// With no target to ask, a replica is not known to be current. Nothing waits for a dormant volume.
     async fn is_behind(&self, node: NodeId, stake: &Stake) -> Result<bool> {
         let volume = self.catalog.get::<Volume>(&stake.name).await?;
         let Some(volume) = volume.filter(|it| it.id == stake.id) else { return Ok(false) };
+        if self.targets.is_dormant(&volume).await {
+            return Ok(false);
+        }
         let described = self.targets.describe(&volume).await;
         let replicas = &described.map(|it| it.description.replicas).unwrap_or_default();
         let (placed, leaving) = (volume.placement.shards, &Vec::from_iter(volume.leaving));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode};
 use baton_plan::drain::{self, Fitness};
-use baton_proto::limits::REPLICAS;
+use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::peer::Space;
 use baton_proto::{NodeId, ShardId, Since, VolumeId};
 use futures_util::future::try_join_all;
@@ -22,11 +22,12 @@ use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
 use crate::nodes::views::NodeViews;
 use crate::part::part;
 use crate::problems::STUCK_FLUSH_US;
+use crate::remnants::Remnants;
 use crate::repeat::CALL_TIMEOUT;
 
 /// A volume that is just being created, deleted or handed over has no current follower for a
-/// moment, which is no reason to refuse a drain.
-const SETTLING_TIME: Duration = Duration::from_secs(1);
+/// moment, which is no reason to refuse a drain. Nor is a cut link that the next report shows mended.
+const SETTLING_TIME: Duration = REPORT_INTERVAL.saturating_add(Duration::from_millis(500));
 /// After this long, a check leaves the other volumes to the call's repeat.
 const ASKING_TIME: Duration = CALL_TIMEOUT.checked_div(2).unwrap();
 /// That repeat may come by way of two other controllers.
@@ -49,6 +50,7 @@ part! {
         stakes: Arc<Stakes>,
         drives: Arc<Drives>,
         node_views: Arc<NodeViews>,
+        remnants: Arc<Remnants>,
     }
     owns {
         unfinished: Mutex<BTreeMap<(NodeId, BTreeSet<NodeId>), Progress>>,
@@ -146,26 +148,44 @@ impl NodeModes {
                 _ => None,
             }
         };
+        let cut = |rest: &[ShardId]| {
+            let &[a, b] = rest else { return None };
+            let is_cut = self.fleet.is_up(a) && self.fleet.is_up(b) && self.fleet.is_cut(a, b);
+            let [a, b] = [a, b].map(|it| roster.node_name(it));
+            is_cut.then(|| format!(". It is on {a} and {b} too, which can't reach each other"))
+        };
         let check = async |stake: &Stake| {
             let deadline = Instant::now() + SETTLING_TIME;
             while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
                 && volume.id == stake.id
             {
                 let is_last_look = Instant::now() >= deadline;
+                if self.targets.is_dormant(&volume).await {
+                    return self.check_remnants(node, volume).await;
+                }
                 let described = self.targets.describe(&volume).await;
+                let target = described.as_ref().ok().map(|it| it.target);
+                // With no report from either end, nothing is known of a link between followers.
+                let are_linked = |a, b| {
+                    target.is_some_and(|it| it == a || it == b)
+                        || ((self.fleet.is_up(a) || self.fleet.is_up(b))
+                            && !self.fleet.is_cut(a, b))
+                };
                 let replicas = described.map(|it| it.description.replicas).unwrap_or_default();
                 let (placed, leaving) = (volume.placement.shards, &Vec::from_iter(volume.leaving));
                 let found = drain::Volume { replicas: &replicas, placed, leaving };
-                if found.can_spare(node.id(), fitness) {
+                if found.can_spare(node.id(), fitness, are_linked) {
                     break;
                 }
                 if is_last_look {
+                    let rest = Vec::from_iter(placed.into_iter().filter(|it| it.node != node.id()));
                     let (node, volume) = (node.name.clone(), volume.name);
                     tracing::info!(node, volume, ?replicas, "refused a drain");
-                    let obstacles = placed.into_iter().filter_map(obstacle).collect();
+                    let obstacles =
+                        placed.into_iter().filter_map(obstacle).chain(cut(&rest)).collect();
                     return Err(Failure::WouldLoseMajority { node, volume, obstacles });
                 }
-                tokio::time::sleep(SETTLING_TIME / 4).await;
+                tokio::time::sleep(SETTLING_TIME / 6).await;
             }
             Ok(())
         };
@@ -184,6 +204,21 @@ impl NodeModes {
             }
             let checks: Vec<_> = some.iter().map(check).collect();
             try_join_all(checks).await?;
+        }
+        Ok(())
+    }
+
+    /// A dormant volume has no majority to lose. But nothing stands in for a remnant that is being read.
+    async fn check_remnants(&self, node: &Node, volume: Volume) -> Result<()> {
+        for shard in node.running_shards().filter(|&it| self.fleet.is_up(it)) {
+            for remnant in self.remnants.on(shard, volume.id).await? {
+                for pin in remnant.state.snapshots.pins() {
+                    if self.remnants.is_wanted(volume.id, pin).await? {
+                        let (node, volume) = (node.name.clone(), volume.name);
+                        return Err(Failure::RemnantIsRead { node, volume });
+                    }
+                }
+            }
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use crate::Upkeep;
 use crate::catalog::rows::Node;
 use crate::members::{Fleet, Links, Versions, WriteOffs};
 use crate::part::part;
-use crate::problems::{STUCK_FLUSH_US, critical, warning};
+use crate::problems::{STUCK_FLUSH_US, critical, list, warning};
 
 const SLOW_FLUSH_US: u64 = 40_000;
 /// A node that has been away for less may have died since a peer last listed it as connected.
@@ -98,7 +98,18 @@ impl NodeProblems {
                     .push(warning(message, "Check its disk. Its peers cover for it meanwhile."));
             }
         }
+        problems.extend(self.cut_links());
         problems
+    }
+
+    fn cut_links(&self) -> Option<Problem> {
+        let cuts = Vec::from_iter(self.fleet.lasting_cuts().iter().map(|it| it.join(" and ")));
+        (!cuts.is_empty()).then(|| {
+            warning(
+                format!("some nodes can't reach each other: {}", list(&cuts)),
+                "Check the network between them. A volume that is on both needs its third node.",
+            )
+        })
     }
 
     fn absence(&self, node: &Node) -> Problem {

@@ -1,8 +1,10 @@
 //! Machines that were replaced before an upgrade, or during it, stay out afterwards.
 
 use super::*;
-use crate::half_done::rebuild;
+use crate::half_done::{allow_cuts, cut, rebuild};
+use crate::harness::run;
 use crate::replaced_machines::{Successor, assert_refused};
+use crate::wrong_mtu::has_run_isolated;
 
 fn wait_until_up(site: &Site, host: &str, is_up: bool) {
     wait_until(&format!("{host} was up: {is_up}"), || {
@@ -53,4 +55,31 @@ fn keys_that_version_18_has_replaced_or_was_about_to_stay_out_of_the_roster_and_
         let uri = &cluster.api.vm(host, host, &[host], GIB).exports[host];
         Client::connect(uri).unwrap().write(0, &[1; 4096]).unwrap();
     }
+}
+
+#[test]
+fn a_target_may_not_stop_beside_a_cut_link_before_finalising() {
+    baton_known_bug::known_bug!("W150" fails with "it was allowed to stop");
+    // The old release may have to be built, which needs the network.
+    run(&format!("{}/../../scripts/last-release {OLD}", env!("CARGO_MANIFEST_DIR"))).ok();
+    let name = "upgrade::members::a_target_may_not_stop_beside_a_cut_link_before_finalising";
+    if has_run_isolated(name) {
+        return;
+    }
+    allow_cuts();
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::start(folder.path(), &etcd);
+    let (cluster, api) = (&site.cluster, &site.apis[0]);
+    site.install(NEW);
+    cluster.processes().iter().for_each(|it| site.restart(it));
+    api.vm("vm", "h1", &["disk"], GIB);
+    api.wait_healthy("disk");
+    let target = api.volume("disk").target.unwrap();
+    let rest = Vec::from_iter(["n1", "n2", "n3"].into_iter().filter(|it| *it != target));
+    cut(cluster, rest[0], rest[1]);
+    let cut_at = Instant::now();
+    wait_until("it was needed", || {
+        assert!(cut_at.elapsed() < Duration::from_secs(10), "it was allowed to stop");
+        api.get(&format!("nodes/{target}/can-stop")).body["can_stop"] == false
+    });
 }
