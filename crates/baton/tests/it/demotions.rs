@@ -224,6 +224,25 @@ fn one_of_two_voters_is_not_written_off_unasked_and_a_learner_inherits_its_vote(
 }
 
 #[test]
+fn an_expulsion_ends_the_wait_though_half_of_the_nodes_are_down() {
+    baton_known_bug::known_bug!("H132" fails with "no majority of the nodes");
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let uri = attach(&cluster);
+    let is_on_n1 = cluster.api.volume("disk").replicas.iter().any(|it| it.node == "n1");
+    let gone = if is_on_n1 { "n1" } else { "n4" };
+    kill(&cluster, &["n3"]);
+    wait_for_demotions(&cluster, &[gone, "n2"], 1);
+    (2..5).for_each(|byte| write(&uri, byte));
+    kill(&cluster, &["n1", "n4"]);
+    cluster.revive("n3");
+    wait_until("the volume waited for it", || {
+        cluster.api.get(&format!("nodes/{gone}/expulsion")).body["waiting"] == 1
+    });
+    cluster.baton(&format!("node expel {gone} --revoke")).ok();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
+}
+
+#[test]
 fn nodes_that_trust_their_flushes_go_on_after_a_power_cut_that_kills_one() {
     let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
         ["n1", "n2"].iter().for_each(|it| configure(cluster, it, |it| it.trust_flushes = true));
