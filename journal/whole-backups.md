@@ -34,7 +34,7 @@ The figures are computed, for a VM with 1 TiB of data, of which 1 GiB changes be
   Between two of 0.2.0's, the very same size and amount of data count too, or each `--full` of an idle VM would be kept for ever.
 
 **What is left.** Rot that changes no listing, and that no reader with the right to write has met, can be in up to 15 backups of a large VM before it is mended.
-Two namesakes that 0.2.0 backed up, with exactly the same size and amount of data, count as one. Chains of qcow2 files are not covered here.
+Two namesakes that 0.2.0 backed up, with exactly the same size and amount of data, count as one. A controller of 0.2.0 gives no ids, so backups made through one count as 0.2.0's.
 
 ## What went wrong
 

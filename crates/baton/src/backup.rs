@@ -210,7 +210,12 @@ impl Image {
 
     async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<Draft, Error> {
         let base_sum = match &self.chain {
-            Some(chain) => chain.sum_as_base().await?,
+            Some(chain) => chain.sum_as_base().await.map_err(|error| match error {
+                Error::Usage(damage) => Error::Conflict(format!(
+                    "this backup would not restore, so leave out --since. {damage}"
+                )),
+                error => error,
+            })?,
             None => NO_BASE.into(),
         };
         let draft = Draft::create(&self.path)?;

@@ -170,12 +170,9 @@ impl Chain {
         }
     }
 
-    /// The sum on which a later backup builds. If it has no such label, all of it is read.
+    /// The sum on which a later backup builds. All of it is read, since that backup needs all of it.
     pub async fn sum_as_base(&self) -> Result<String, Error> {
-        match self.sum() {
-            Some(sum) => Ok(sum.into()),
-            None => self.check_sums(0).await,
-        }
+        self.check_sums(0).await
     }
 
     /// Reads the layers from the oldest up to this one, and returns its sum.

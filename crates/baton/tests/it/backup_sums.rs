@@ -124,6 +124,16 @@ fn a_changed_byte_of_data_anywhere_in_a_chain_is_found_and_its_file_is_named() {
     rig.verify("c").ok();
 }
 
+/// L94.
+#[test]
+fn a_backup_does_not_build_on_a_damaged_chain() {
+    let rig = Rig::start();
+    rig.flip("a", rig.places("a", 0)[2], 1);
+    rig.back_up("c --since b").failed(4, "disk@a.qcow2 is damaged");
+    rig.back_up("c").ok();
+    rig.restore("c").ok();
+}
+
 #[test]
 fn no_change_to_a_header_or_a_table_and_no_cut_restores_wrong_data() {
     let rig = Rig::start();
