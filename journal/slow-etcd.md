@@ -23,4 +23,8 @@ The last. A call ends after 4.5 s, as it did with three members. `a_commit_succe
 
 ## What went wrong
 
-We reproduced a failure of that test, and can't prove that it was the one seen.
+The test had a second cause of its own. It chose free ports on 127.0.0.1, and let them go before etcd bound them. So two tests could share one etcd, and one key.
+With 24 copies at once and 1,000 ports to choose from, 6 of 600 runs failed: four with `Contended`, and two when the other test's etcd stopped.
+Each test now has a loopback address of its own, and none of 600 failed. Its assertions are unchanged.
+
+We can't prove which of the two causes was the one seen.

@@ -60,8 +60,11 @@ pub struct Etcd {
 impl Etcd {
     pub async fn start(members: usize) -> Self {
         let folder = TempDir::new().unwrap();
+        // No other test binds or connects from this address, so its ports stay free once they are let go.
+        let [_, high, middle, low] = std::process::id().to_be_bytes();
+        let address = std::net::Ipv4Addr::new(127, 128 | high, middle, low);
         let ports: Vec<_> =
-            (0..2 * members).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+            (0..2 * members).map(|_| TcpListener::bind((address, 0)).unwrap()).collect();
         let mut urls: Vec<_> =
             ports.iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
         drop(ports);

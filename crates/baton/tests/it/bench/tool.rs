@@ -97,7 +97,8 @@ fn is_gone(dir: &Path) -> bool {
 #[test]
 fn workers_that_each_reach_some_hosts_drive_a_running_cluster_and_leave_it_empty() {
     let cluster = TestCluster::with(Shape { hosts: 4, ..Shape::default() });
-    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    // No other test uses this address, so the port stays free.
+    let listen = TcpListener::bind("127.254.0.1:0").unwrap().local_addr().unwrap();
     let secret = ("BATON_BENCH_SECRET", "a word that both know");
     let workers = [["h1", "h2"], ["h3", "h4"]].map(|hosts| {
         let agents = hosts.map(|host| format!("{host}={}", cluster.process(host).metrics()));
