@@ -127,7 +127,7 @@ impl Fold {
             return Some(now);
         }
         let tally = engine.index().tally();
-        let foldable = tally.deltas - tally.logged;
+        let foldable = tally.deltas - tally.logged - tally.pageless_trims;
         let is_due = foldable > engine.config().deltas.max(DELTAS_PER_ROW * tally.rows);
         if !is_due && self.requested.is_empty() {
             return None;
@@ -167,7 +167,9 @@ impl Fold {
                 break;
             };
             (self.cursor, *seen) = ((key.0, key.1.next()), *seen + 1);
-            if foldable(engine, key, extent).nth(share.saturating_sub(1) as usize).is_some() {
+            if extent.is_worth_a_page()
+                && foldable(engine, key, extent).nth(share.saturating_sub(1) as usize).is_some()
+            {
                 chosen.push(key);
             }
             if !engine.spend(EXTENT_COST) {

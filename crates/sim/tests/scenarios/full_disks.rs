@@ -480,17 +480,29 @@ fn a_renewed_replica_that_refuses_writes_for_want_of_room_can_still_inherit_a_vo
 /// H89.
 #[test]
 fn a_replica_that_waits_for_room_still_repairs_its_damage() {
+    repair_damage_without_room(2 * EXTENT_SECTORS..3 * EXTENT_SECTORS, 0..EXTENT_SECTORS);
+}
+
+#[test]
+fn damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up() {
+    baton_known_bug::known_bug!("H89" fails with "that is repaired");
+    repair_damage_without_room(EXTENT_SECTORS / 2..EXTENT_SECTORS, 0..EXTENT_SECTORS / 2);
+}
+
+/// A full replica has the `kept` sectors, whose first block rots, and lacks those `missed` in extent 0.
+fn repair_damage_without_room(kept: std::ops::Range<u64>, missed: std::ops::Range<u64>) {
+    let block = baton_proto::Blocks { first: (kept.start / 8) as u32, count: 1 };
     tell(|world| {
         rest(world)?;
         let has_missing_block =
             |world: &World, at| world.store(2).unwrap().missing_block(LEAD, at).is_some();
         world.request(Verb::Trim, LEAD, 0..EXTENT_SECTORS);
-        world.request(Verb::Write, LEAD, 2 * EXTENT_SECTORS..3 * EXTENT_SECTORS);
+        world.request(Verb::Write, LEAD, kept.clone());
         world.run_for(ms(8000))?;
         let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
         world.inflict(Fault::Disk(2, full), FOREVER);
         world.run_for(ms(3000))?;
-        world.request(Verb::Write, LEAD, 0..EXTENT_SECTORS);
+        world.request(Verb::Write, LEAD, missed.clone());
         world.run_for(ms(3000))?;
         // It is spared the log until it is needed.
         world.inflict(Fault::Kill(1), ms(1000));
@@ -501,10 +513,14 @@ fn a_replica_that_waits_for_room_still_repairs_its_damage() {
         // Its sources are slow, so that the damage lasts for long enough to be seen.
         let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
         (0..2).for_each(|node| world.inflict(Fault::Disk(node, slow), FOREVER));
-        world.spoil(&[2], LEAD, 2 * EXTENT_SECTORS);
-        world.scrub(2, LEAD, baton_proto::Blocks { first: 2 * 256, count: 1 });
-        wait(world, ms(1000), "it finds the damage", |world| has_missing_block(world, 2))?;
-        wait(world, ms(10_000), "that is repaired", |world| !has_missing_block(world, 2))?;
+        world.spoil(&[2], LEAD, kept.start);
+        world.scrub(2, LEAD, block);
+        wait(world, ms(1000), "it finds the damage", |world| {
+            has_missing_block(world, block.extent())
+        })?;
+        wait(world, ms(10_000), "that is repaired", |world| {
+            !has_missing_block(world, block.extent())
+        })?;
         assert!(has_missing_block(world, 0));
         Ok(())
     });

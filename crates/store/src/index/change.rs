@@ -7,7 +7,8 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::map::{Slot, StoredChunk};
+use super::delta::Slot;
+use super::map::StoredChunk;
 use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;

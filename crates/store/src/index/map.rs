@@ -1,8 +1,8 @@
 //! One volume's map: where each block is, and which version it has.
 //!
 //! Memory holds a *row* for each extent that was ever written, with its units and the place of its
-//! page. A block that has changed since that page was written has a *delta*, which overrides it. So
-//! no change ever needs a page to be read.
+//! page. A block that has changed since that page was written has a [delta](super::delta), which
+//! overrides it. So no change ever needs a page to be read.
 //!
 //! Packed rows and deltas lie in flat arrays, one pair for each *chunk* of sixteen extents. Chunks are
 //! shared between copies of a map until one of them changes, which makes a frozen copy cheap.
@@ -17,50 +17,22 @@ use baton_proto::{Extent, Index, prefetch};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::delta::{Delta, GUESS_ERROR, Place, Slot, guess, search};
 use super::row::{CHUNK_EXTENTS, Row, Rows};
 use super::runs::{self, Run};
 use super::stacks::Stacks;
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, EXTENT_UNITS, Layer, RowId};
 
-/// Among random blocks, a [`guess`] is seldom off by more deltas than this.
-const GUESS_ERROR: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slot {
-    pub version: Index,
-    pub place: Place,
-    pub sum: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Place {
-    Zeros,
-    Home,
-    Log(Address),
-    /// This replica has no good copy.
-    Damaged,
-}
-
-impl Slot {
-    pub fn zeros(version: Index) -> Self {
-        Self { version, place: Place::Zeros, sum: 0 }
-    }
-
-    pub fn at(self, place: Place) -> Self {
-        Self { place, ..self }
-    }
-}
-
-/// A slot in 20 bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[repr(C, packed(4))]
-pub struct Delta {
-    version: Index,
-    /// The block's number in its extent, and above that its place.
-    block_and_place: u64,
-    sum: u32,
-}
+/// An extent that has only been trimmed gets a page once it has this many deltas. Until then they take
+/// less room than that would, even in all of the checkpoints for which a log keeps room.
+const TRIMS_PER_PAGE: usize = 64;
+/// About what a row takes in a checkpoint, with its part of its chunk's header.
+const ROW_IMAGE_BYTES: u64 = 64;
+/// One that has neither data nor a page takes only this much, if the extent before it has a row,
+const BLANK_ROW_IMAGE_BYTES: u64 = 8;
+/// and this much more unless the two hold the same blocks.
+const HELD_IMAGE_BYTES: u64 = 32;
 
 #[derive(Clone, Default)]
 pub struct Chunk {
@@ -82,6 +54,7 @@ pub struct StoredChunk {
     /// The blocks that each row holds, as data or as zeros. The bottom layer has no need of it.
     #[serde(with = "runs")]
     held: Vec<Bits>,
+    /// One for each block.
     #[serde(with = "runs")]
     deltas: Vec<Delta>,
     counts: [u16; CHUNK_EXTENTS as usize],
@@ -91,7 +64,7 @@ pub struct StoredChunk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub rows: u64,
-    /// Those of them that snapshots add, beyond an extent's first above the bottom layer.
+    /// Those of them that snapshots add, beyond [two for each extent](Map::buried_rows).
     pub buried_rows: u64,
     pub data_blocks: u64,
     /// The units that those lie in, and how many of them have no home yet.
@@ -99,12 +72,17 @@ pub struct Tally {
     pub owed_units: u64,
     /// The room that its gaps will take as they are closed.
     pub reserved_bytes: u64,
+    /// One for each block that has a delta.
     pub deltas: u64,
-    /// The deltas whose blocks are in the log. The others can be folded.
+    /// The deltas whose blocks are in the log,
     pub logged: u64,
+    /// and those of extents that are not [worth a page](ExtentRef::is_worth_a_page). The others can be folded.
+    pub pageless_trims: u64,
     /// The blocks of unapplied entries, which can't leave the log yet.
     pub unapplied: u64,
     pub merging_layers: u64,
+    /// Roughly what the rows and deltas take in a checkpoint.
+    pub image_bytes: u64,
 }
 
 #[derive(Clone, Default)]
@@ -135,8 +113,15 @@ pub struct ExtentMut<'a> {
 }
 
 impl Map {
+    /// Without its buried rows.
     pub fn tally(&self) -> Tally {
-        Tally { buried_rows: self.stacks.buried(), ..self.tally }
+        self.tally
+    }
+
+    /// Each extent may have two rows that don't count: one in the bottom layer, and one above. A clone
+    /// that `shares_a_base` has none in the bottom layer, and so two above.
+    pub fn buried_rows(&self, shares_a_base: bool) -> u64 {
+        self.stacks.buried()[usize::from(shares_a_base)]
     }
 
     /// An extent that was never written has an empty row.
@@ -247,7 +232,9 @@ impl Map {
         let (row, held) = &mut before.unwrap_or_else(blank);
         let (deltas, count) = (&mut chunk.deltas, &mut chunk.counts[within as usize]);
         let tally = &mut self.tally;
+        tally.pageless_trims -= pageless_trims(row, &deltas[start..][..usize::from(*count)]);
         let result = change(&mut ExtentMut { row, held, deltas, start, count, tally });
+        tally.pageless_trims += pageless_trims(row, &deltas[start..][..usize::from(*count)]);
         if is_bottom {
             *held = Bits::ALL;
         }
@@ -255,7 +242,9 @@ impl Map {
         if before.as_ref().is_none_or(|it| it.0 != *row || it.1 != *held) {
             before.inspect(|(old, _)| self.tally -= tally_of(old));
             self.tally += tally_of(row);
+            self.tally.image_bytes -= chunk.row_image_bytes(within..within + 2);
             chunk.rows.set(within, row, held);
+            self.tally.image_bytes += chunk.row_image_bytes(within..within + 2);
             if !is_bottom {
                 self.stacks.set(id, *held, row.data);
             }
@@ -269,7 +258,9 @@ impl Map {
         let chunk = Arc::make_mut(self.chunks.get_mut(&first)?);
         let (removed, tally) = chunk.extent(within).map(|it| (it.row, it.tally()))?;
         self.tally -= tally;
+        self.tally.image_bytes -= chunk.row_image_bytes(within..within + 2);
         chunk.remove(within);
+        self.tally.image_bytes += chunk.row_image_bytes(within..within + 2);
         self.stacks.remove(row);
         if chunk.rows.is_empty() {
             self.chunks.remove(&first);
@@ -285,6 +276,7 @@ impl Map {
                 self.stacks.set(row, extent.held, extent.row.data);
             }
         }
+        self.tally.image_bytes += chunk.row_image_bytes(0..CHUNK_EXTENTS);
         self.chunks.insert(number, chunk);
     }
 
@@ -299,7 +291,7 @@ fn split(row: RowId) -> (RowId, Extent) {
     (RowId::new(row.layer(), row.extent() - within), within)
 }
 
-/// Without its deltas.
+/// Without its deltas, and without its image, which depends on its neighbour.
 fn tally_of(row: &Row) -> Tally {
     let is_owed = |unit: &usize| row.homes[*unit].is_none() && row.data.has_any_of_group(*unit);
     Tally {
@@ -311,8 +303,20 @@ fn tally_of(row: &Row) -> Tally {
     }
 }
 
+fn pageless_trims(row: &Row, deltas: &[Delta]) -> u64 {
+    match row.page.is_none() && row.data.is_empty() && deltas.len() < TRIMS_PER_PAGE {
+        true => deltas.iter().map(|delta| delta.blocks().len() as u64).sum(),
+        false => 0,
+    }
+}
+
+fn tally_of_delta(delta: &Delta) -> Tally {
+    let (logged, image_bytes) = (delta.is_logged().into(), delta.image_bytes());
+    Tally { deltas: delta.blocks().len() as u64, logged, image_bytes, ..Tally::default() }
+}
+
 fn highest(version: Index, deltas: &[Delta]) -> Index {
-    deltas.iter().map(|delta| delta.version).fold(version, Index::max)
+    deltas.iter().map(Delta::version).fold(version, Index::max)
 }
 
 impl Chunk {
@@ -327,6 +331,20 @@ impl Chunk {
     fn extent(&self, within: Extent) -> Option<ExtentRef<'_>> {
         let (row, held) = self.rows.get(within)?;
         Some(ExtentRef { row, held, deltas: self.deltas.get(self.span(within))? })
+    }
+
+    /// What these extents' rows take in a checkpoint. Each depends on itself and on the one before.
+    fn row_image_bytes(&self, extents: Range<Extent>) -> u64 {
+        let held = |within| self.rows.get(within).map(|(_, held)| held);
+        let bytes = |within: Extent| {
+            let is_blank = self.rows.is_blank(within)?;
+            Some(match within.checked_sub(1).filter(|_| is_blank).and_then(held) {
+                None => ROW_IMAGE_BYTES,
+                before if before == held(within) => BLANK_ROW_IMAGE_BYTES,
+                Some(_) => BLANK_ROW_IMAGE_BYTES + HELD_IMAGE_BYTES,
+            })
+        };
+        (extents.start..extents.end.min(CHUNK_EXTENTS)).filter_map(bytes).sum()
     }
 
     /// Which of the deltas are this extent's.
@@ -351,6 +369,9 @@ impl From<Chunk> for StoredChunk {
             rows.push(row);
             held.extend((!is_bottom).then_some(blocks));
         }
+        let (deltas, counts) = rewrite(&deltas, counts, |own, to| {
+            to.extend(own.iter().flat_map(Delta::slots).map(|(block, it)| Delta::new(block, it)));
+        });
         Self { present, rows, held, deltas, counts }
     }
 }
@@ -360,26 +381,25 @@ impl From<StoredChunk> for Chunk {
         let is_bottom = held.is_empty();
         let mut rows = rows.into_iter().zip(held.into_iter().chain(std::iter::repeat(Bits::ALL)));
         let rows = Rows::from_fn(|within| (present >> within & 1 == 1).then(|| rows.next())?);
+        let (deltas, counts) = rewrite(&deltas, counts, |own, to| to.extend(Delta::joined(own)));
         Self { rows, is_bottom, deltas, counts }
     }
 }
 
-/// Where a block's delta would be if its extent's were evenly spread.
-fn guess(deltas: &[Delta], block: u8) -> usize {
-    (usize::from(block) * deltas.len()) >> Delta::BLOCK_BITS
-}
-
-/// Where a block's delta is among its extent's, or belongs. Each step of a binary search would miss the
-/// cache, so this begins with a guess, and walks outwards.
-fn search(deltas: &[Delta], block: u8) -> Result<usize, usize> {
-    let mut at = guess(deltas, block);
-    while at > 0 && deltas[at - 1].block() >= block {
-        at -= 1;
-    }
-    while deltas.get(at).is_some_and(|delta| delta.block() < block) {
-        at += 1;
-    }
-    if deltas.get(at).is_some_and(|delta| delta.block() == block) { Ok(at) } else { Err(at) }
+/// A chunk's deltas and their counts, after `change` has copied each extent's.
+fn rewrite<const N: usize>(
+    mut deltas: &[Delta],
+    counts: [u16; N],
+    change: impl Fn(&[Delta], &mut Vec<Delta>),
+) -> (Vec<Delta>, [u16; N]) {
+    let mut all = Vec::with_capacity(deltas.len());
+    let counts = counts.map(|count| {
+        let before = all.len();
+        change(deltas.split_off(..usize::from(count)).unwrap_or_default(), &mut all);
+        (all.len() - before) as u16
+    });
+    all.shrink_to_fit();
+    (all, counts)
 }
 
 impl<'a> ExtentRef<'a> {
@@ -388,8 +408,9 @@ impl<'a> ExtentRef<'a> {
         Some(self.deltas[at].slot())
     }
 
+    /// Each block that has one, with its slot.
     pub fn deltas(self) -> impl Iterator<Item = (u8, Slot)> + 'a {
-        self.deltas.iter().map(|delta| (delta.block(), delta.slot()))
+        self.deltas.iter().flat_map(Delta::slots)
     }
 
     /// Those whose blocks lie at these addresses of the log. The others cost a comparison each.
@@ -398,15 +419,19 @@ impl<'a> ExtentRef<'a> {
         self,
         addresses: Range<Address>,
     ) -> impl Iterator<Item = (u8, Slot, Address)> + 'a {
-        let first = addresses.start.max(Delta::HOME + 1);
+        let first = addresses.start.max(Delta::FIRST_ADDRESS);
         let length = addresses.end.saturating_sub(first);
-        let address = |delta: &Delta| delta.block_and_place >> Delta::BLOCK_BITS;
-        let here = self.deltas.iter().filter(move |it| address(it).wrapping_sub(first) < length);
-        here.map(move |delta| (delta.block(), delta.slot(), address(delta)))
+        let here = self.deltas.iter().filter(move |it| it.address().wrapping_sub(first) < length);
+        here.map(|delta| (delta.block(), delta.slot(), delta.address()))
     }
 
     pub fn delta_count(self) -> usize {
         self.deltas.len()
+    }
+
+    /// Not if it has only a few trims. Those ask for no room, so their pages could take a node's last.
+    pub fn is_worth_a_page(self) -> bool {
+        pageless_trims(&self.row, self.deltas) == 0
     }
 
     /// The highest version of any block.
@@ -420,9 +445,11 @@ impl<'a> ExtentRef<'a> {
         self.row.data & !logged.map(|(block, _)| block).collect::<Bits>()
     }
 
-    pub fn tally(self) -> Tally {
-        let logged = self.deltas.iter().filter(|delta| delta.is_logged()).count() as u64;
-        Tally { deltas: self.deltas.len() as u64, logged, ..tally_of(&self.row) }
+    fn tally(self) -> Tally {
+        let pageless_trims = pageless_trims(&self.row, self.deltas);
+        let mut tally = Tally { pageless_trims, ..tally_of(&self.row) };
+        self.deltas.iter().for_each(|delta| tally += tally_of_delta(delta));
+        tally
     }
 }
 
@@ -438,91 +465,58 @@ impl ExtentMut<'_> {
     /// Does nothing, and says so, if the block has a higher version. The page is not looked at: it
     /// holds only versions that have been applied, and a caller with an older one has compared them.
     pub fn put(&mut self, block: u8, slot: Slot) -> bool {
-        let delta = Delta::new(block, slot);
-        let found = search(&self.deltas[self.span()], block);
-        match found.map(|at| self.start + at).map_err(|at| self.start + at) {
-            Ok(at) if self.deltas[at].version > slot.version => return false,
-            Ok(at) => {
-                self.tally.logged -= u64::from(self.deltas[at].is_logged());
-                self.deltas[at] = delta;
-            }
-            Err(_) if self.row.page.is_none() && self.row.version > slot.version => return false,
-            Err(at) => {
-                // Doubling would waste a third of the largest table that there is.
-                if self.deltas.len() == self.deltas.capacity() {
-                    self.deltas.reserve_exact(self.deltas.len() / 8 + 4);
-                }
-                self.deltas.insert(at, delta);
-                *self.count += 1;
-                self.tally.deltas += 1;
-            }
+        let (delta, own) = (Delta::new(block, slot), &self.deltas[self.span()]);
+        let (at, old) = search(own, block).map_or_else(|at| (at, None), |at| (at, Some(own[at])));
+        let blank = if self.row.page.is_none() { self.row.version } else { 0 };
+        if old.map_or(blank, |it| it.version()) > slot.version {
+            return false;
         }
-        self.tally.logged += u64::from(delta.is_logged());
+        let end = at + usize::from(old.is_some());
+        if delta.is_zeros() || old.is_some_and(|it| it.is_zeros()) {
+            // It may split a run of zeros, or join those on either side.
+            let near = at.saturating_sub(1)..own.len().min(end + 1);
+            let [before, after] = old.map_or([None; 2], |it| it.around(block));
+            let (left, right) = (&own[near.start..at], &own[end..near.end]);
+            let all = [left, before.as_slice(), &[delta], after.as_slice(), right].concat();
+            self.replace(near, &Vec::from_iter(Delta::joined(&all)));
+        } else {
+            self.replace(at..end, &[delta]);
+        }
         self.held.set(block, true);
         self.row.data.set(block, slot.place != Place::Zeros);
         true
     }
 
     pub fn drop_deltas(&mut self, blocks: Bits) {
-        let dropped = self.deltas.extract_if(self.span(), |delta| blocks.contains(delta.block()));
-        for delta in dropped {
-            *self.count -= 1;
-            self.tally.deltas -= 1;
-            self.tally.logged -= u64::from(delta.is_logged());
-        }
+        let kept = self.as_ref().deltas().filter(|(block, _)| !blocks.contains(*block));
+        let kept = Vec::from_iter(kept.map(|(block, slot)| Delta::new(block, slot)));
+        self.replace(0..usize::from(*self.count), &Vec::from_iter(Delta::joined(&kept)));
         if self.deltas.len() < self.deltas.capacity() * 3 / 4 {
             self.deltas.shrink_to_fit();
         }
     }
-}
 
-impl Delta {
-    const BLOCK_BITS: u32 = u8::BITS;
-    /// No payload has so low an address.
-    const ZEROS: u64 = 0;
-    const HOME: u64 = 1;
-
-    /// Damage is kept apart from the map, so a damaged block counts as one at home.
-    fn new(block: u8, Slot { version, place, sum }: Slot) -> Self {
-        let place = match place {
-            Place::Zeros => Self::ZEROS,
-            Place::Home | Place::Damaged => Self::HOME,
-            Place::Log(address) => address,
-        };
-        Self { version, block_and_place: place << Self::BLOCK_BITS | u64::from(block), sum }
-    }
-
-    fn block(&self) -> u8 {
-        self.block_and_place as u8
-    }
-
-    fn is_logged(&self) -> bool {
-        self.block_and_place >> Self::BLOCK_BITS > Self::HOME
-    }
-
-    fn slot(&self) -> Slot {
-        let place = match self.block_and_place >> Self::BLOCK_BITS {
-            Self::ZEROS => Place::Zeros,
-            Self::HOME => Place::Home,
-            address => Place::Log(address),
-        };
-        Slot { version: self.version, place, sum: self.sum }
+    /// Puts `new` in the place of some of its own deltas.
+    #[inline]
+    fn replace(&mut self, old: Range<usize>, new: &[Delta]) {
+        let old = self.start + old.start..self.start + old.end;
+        self.deltas[old.clone()].iter().for_each(|it| *self.tally -= tally_of_delta(it));
+        new.iter().for_each(|it| *self.tally += tally_of_delta(it));
+        if old.len() == new.len() {
+            return self.deltas[old].copy_from_slice(new);
+        }
+        // Doubling would waste a third of the largest table that there is.
+        if self.deltas.len() - old.len() + new.len() > self.deltas.capacity() {
+            self.deltas.reserve_exact(self.deltas.len() / 8 + 3 + new.len());
+        }
+        *self.count = *self.count - old.len() as u16 + new.len() as u16;
+        self.deltas.splice(old, new.iter().copied());
     }
 }
 
 impl Run for Bits {
     fn follows(&self, earlier: &Self) -> bool {
         self == earlier
-    }
-}
-
-impl Run for Delta {
-    fn follows(&self, earlier: &Self) -> bool {
-        *self == earlier.next()
-    }
-
-    fn next(&self) -> Self {
-        Self { block_and_place: self.block_and_place.wrapping_add(1), ..*self }
     }
 }
 
@@ -536,8 +530,10 @@ impl AddAssign for Tally {
         self.reserved_bytes += more.reserved_bytes;
         self.deltas += more.deltas;
         self.logged += more.logged;
+        self.pageless_trims += more.pageless_trims;
         self.unapplied += more.unapplied;
         self.merging_layers += more.merging_layers;
+        self.image_bytes += more.image_bytes;
     }
 }
 
@@ -551,25 +547,51 @@ impl SubAssign for Tally {
         self.reserved_bytes -= less.reserved_bytes;
         self.deltas -= less.deltas;
         self.logged -= less.logged;
+        self.pageless_trims -= less.pageless_trims;
         self.unapplied -= less.unapplied;
         self.merging_layers -= less.merging_layers;
+        self.image_bytes -= less.image_bytes;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
-    #[test]
-    fn a_delta_is_found_however_the_others_are_spread() {
-        for (blocks, step) in [(0..0, 1), (0..256, 1), (3..256, 7), (0..40, 1), (200..256, 2)] {
-            let delta = |block: u16| Delta::new(block as u8, Slot::zeros(1));
-            let deltas = Vec::from_iter(blocks.step_by(step).map(delta));
-            for block in 0..=u8::MAX {
-                assert_eq!(
-                    search(&deltas, block),
-                    deltas.binary_search_by_key(&block, Delta::block)
-                );
+    proptest! {
+        /// Each step puts a slot in some blocks of an extent, or drops their deltas.
+        #[test]
+        fn runs_of_zeros_act_as_a_delta_for_each_block_and_survive_a_checkpoint(
+            steps in prop::collection::vec((0..4u32, 0..256u64, 1..200u64, 1..4u64, 0..5), 0..40),
+        ) {
+            let (mut map, mut model) = (Map::default(), BTreeMap::<_, Slot>::new());
+            for (extent, first, count, version, kind) in steps {
+                let (row, blocks) = (RowId::new(1, extent), Bits::of_range(&(first..first + count), 0));
+                if kind == 0 {
+                    map.edit(row, |it| it.drop_deltas(blocks));
+                    model.retain(|key: &(RowId, u8), _| key.0 != row || !blocks.contains(key.1));
+                    continue;
+                }
+                let slot = Slot::zeros(version).at(if kind == 1 { Place::Home } else { Place::Zeros });
+                for block in blocks.iter() {
+                    let is_taken = model.get(&(row, block)).is_none_or(|it| it.version <= version);
+                    prop_assert_eq!(map.edit(row, |it| it.put(block, slot)), is_taken);
+                    model.extend(is_taken.then_some(((row, block), slot)));
+                }
+            }
+            let mut loaded = Map::default();
+            for (number, chunk) in map.clone().into_chunks() {
+                let stored = StoredChunk::from(Arc::unwrap_or_clone(chunk));
+                loaded.add_chunk(number, Arc::new(stored.into()));
+            }
+            prop_assert_eq!(map.tally(), loaded.tally());
+            for map in [map, loaded] {
+                let slots = map.extents(RowId::default());
+                let slots = slots.flat_map(|(row, it)| it.deltas().map(move |(at, it)| ((row, at), it)));
+                prop_assert_eq!(Vec::from_iter(slots), Vec::from_iter(model.clone()));
+                prop_assert!(model.iter().all(|(key, it)| map.extent(key.0).delta(key.1) == Some(*it)));
             }
         }
     }
@@ -579,7 +601,9 @@ mod tests {
         let (mut map, row) = (Map::default(), RowId::new(BOTTOM, 3));
         let mut logged_after = |change: &dyn Fn(&mut ExtentMut)| {
             map.edit(row, |extent| change(extent));
-            assert_eq!(map.tally(), map.extent(row).tally());
+            let mut expected = map.extent(row).tally();
+            expected.image_bytes += ROW_IMAGE_BYTES;
+            assert_eq!(map.tally(), expected);
             map.tally().logged
         };
         let slot = |version, place| Slot { version, place, sum: 0 };

@@ -3,6 +3,7 @@
 
 mod bases;
 mod change;
+mod delta;
 mod layers;
 mod map;
 mod missing_blocks;
@@ -22,7 +23,8 @@ use baton_proto::planted::Bug;
 use baton_proto::{Base, Outcome, ReplicaId, VolumeId, prefetch};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, RowMerge};
-pub use map::{ExtentRef, Place, Slot, Tally};
+pub use delta::{Place, Slot};
+pub use map::{ExtentRef, Tally};
 pub use missing_blocks::difference;
 pub use page::{Page, PagePointer};
 use roaring::RoaringBitmap;
@@ -78,7 +80,7 @@ impl Index {
     /// Roughly what a checkpoint would take.
     pub fn image_blocks(&self) -> u64 {
         let (volumes, tombstones) = (self.volumes.len() as u64, self.tombstones.len() as u64);
-        blocks(256 * volumes + 12 * tombstones + 64 * self.tally.rows + 16 * self.tally.deltas)
+        blocks(256 * volumes + 12 * tombstones + self.tally.image_bytes)
     }
 
     pub fn get(&self, volume: VolumeId) -> Option<&Volume> {

@@ -73,6 +73,13 @@ impl Rows {
         Some(Index::from_ne_bytes(self.unpacker(within)?.take()))
     }
 
+    /// Whether it has neither a page nor data, as one that only trims have made.
+    pub fn is_blank(&self, within: Extent) -> Option<bool> {
+        let mut from = self.unpacker(within)?;
+        let _version = Index::from_ne_bytes(from.take());
+        Some(from.take_unit().is_none() && from.take_blocks().is_empty())
+    }
+
     pub fn set(&mut self, within: Extent, row: &Row, held: &Bits) {
         self.replace(within, pack(row, held).bytes());
     }

@@ -36,12 +36,12 @@ impl Level<'_> {
 #[derive(Clone, Default)]
 pub struct Stacks {
     groups: BTreeMap<usize, Arc<[Stack; GROUP]>>,
-    buried: u64,
+    buried: [u64; 2],
 }
 
 impl Stacks {
-    /// How many of its rows lie under another.
-    pub fn buried(&self) -> u64 {
+    /// How many of its rows lie under another, and how many under two others.
+    pub fn buried(&self) -> [u64; 2] {
         self.buried
     }
 
@@ -77,7 +77,9 @@ impl Stacks {
         let stack =
             &mut Arc::make_mut(self.groups.entry(extent / GROUP).or_default())[extent % GROUP];
         let old = span(stack, row.layer());
-        self.buried += u64::from(old.is_empty() && !stack.is_empty());
+        if old.is_empty() {
+            self.buried.iter_mut().zip(levels(stack)).for_each(|(count, _)| *count += 1);
+        }
         splice(stack, old, level.bytes());
     }
 
@@ -87,7 +89,7 @@ impl Stacks {
         let stack = &mut Arc::make_mut(group)[extent % GROUP];
         let old = span(stack, row.layer());
         splice(stack, old, &[]);
-        self.buried -= u64::from(!stack.is_empty());
+        self.buried.iter_mut().zip(levels(stack)).for_each(|(count, _)| *count -= 1);
         if group.iter().all(|stack| stack.is_empty()) {
             self.groups.remove(&(extent / GROUP));
         }

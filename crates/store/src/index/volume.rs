@@ -25,8 +25,9 @@ use serde::{Deserialize, Serialize};
 pub use self::inheritance::{BASE_GAP, Inheritance};
 pub use self::room::FOOTPRINT_BYTES_MAX;
 use super::change::RowMerge;
+use super::delta::{Place, Slot};
 use super::layers::Layers;
-use super::map::{Chunk, ExtentMut, ExtentRef, Map, Place, Slot, Tally};
+use super::map::{Chunk, ExtentMut, ExtentRef, Map, Tally};
 use super::missing_blocks::MissingBlocks;
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
@@ -153,6 +154,7 @@ impl Volume {
     pub fn tally(&self) -> Tally {
         let mut tally = self.map.tally();
         tally += self.entries;
+        tally.buried_rows = self.map.buried_rows(self.base().is_some());
         tally.merging_layers = self.merging_layers;
         tally.reserved_bytes = self.reserved_bytes();
         tally

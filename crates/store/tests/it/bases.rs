@@ -6,6 +6,7 @@ use baton_proto::peer::Content;
 use baton_proto::{AsOf, Base, BaseId, Blocks, ReplicaId, SnapshotId, VolumeId};
 use baton_store::DriveState;
 use baton_store::drive::Queue;
+use roaring::RoaringBitmap;
 
 use crate::damage::{FIRST, SECOND, VOLUME, eager_to_fold, find_page, pass_a_checkpoint};
 use crate::memory_disk::MemoryDisk;
@@ -14,13 +15,18 @@ use crate::rig::{Rig, block, owned_state, payload, spec};
 const SOURCE: VolumeId = VolumeId(9);
 
 pub fn add_clone<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId) {
+    add_clone_with(rig, clone, &[0].into());
+}
+
+/// Its base has data in these extents.
+pub fn add_clone_with<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId, extents: &RoaringBitmap) {
     let as_of = AsOf::Detached { highest: Default::default(), last_change: 5 };
     let (base, state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes: 0 }, owned_state(0));
     let state = state.clone().cloned_from(SOURCE, SnapshotId(1), 6, state.placement);
     let state = state.sharing(Some(base));
     let mut founding = state.clone();
     founding.applied = Default::default();
-    rig.store.install(clone, Vote::default(), founding, &[0].into());
+    rig.store.install(clone, Vote::default(), founding, extents);
     rig.store.install(clone, Vote::default(), state, &Default::default());
 }
 

@@ -1,0 +1,124 @@
+//! W119. No trim is refused, so what trims add to the index must not pass for a full node.
+
+use std::ops::Range;
+
+use baton_core::store::prelude::*;
+use baton_proto::peer::Space;
+use baton_proto::{Blocks, Outcome, Record, ReplicaId, SnapshotId, Take, VolumeId};
+
+use crate::bases::add_clone_with;
+use crate::rig::{Rig, entry, payload, writer};
+use crate::starved_logs::{block_device, fill, flushes, node};
+
+/// It fills the node.
+const OTHER: VolumeId = VolumeId(1);
+const EXTENTS: u32 = 1000;
+
+fn small_node() -> Rig {
+    node(block_device(256 << 20), 1)
+}
+
+fn add_clones(rig: &mut Rig, count: u64) -> Vec<VolumeId> {
+    let clones = Vec::from_iter((100..100 + count).map(VolumeId));
+    clones.iter().for_each(|clone| add_clone_with(rig, *clone, &(0..EXTENTS).collect()));
+    clones
+}
+
+fn apply(rig: &mut Rig, volume: VolumeId, record: Record) {
+    rig.store.append(volume, entry(rig.next_index(volume), record));
+    assert_eq!(rig.store.apply(volume), Outcome::Applied);
+}
+
+fn take_snapshot(rig: &mut Rig, volume: VolumeId) {
+    apply(rig, volume, Record::Snapshot(Take { id: SnapshotId(7), cut: 0 }));
+}
+
+/// The same blocks of each extent.
+fn trim(rig: &mut Rig, volume: VolumeId, extents: u32, blocks: Range<u32>) {
+    let snapshots = rig.store.state(volume).unwrap().snapshots.kept().len() as u64;
+    for extent in 0..extents {
+        rig.wait_until("a trim's turn", |store| store.takes_writes());
+        let blocks = Blocks { first: 256 * extent + blocks.start, count: blocks.len() as u32 };
+        let writer = writer(rig.next_index(volume) - snapshots);
+        apply(rig, volume, Record::Zero { writer, blocks });
+    }
+    assert!(flushes(rig), "it commits nothing");
+}
+
+fn assert_writes_resume(mut rig: Rig) -> Rig {
+    rig.rest(10);
+    rig.store.remove(OTHER, ReplicaId(1));
+    assert!(flushes(&mut rig), "it commits nothing");
+    for volume in [VolumeId(2), VolumeId(3)] {
+        rig.rest(20);
+        let status = rig.pool.status();
+        assert_eq!(status.space, Space::Ample, "with {} MiB used", status.used_bytes >> 20);
+        let blocks = Blocks { first: 0, count: 20 };
+        rig.create(volume);
+        rig.commit(volume, blocks, 5);
+        rig = rig.lose_power();
+        assert_eq!(rig.read(volume, blocks), Ok(payload(5, 20)));
+    }
+    rig
+}
+
+#[test]
+fn writes_resume_after_clones_have_trimmed_on_a_full_node() {
+    for (count, blocks) in [(40, 16..256), (400, 0..256)] {
+        let mut rig = small_node();
+        let clones = add_clones(&mut rig, count);
+        fill(&mut rig, 16, Space::Low);
+        clones.iter().for_each(|clone| trim(&mut rig, *clone, EXTENTS, blocks.clone()));
+        let mut rig = assert_writes_resume(rig);
+        let zeros = rig.read(clones[7], Blocks { first: 256 * 500 + 16, count: 240 }).unwrap();
+        assert!(zeros.data.iter().all(|byte| *byte == 0));
+    }
+}
+
+#[test]
+fn trims_of_clones_take_no_room_for_pages() {
+    for until in [Space::Ample, Space::Low] {
+        let mut rig = small_node();
+        let clones = add_clones(&mut rig, 64);
+        fill(&mut rig, 16, until);
+        let used_bytes = rig.pool.status().used_bytes;
+        for first in [20, 70, 120, 170] {
+            clones.iter().for_each(|clone| trim(&mut rig, *clone, EXTENTS, first..first + 40));
+        }
+        rig.rest(10);
+        // The other volume's extents may get theirs.
+        let added = rig.pool.status().used_bytes - used_bytes;
+        assert!(added <= 1 << 20, "they took {added} bytes");
+        assert_writes_resume(rig);
+    }
+}
+
+#[test]
+fn writes_resume_after_clones_have_trimmed_before_and_after_a_snapshot() {
+    let mut rig = small_node();
+    let clones = add_clones(&mut rig, 40);
+    fill(&mut rig, 16, Space::Low);
+    for clone in clones {
+        trim(&mut rig, clone, EXTENTS, 16..256);
+        take_snapshot(&mut rig, clone);
+        trim(&mut rig, clone, EXTENTS, 1..16);
+    }
+    assert_writes_resume(rig);
+}
+
+#[test]
+fn trims_under_a_snapshot_leave_a_node_no_fuller() {
+    let (mut rig, volume) = (small_node(), VolumeId(100));
+    rig.create(volume);
+    let extents = (0..).find(|extent| {
+        rig.commit(volume, Blocks { first: 256 * extent, count: 256 }, 1);
+        rig.pool.status().space == Space::Low
+    });
+    take_snapshot(&mut rig, volume);
+    rig.rest(10);
+    let before = rig.store.usage().headroom_bytes;
+    trim(&mut rig, volume, extents.unwrap(), 1..256);
+    rig.rest(10);
+    assert_eq!(rig.pool.status().space, Space::Low);
+    assert!(rig.store.usage().headroom_bytes <= before + (1 << 20));
+}
