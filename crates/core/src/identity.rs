@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::peer::Remembered;
 use baton_proto::planted::Bug;
-use baton_proto::{BootId, DiskId, Mark, Position, Time, VolumeId};
+use baton_proto::{BootId, DiskId, Mark, Position, Record, Time, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -104,8 +104,8 @@ pub struct Identity {
     vouchers: BTreeSet<Witness>,
     /// Those that are not heard by now are not waited for.
     is_done_waiting: bool,
-    /// The start found the disk to be behind its bookmark.
-    pub is_behind_bookmark: bool,
+    /// The start found that the disk had lost writes, and renewed the identity.
+    pub began_with_a_loss: bool,
     /// A doubt has ended, or been waived, since the notes were saved.
     is_unsaved: bool,
     /// When the latest run that we have witnessed on each disk is durable. `None` until that is saved.
@@ -139,6 +139,8 @@ impl Identity {
         }
         let is_behind_bookmark = bookmark.is_some_and(|it| !notes.bears(it.mark))
             && !Bug::BookmarkIsIgnored.is_planted();
+        let began_with_a_loss =
+            store.has_lost_writes() || is_behind_bookmark || has_damaged_entry(store, notes.disk);
         let mut identity = Self {
             notes,
             final_answers,
@@ -149,12 +151,12 @@ impl Identity {
             fresh,
             vouchers: BTreeSet::new(),
             is_done_waiting: false,
-            is_behind_bookmark,
+            began_with_a_loss,
             is_unsaved: false,
             runs_durable_at: None,
         };
         // One change does both, since the store reports its loss only until it has made one.
-        match store.has_lost_writes() || is_behind_bookmark {
+        match began_with_a_loss {
             true => identity.renew(store, spare),
             false => identity.durable_at = identity.save(store),
         }
@@ -356,6 +358,19 @@ impl Identity {
     pub fn testimonies(&self) -> Vec<(DiskId, Mark)> {
         self.notes.witnessed.iter().map(|(&disk, &mark)| (disk, mark)).collect()
     }
+}
+
+/// Whether a member on this disk has lost the data of a write in its log. As a target it would pass the
+/// damage on, in place of a write that is then acknowledged. A copy that is kept from an earlier
+/// identity is no member, and its loss has been acted on.
+fn has_damaged_entry(store: &dyn Store, disk: DiskId) -> bool {
+    let is_member = |&id: &VolumeId| {
+        let me = store.state(id).and_then(|state| state.member(store.vote(id).me));
+        !id.is_remnant() && me.is_some_and(|me| me.disk == disk)
+    };
+    let mut entries =
+        store.volumes().into_iter().filter(is_member).flat_map(|id| store.unapplied(id));
+    entries.any(|it| matches!(it.record, Record::Write { .. }) && !it.record.is_well_formed())
 }
 
 #[cfg(test)]

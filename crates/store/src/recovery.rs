@@ -61,7 +61,12 @@ pub struct Recovery {
 impl Recovery {
     /// Whether the shard may have lost changes that were reported flushed.
     pub fn has_lost_writes(&self) -> bool {
-        self.cut_short || self.may_be_cut_short || self.damaged_entries > 0
+        self.has_lost_changes() || self.damaged_entries > 0
+    }
+
+    /// The same, but for damaged entries. Those stay in the log, and every opening finds them again.
+    pub(crate) fn has_lost_changes(&self) -> bool {
+        self.cut_short || self.may_be_cut_short
     }
 }
 
@@ -165,7 +170,7 @@ impl<D: Device> Replayed<D> {
         let run = run + 1 + u64::from(has_unknown) * RUN_PAST_UNFINISHED;
         let run = run + u64::from(is_hidden) * RUN_PAST_ANY;
         replayed.root.head = RootHead { run, revision: revision + 1, is_in_use: true };
-        replayed.root.has_lost_writes |= replayed.recovery.has_lost_writes();
+        replayed.root.has_lost_writes |= replayed.recovery.has_lost_changes();
         Ok(replayed)
     }
 
@@ -255,7 +260,9 @@ impl<D: Device> Replayed<D> {
         let mut segments: Vec<_> =
             shards.iter().map(|(it, _)| Segments::new(it.lease.geometry())).collect();
         for has_lost_writes in [false, true] {
-            let is_its_turn = |it: &Self| it.root.has_lost_writes == has_lost_writes;
+            let is_its_turn = |it: &Self| {
+                (it.root.has_lost_writes || it.recovery.has_lost_writes()) == has_lost_writes
+            };
             for ((shard, _), segments) in
                 shards.iter_mut().zip(&mut segments).filter(|((it, _), _)| is_its_turn(it))
             {

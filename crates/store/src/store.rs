@@ -296,10 +296,8 @@ impl<Q: Queue> ShardRecord for ShardStore<Q> {
         self.engine.log().flushed()
     }
 
-    /// A damaged entry counts: as a target its replica would pass the damage on, in place of a
-    /// write that is then acknowledged.
     fn has_lost_writes(&self) -> bool {
-        self.recovery.has_lost_writes()
+        self.recovery.has_lost_changes()
     }
 
     fn distrust(&mut self) {

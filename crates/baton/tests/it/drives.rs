@@ -384,6 +384,66 @@ fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_what_else_it_held(
     tenants.assert_all_on_n1();
 }
 
+/// The places in n1's first drive that have this block.
+fn places_of(cluster: &TestCluster, block: &[u8]) -> Vec<(PathBuf, u64)> {
+    let files = fs::read_dir(folder(cluster, 0)).unwrap().map(|it| it.unwrap().path());
+    let places_in = |path: PathBuf| {
+        let (file, mut found, mut at) = (fs::File::open(&path).unwrap(), Vec::new(), 0);
+        let mut read = vec![0; block.len()];
+        while let Ok(next) = rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(at))
+            && file.read_exact_at(&mut read, next).is_ok()
+        {
+            found.extend((read == block).then(|| (path.clone(), next)));
+            at = next + BLOCK;
+        }
+        found
+    };
+    files.flat_map(places_in).collect()
+}
+
+/// H98. The copy with the damaged write is kept, since its volume's other two nodes are down.
+#[test]
+fn a_damaged_write_in_a_kept_copy_costs_no_other_volume_its_replica_at_a_later_restart() {
+    let cluster = cluster_of(&Shape { nodes: 5, racks: 5, ..Shape::default() }, 1);
+    let api = &cluster.api;
+    let others = |name: &str| {
+        let nodes = api.volume(name).replicas.into_iter().map(|it| it.node);
+        Vec::from_iter(nodes.filter(|it| it != "n1"))
+    };
+    let stuck = (0..10).map(|it| format!("s{it}")).find_map(|name| {
+        let uri = api.vm(&name, "h1", &[&name], GIB).exports[&name].clone();
+        api.wait_healthy(&name);
+        (api.volume(&name).target.as_deref() == Some("n1")).then_some((name, uri))
+    });
+    let (stuck, uri) = stuck.expect("n1 is some volume's target");
+    let (mut disk, block) = (Client::connect(&uri).unwrap(), noise(1, BLOCK as usize));
+    disk.write(0, &[1; BLOCK as usize]).unwrap();
+    let gone = others(&stuck);
+    gone.iter().for_each(|node| delay_disk(&cluster, node, 60_000));
+    let unanswered = block.clone();
+    thread::spawn(move || disk.write(0, &unanswered));
+    wait_until("n1 had logged the write", || !places_of(&cluster, &block).is_empty());
+    gone.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    wait_until("the volume had stopped", || api.volume(&stuck).target.is_none());
+
+    let tenants = Tenants::fill(&cluster, 1, 4 * MIB);
+    restart(&cluster, || {
+        for (path, at) in places_of(&cluster, &block) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[!block[0]], at).unwrap();
+        }
+    });
+    wait_until("n1 had found the loss", || metric(&cluster, "baton_node_quarantines_total") == 1.0);
+    tenants.write(100);
+
+    cluster.process(&others("v0")[0]).kill().unwrap();
+    tenants.write_without_waiting(0);
+    restart(&cluster, || ());
+    wait_until_n1_answers(&cluster);
+    assert_eq!(metric(&cluster, "baton_node_quarantines_total"), 0.0, "it gave up its replicas");
+    tenants.assert_intact();
+}
+
 #[test]
 fn an_old_copy_of_any_one_drive_is_never_believed() {
     let cluster = cluster_with(2, 1);

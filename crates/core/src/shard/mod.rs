@@ -106,7 +106,7 @@ impl<S: Store + 'static> Shard<S> {
             prefetched: None,
             cx,
         };
-        if shard.cx.store.has_lost_writes() || shard.cx.identity.is_behind_bookmark {
+        if shard.cx.identity.began_with_a_loss {
             shard.report_loss();
         }
         shard.load_all();

@@ -12,7 +12,8 @@ pub trait ShardRecord {
     /// Just after opening: the end of what was found on the disk.
     fn flushed(&self) -> Position;
     /// Whether opening found that the disk can no longer stand by all that it had flushed. It says
-    /// so at every opening until new notes are durable, so those must act on it.
+    /// so at every opening until new notes are durable, so those must act on it. An unapplied write
+    /// whose data is damaged does not count here: it keeps its place, and is not well formed.
     fn has_lost_writes(&self) -> bool;
     /// The disk has gone back in time, and data is overwritten in place. So each extent is read and
     /// checked, in the background. A volume's end of that is told as `StoreEvent::Damaged`.

@@ -1,8 +1,9 @@
 //! One drive of a node's several: lost, old, dead, added or drained. And power cuts in write-back.
 
 use baton_core::store::prelude::*;
-use baton_proto::DiskId;
+use baton_proto::peer::PeerMessage;
 use baton_proto::planted::Bug;
+use baton_proto::{DiskId, Message};
 use baton_sim::{Ailments, Bay, Fault, Verb};
 use baton_store::DriveState;
 
@@ -125,36 +126,81 @@ fn an_old_or_empty_drive_with_homes_and_no_log_is_refilled_by_repair() {
     }
 }
 
+/// The first shard takes a new identity for it.
+fn lose_the_last_direct_write(world: &mut World, meanwhile: impl FnOnce(&mut World)) -> Verdict {
+    part_homes_from_logs(world)?;
+    fill(world)?;
+    rest(world)?;
+    let flushed = |world: &World| world.store(NODE).expect("it runs").flushed();
+    let direct = |world: &World| world.store(NODE).expect("it runs").inner.stats().direct_blocks;
+    let before = disks(world);
+    // The drives take such writes in turn.
+    for tries in 0.. {
+        let (direct_before, held) = (direct(world), world.drive_used_bytes(NODE, 2));
+        world.request(Verb::Write, LEAD, 0..128);
+        assert!(tries < 1000 && world.run_until(ms(100), |world| direct(world) > direct_before)?);
+        if world.drive_used_bytes(NODE, 2) > held {
+            break;
+        }
+        drain(world, STALL_MAX)?;
+        world.run_for(ms(50))?;
+    }
+    let earlier = flushed(world);
+    assert!(world.run_until(ms(100), |world| flushed(world) > earlier)?);
+    meanwhile(world);
+    world.wipe_drive(NODE, 2, ms(1));
+    world.run_for(ms(100))?;
+    assert_ne!(disks(world)[0], before[0]);
+    Ok(())
+}
+
 /// Nothing later in the log attests that write, so only the drive's identity tells it from a torn one.
 #[test]
 fn a_shard_knows_that_its_last_direct_write_went_with_an_emptied_drive() {
+    tell_of_drives(3, |world| lose_the_last_direct_write(world, |_| {}));
+}
+
+/// H98. The node hears nothing more of the lead volume, and so keeps its copy with the damaged entry.
+fn keep_a_damaged_copy(world: &mut World) -> Verdict {
+    lose_the_last_direct_write(world, |world| {
+        world.filter_messages(|_, to, message| {
+            to != NODE
+                || !matches!(message, Message::Peer(PeerMessage::Replica(it)) if it.volume == LEAD)
+        });
+    })?;
+    wait(world, ms(5000), "the other volumes are whole", |world| {
+        world.volumes().into_iter().all(|it| it == LEAD || world.is_whole(it))
+    })
+}
+
+#[test]
+fn a_write_that_went_with_a_drive_costs_a_shard_its_identity_only_once() {
     tell_of_drives(3, |world| {
-        part_homes_from_logs(world)?;
-        fill(world)?;
-        rest(world)?;
-        let flushed = |world: &World| world.store(NODE).expect("it runs").flushed();
-        let direct =
-            |world: &World| world.store(NODE).expect("it runs").inner.stats().direct_blocks;
+        keep_a_damaged_copy(world)?;
         let before = disks(world);
-        // The drives take such writes in turn.
-        for tries in 0.. {
-            let (direct_before, held) = (direct(world), world.drive_used_bytes(NODE, 2));
-            world.request(Verb::Write, LEAD, 0..128);
-            assert!(
-                tries < 1000 && world.run_until(ms(100), |world| direct(world) > direct_before)?
-            );
-            if world.drive_used_bytes(NODE, 2) > held {
-                break;
-            }
-            drain(world, STALL_MAX)?;
-            world.run_for(ms(50))?;
+        for fault in [Fault::Kill(NODE), Fault::PowerOff(NODE)] {
+            world.inflict(fault, ms(1));
+            world.run_for(ms(1000))?;
+            assert_eq!(disks(world), before);
         }
-        let earlier = flushed(world);
-        assert!(world.run_until(ms(100), |world| flushed(world) > earlier)?);
-        world.wipe_drive(NODE, 2, ms(1));
-        world.run_for(ms(100))?;
-        assert_ne!(disks(world)[0], before[0]);
+        world.filter_messages(|_, _, _| true);
         Ok(())
+    });
+}
+
+#[test]
+fn volumes_outlast_one_nodes_emptying_and_the_restart_of_another_that_once_lost_a_write() {
+    tell_of_drives(3, |world| {
+        keep_a_damaged_copy(world)?;
+        world.place(LEAD, [TARGET, 2, SPARE]);
+        wait(world, ms(5000), "the lead volume has moved", |it| {
+            it.has_voter_on(LEAD, SPARE) && is_whole(it)
+        })?;
+        world.wipe(2, ms(500));
+        world.inflict(Fault::Kill(NODE), ms(1));
+        world.run_for(ms(1000))?;
+        world.filter_messages(|_, _, _| true);
+        wait(world, ms(10_000), "all are rebuilt", is_whole)
     });
 }
 

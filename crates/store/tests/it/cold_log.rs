@@ -161,7 +161,7 @@ fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read()
     assert!(it.rig.pool.status().drives[1].log_bytes > 0);
     it.rig.disks[1].drive().platter = old;
     it.rig = it.rig.lose_power();
-    assert!(!it.rig.store.has_lost_writes() && it.refused() > 0);
+    assert!(!it.rig.store.recovery().has_lost_writes() && it.refused() > 0);
     assert_eq!(it.rig.store.stats().damaged_blocks, 0);
 }
 

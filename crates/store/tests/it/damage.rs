@@ -243,7 +243,7 @@ fn a_bad_sector_beyond_the_logs_end_costs_nothing() {
 #[test]
 fn a_header_that_cannot_be_read_is_not_taken_for_the_logs_end() {
     let bad = |disk: &mut Drive| disk.unreadable = Some(disk.find(&block(20))[0] - 1);
-    assert!(with_two_writes().restart(bad).unwrap().store.has_lost_writes());
+    assert!(with_two_writes().restart(bad).unwrap().store.recovery().has_lost_writes());
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn a_log_that_has_just_run_on_to_a_drive_that_returns_old_is_known_to_be_cut_sho
     let rig = rig.lose_power();
     assert!(rig.store.flushed() < flushed);
     assert_eq!(rig.store.recovery().lost_drives, 1);
-    assert!(rig.store.has_lost_writes());
+    assert!(rig.store.recovery().has_lost_writes());
 }
 
 /// Whether a start with the second drive alone would be a write-off, and whether it may have lost writes.
@@ -82,7 +82,7 @@ fn start_without_the_first(rig: Rig) -> (bool, bool) {
     let shard = [Replayed::new(&pool, 0).unwrap()];
     let asks = shard[0].lacks().is_some() || Replayed::is_any_drive_missed(&shard, &roster, &pool);
     let stores = Replayed::open_all(shard.map(|it| (it, MemoryQueue::default())).into()).unwrap();
-    (asks, stores[0].has_lost_writes())
+    (asks, stores[0].recovery().has_lost_writes())
 }
 
 fn with_the_first_drained() -> Rig {

@@ -32,7 +32,7 @@ fn at_home() -> (Rig, u64) {
 
 fn tear(rig: Rig) -> Rig {
     let rig = rig.restart(|drive| drive.tear(0.5)).unwrap();
-    assert!(!rig.store.has_lost_writes());
+    assert!(!rig.store.recovery().has_lost_writes());
     rig
 }
 

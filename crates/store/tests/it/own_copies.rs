@@ -49,7 +49,10 @@ fn assert_one_bad_read_costs_nothing(fails: bool) {
             });
             rig.drive().misread = None;
             let store = &rig.store;
-            assert!(store.flushed() >= flushed && !store.has_lost_writes(), "block {garbled}");
+            assert!(
+                store.flushed() >= flushed && !store.recovery().has_lost_writes(),
+                "block {garbled}"
+            );
             assert!(store.unapplied(VOLUME) == entries, "block {garbled}");
             assert!(!store.is_verifying(VOLUME), "block {garbled}");
         }

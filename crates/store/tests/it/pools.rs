@@ -103,7 +103,7 @@ fn an_emptied_drive_costs_what_was_on_it_and_the_shard_whose_log_it_held() {
         let mut rig = filled(2, 3, is_thick);
         rig.disks[1] = disk(9, is_thick);
         let mut rig = rig.lose_power();
-        assert!(!rig.store.has_lost_writes());
+        assert!(!rig.store.recovery().has_lost_writes());
         let store = &rig.select(1).store;
         assert!(store.volumes().is_empty() && store.flushed().0 == 0);
         // A third of the runs were on it, and it had the ends or the pages of some others.
@@ -158,7 +158,7 @@ fn a_drive_that_returns_old_counts_as_empty_without_a_read_to_find_that_out() {
         rig.rest(1);
         let mut rig = rig.lose_power();
         assert_eq!(rig.store.recovery().lost_drives, 1);
-        assert_eq!(rig.store.has_lost_writes(), has_lost_writes);
+        assert_eq!(rig.store.recovery().has_lost_writes(), has_lost_writes);
         repair(&mut rig, RUNS + 16);
         assert_eq!(rig.lose_power().store.recovery().lost_drives, 0);
     }
@@ -182,7 +182,7 @@ fn a_log_whose_drive_returns_old_is_given_away_by_the_other_drives() {
     let (old, checkpoints) = (0..RUNS).rev().find_map(spill).expect("a write reaches that drive");
     assert_eq!(rig.store.stats().checkpoints, checkpoints, "the root would give it away");
     rig.drive().platter = old;
-    assert!(rig.lose_power().store.has_lost_writes());
+    assert!(rig.lose_power().store.recovery().has_lost_writes());
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn a_log_that_ran_on_to_a_drive_that_is_gone_is_known_to_be_cut_short() {
     }
     rig.disks[1] = disk(9, false);
     let rig = rig.restart(|drive| drive.refuses_writes_from = None).unwrap();
-    assert!(rig.store.has_lost_writes());
+    assert!(rig.store.recovery().has_lost_writes());
 }
 
 #[test]
@@ -220,7 +220,7 @@ fn a_drive_that_fails_is_given_up_while_writes_go_on_and_can_be_replaced() {
         rig.pool.add(spec(failing, rig.disks[failing].clone())).unwrap();
         repair(&mut rig, runs);
         let mut rig = rig.lose_power();
-        assert!(!rig.store.has_lost_writes());
+        assert!(!rig.store.recovery().has_lost_writes());
         assert_eq!((rig.pool.status().drives.len(), refused(&mut rig, 0..runs)), (3, 0));
     }
 }
@@ -281,7 +281,7 @@ fn a_drive_is_added_and_another_drained_and_removed_while_shards_write_and_resta
         let mut rig = rig.lose_power();
         for shard in 0..2 {
             let store = &rig.select(shard).store;
-            assert!(!store.has_lost_writes() && store.is_sound(VOLUME));
+            assert!(!store.recovery().has_lost_writes() && store.is_sound(VOLUME));
             assert_eq!(refused(&mut rig, 0..RUNS), 0);
         }
         assert_eq!(rig.store.unapplied(VOLUME), [unapplied]);

@@ -102,7 +102,9 @@ fn make(folder: &Path) {
 fn check(folder: &Path, version: Version) {
     let mut rig = open(folder);
     let found = rig.store.recovery();
-    assert!(!found.is_replaced && !rig.store.has_lost_writes() && found.lost_drives == 0);
+    assert!(
+        !found.is_replaced && !rig.store.recovery().has_lost_writes() && found.lost_drives == 0
+    );
     assert_eq!((rig.pool.version(), rig.store.notes()), (version, &b"notes"[..]));
     assert_eq!((rig.store.volumes(), rig.store.tombstone(REMOVED)), (vec![VOLUME], ReplicaId(9)));
     assert_eq!((rig.store.vote(VOLUME), rig.store.unapplied(VOLUME).len()), (VOTE, 1));
@@ -162,7 +164,7 @@ fn make_finalised(folder: &Path) {
 
 fn check_finalised(folder: &Path, version: Version) {
     let mut rig = open(folder);
-    assert!(!rig.store.recovery().is_replaced && !rig.store.has_lost_writes());
+    assert!(!rig.store.recovery().is_replaced && !rig.store.recovery().has_lost_writes());
     assert_eq!((rig.pool.version(), rig.store.bases().count()), (version, 1));
     assert_eq!(RUNS.map(|it| rig.read(VOLUME, it)), [100, 200].map(|it| Ok(payload(it, 18))));
     for (clone, first) in CLONES.into_iter().zip([300, 10]) {

@@ -116,7 +116,7 @@ fn the_log_goes_round_a_sector_that_takes_no_writes_whenever_the_power_fails() {
         rig.write(VOLUME, FIRST, 30);
         (0..turns).for_each(|_| turn(&mut rig));
         let mut rig = rig.lose_power();
-        assert!(!rig.store.has_lost_writes());
+        assert!(!rig.store.recovery().has_lost_writes());
 
         rig.rest(turns % 2 * 15);
         rig.write(VOLUME, FIRST, 40);

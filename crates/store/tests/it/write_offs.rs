@@ -58,7 +58,7 @@ fn a_drive_that_the_log_has_left_does_not_vouch_for_it_once_the_other_is_lost() 
     // The second start finds no drive missing, and must still know.
     for _ in 0..2 {
         rig = rig.restart(|drive| drive.is_dead = false).unwrap();
-        assert!(rig.store.has_lost_writes());
+        assert!(rig.store.recovery().has_lost_writes());
     }
     assert!(rig.store.state(VOLUME).unwrap().applied < applied);
 }
@@ -75,7 +75,7 @@ fn a_log_that_leaves_one_of_three_drives_acknowledges_nothing_that_one_more_loss
         assert_eq!(flushed == rig.store.sync(), dead == 1);
         rig.disks[emptied] = disk(9, false);
         let rig = rig.restart(|drive| drive.is_dead = false).unwrap();
-        assert_eq!(rig.store.has_lost_writes(), rig.store.flushed() < flushed);
+        assert_eq!(rig.store.recovery().has_lost_writes(), rig.store.flushed() < flushed);
     }
 }
 
