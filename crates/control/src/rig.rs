@@ -110,7 +110,7 @@ impl Members {
         }
     }
 
-    fn commit(&mut self, volume: VolumeId, record: Record) -> Answer {
+    pub fn commit(&mut self, volume: VolumeId, record: Record) -> Answer {
         let state = self.volumes.get_mut(&volume).unwrap();
         let stamp = Stamp { epoch: Epoch(1), index: state.applied.index + 1 };
         Answer::Committed { index: stamp.index, outcome: state.apply(&Entry { stamp, record }) }

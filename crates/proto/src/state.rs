@@ -311,7 +311,8 @@ impl State {
         outcome
     }
 
-    /// A controller releases a migration's source only once every disk has switched.
+    /// A controller releases a migration's source once every disk has switched, or else on every disk just
+    /// before it switches them itself.
     fn has_finished(&self, grant: Grant) -> bool {
         let migration = self.labels.grant(grant.generation).and_then(|it| it.migration.as_ref());
         self.ownership.owner.as_ref().is_some_and(|owner| owner.grant == grant)

@@ -293,6 +293,23 @@ fn disks_leave_in_any_order_and_from_a_dead_host() {
     written.assert_on(&Stay::new(api, "rescued", "h1").connect("c"));
 }
 
+/// W160
+#[test]
+fn a_closed_connection_does_not_keep_an_evacuated_vms_disks_on_the_old_host() {
+    let cluster = TestCluster::with(baton_local::Shape { hosts: 3, ..Default::default() });
+    let api = &cluster.api;
+    let (closed, _) = Stay::first(api);
+    let doomed = Stay::new(api, "second", "h2");
+    let [zombie, ..] = DISKS.map(|disk| doomed.connect(disk));
+    assert!(writes(&zombie));
+    DISKS.iter().for_each(|disk| doomed.disconnect(disk));
+    let rescued = Stay::new(api, "rescued", "h3").connect("a");
+    assert!(!writes(&zombie), "the old host is not fenced");
+    cluster.process("h2").kill().unwrap();
+    assert!(writes(&rescued));
+    closed.try_connect("a").refused(409, "closed");
+}
+
 #[test]
 fn a_connection_that_would_split_a_vm_or_share_a_disk_is_refused() {
     let cluster = TestCluster::with(baton_local::Shape { hosts: 3, ..Default::default() });

@@ -8,7 +8,8 @@
 //! | A volume's first connection | It joins the attachment. |
 //! | The VM's first on another host | A migration begins, of **all** of its disks. |
 //! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
-//! | The last on the source ends | The migration is finished, unless the destination may be stale. |
+//! | The last on the source ends | The migration is finished, unless the destination may be stale. If it turns stale during the call, the migration is aborted and the disks leave. |
+//! | One on another host, while all others are closed | The disks move there at once. |
 //! | A volume's second device on a held destination | It is another attempt, so the migration is aborted and another begins. |
 //! | Any begins or ends after the switch | The migration is finished. |
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
@@ -111,6 +112,7 @@ impl Connections {
             };
         };
         attachment.check_whole()?;
+        let before = attachment.clone();
         let ended = attachment.connections.remove(index);
         if let Some(id) = &attachment.migration {
             let mut migration: Migration = transaction.get(id).await?.ok_or(CONTENDED)?;
@@ -123,7 +125,10 @@ impl Connections {
                 migration.may_have_moved = true;
                 transaction.put(&migration);
             }
-            self.stay_open(&migration, wish_without(&ended, rest, &migration)).await?;
+            match wish_without(&ended, rest, &migration) {
+                Wish::Finish => return self.leave_source(transaction, before, &migration).await,
+                wish => self.stay_open(&migration, wish).await?,
+            };
         }
         let is_needed = attachment.connections.iter().any(|it| it.volume == volume);
         if is_needed || attachment.migration.is_some() {
@@ -183,9 +188,10 @@ impl Connections {
             (siblings > 0, is_open_on(&attachment.connections, &attachment.host));
         if let Some(id) = attachment.migration.clone() {
             let migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
-            let open = self
-                .stay_open(&migration, if is_in_use { Wish::Look } else { Wish::Finish })
-                .await?;
+            if !is_in_use {
+                return self.leave_source(transaction, attachment, &migration).await;
+            }
+            let open = self.stay_open(&migration, Wish::Look).await?;
             // The source's exports are about to be fenced, if the VM has moved and is to come back.
             if !is_disk || open.to != new.host {
                 return Err(Failure::Migrating(id));
@@ -206,13 +212,14 @@ impl Connections {
             }
             let (vm, to) = (attachment.name.clone(), new.host.clone());
             let id = format!("connection-{:016x}", rand::random::<u64>());
-            let migration =
-                api::NewMigration { id, attachment: vm, to, hold_writes: asked.hold_writes };
-            // A volume that is not one of the disks can join only when they have moved.
-            attachment.connections.extend(is_disk.then_some(new));
+            // From a host with no open connection the disks move first, and the connection is made
+            // afterwards. So the old host is fenced before any guest can start on the new one.
+            let hold_writes = if is_in_use { asked.hold_writes } else { Some(false) };
+            let migration = api::NewMigration { id, attachment: vm, to, hold_writes };
+            attachment.connections.extend(is_in_use.then_some(new));
             Caller::check_current()?;
             self.migrations.record(&mut transaction, attachment, &migration).await?;
-            return if is_disk { Ok(()) } else { Err(CONTENDED) };
+            return if is_in_use { Ok(()) } else { Err(CONTENDED) };
         } else if !is_disk {
             if attachment.disks.len() == DISKS_MAX {
                 return Err(Failure::BadDisks("an attachment"));
@@ -226,12 +233,30 @@ impl Connections {
         Ok(transaction.commit().await?)
     }
 
+    /// Ends a migration whose source has no use for the disks any more. The call then starts again.
+    async fn leave_source(
+        &self,
+        mut transaction: Transaction,
+        mut attachment: Attachment,
+        migration: &Migration,
+    ) -> Result<()> {
+        attachment.check_whole()?;
+        let mut wish = Wish::Finish;
+        if let Some(checked) = self.migration_holds.check_finish(migration).await? {
+            // The fence can't be undone. This tells whoever aborts the migration that the disks must leave.
+            for connection in &mut attachment.connections {
+                connection.is_closed |= connection.host == migration.from;
+            }
+            transaction.put(&attachment);
+            transaction.commit().await?;
+            wish = self.migration_holds.fence_source(migration, checked).await?;
+        }
+        self.stay_open(migration, wish).await.and(Err(CONTENDED))
+    }
+
     /// Puts the wish to a migration, and returns it if it is still open. Otherwise it is brought to
     /// its end, and the call starts again.
     async fn stay_open(&self, migration: &Migration, wish: Wish) -> Result<api::Migration> {
-        if wish == Wish::Finish && migration.state == MigrationState::Open {
-            self.migration_holds.check_finish(migration).await?;
-        }
         let id = &migration.id;
         let migration = self.migrations.wish(id, wish).await?;
         match migration.state {
@@ -306,4 +331,71 @@ fn is_open_on<'a>(connections: impl IntoIterator<Item = &'a Connection>, host: &
 
 fn position(attachment: &Attachment, volume: &str, name: &str) -> Option<usize> {
     attachment.connections.iter().position(|it| it.volume == volume && it.name == name)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{Answer, Blocks, Outcome, Record, SessionId, VolumeId, Writer};
+
+    use super::*;
+    use crate::repeat::repeat;
+    use crate::rig::Rig;
+
+    async fn connect(rig: &Rig, volume: &str, host: &str) {
+        let (name, attachment, host) = (host.into(), "vm".into(), host.into());
+        let new = api::NewConnection { name, attachment, host, device: false, hold_writes: None };
+        repeat(|| rig.calls.connections.connect(volume, &new)).await.unwrap();
+    }
+
+    fn write_as_owner(rig: &Rig, volume: VolumeId) {
+        let mut members = rig.members.lock();
+        let grant = members.volumes[&volume].ownership.owner.as_ref().unwrap().grant;
+        let (session, serial) = (SessionId(1), Default::default());
+        members.commit(volume, Record::Open { grant, previous: None, session, serial });
+        let (writer, blocks) =
+            (Writer { grant, session, sequence: 0 }, Blocks { first: 0, count: 1 });
+        let answer = members.commit(volume, Record::Zero { writer, blocks });
+        assert!(matches!(answer, Answer::Committed { outcome: Outcome::Applied, .. }));
+    }
+
+    /// L111. The write lands just ahead of the call's first record.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_write_during_the_end_of_the_sources_last_connection_keeps_the_destination_out() {
+        for is_cut_short in [false, true] {
+            let rig = Rig::new().await;
+            for volume in ["a", "b"] {
+                rig.add_volume(volume).await;
+                connect(&rig, volume, "h1").await;
+            }
+            for volume in ["a", "b"] {
+                connect(&rig, volume, "h2").await;
+            }
+            let id = rig.calls.attachments.get("vm").await.unwrap().migration.unwrap();
+            let connections = &rig.calls.connections;
+            let disconnect = |volume| repeat(move || connections.disconnect(volume, "h1"));
+            disconnect("b").await.unwrap();
+            rig.members.lock().delay_next =
+                Some(|it| matches!(it, Record::Release(_) | Record::Switch(_)));
+            let write = async {
+                rig.until_a_record_is_delayed().await;
+                let volume = rig.members.lock().delayed[0].0;
+                write_as_owner(&rig, volume);
+                rig.members.lock().deliver_delayed();
+            };
+            if is_cut_short {
+                tokio::select! {
+                    ended = disconnect("a") => panic!("{ended:?}"),
+                    () = write => {}
+                }
+                assert!(matches!(disconnect("a").await, Err(Failure::SourceSilent(..))));
+                rig.calls.migrations.wish(&id, Wish::Abort).await.unwrap();
+            } else {
+                tokio::join!(disconnect("a"), write).0.unwrap();
+            }
+            assert_eq!(rig.calls.migrations.get(&id).await.unwrap().state, MigrationState::Aborted);
+            // The guest can start again, even where it was fenced.
+            connect(&rig, "a", "h1").await;
+            write_as_owner(&rig, VolumeId(1));
+        }
+    }
 }

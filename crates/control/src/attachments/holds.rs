@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::Problem;
+use baton_api::{MigrationState, Problem};
+use baton_plan::handoff::Wish;
 use baton_proto::admin::{Command, Done, Whereabouts};
 use baton_proto::{HostId, Party};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::attachments::exports::{generations, volumes_of};
-use crate::attachments::migrations::Migrations;
+use crate::attachments::migrations::{Migrations, release_source};
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Attachment, Exported, Migration};
 use crate::failure::{Failure, Result};
@@ -20,6 +21,13 @@ use crate::problems::{NAMED_MAX, warning};
 
 /// It leaves the call time to say what it waited for.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a source that has not let go has done since the offer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unyielded {
+    Idle,
+    Written,
+}
 
 part! {
     pub struct MigrationHolds {
@@ -50,9 +58,42 @@ impl MigrationHolds {
 
     /// Refuses to infer a finish that could hand the disks to a stale guest. Nova ends the source's
     /// connections whenever the guest is inactive there, even if it went on there and then powered off.
-    pub async fn check_finish(&self, migration: &Migration) -> Result<()> {
-        if !migration.is_hold_logged.0 {
-            return Ok(());
+    ///
+    /// The answer is `None` if the source can write no more unnoticed. Otherwise it is only provisional,
+    /// and [`fence_source`](Self::fence_source) must follow.
+    pub async fn check_finish(&self, migration: &Migration) -> Result<Option<Unyielded>> {
+        let source = self.unyielded(migration).await?;
+        if source != Some(Unyielded::Written) {
+            return Ok(source);
+        }
+        let (id, from) = (migration.id.clone(), migration.from.clone());
+        match self.whereabouts(migration).await {
+            Some(Whereabouts::Left) => Ok(source),
+            Some(_) => Err(Failure::GuestStayed(id, from)),
+            None => Err(Failure::SourceSilent(id, from)),
+        }
+    }
+
+    /// Fences the source in every log while the destination is still held, and then checks again, since
+    /// a write may have landed after the first check. Says how the migration must end.
+    pub async fn fence_source(&self, migration: &Migration, checked: Unyielded) -> Result<Wish> {
+        let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
+        release_source(&self.targets, migration, &volumes).await?;
+        if self.unyielded(migration).await? != Some(Unyielded::Written) {
+            return Ok(Wish::Finish);
+        }
+        match (self.whereabouts(migration).await, checked) {
+            (Some(Whereabouts::Left), _) => Ok(Wish::Finish),
+            (Some(Whereabouts::Stayed), _) | (_, Unyielded::Idle) => Ok(Wish::Abort),
+            // It has just said that the guest has left, so an abort would most likely stop a good one.
+            _ => Err(Failure::SourceSilent(migration.id.clone(), migration.from.clone())),
+        }
+    }
+
+    /// `None` if there is no hold, or the source has yielded, or the lead has decided.
+    async fn unyielded(&self, migration: &Migration) -> Result<Option<Unyielded>> {
+        if !migration.is_hold_logged.0 || migration.state != MigrationState::Open {
+            return Ok(None);
         }
         let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
         let described = try_join_all(volumes.iter().map(|it| self.targets.describe(it))).await?;
@@ -60,15 +101,10 @@ impl MigrationHolds {
         let holds: Vec<_> =
             holds.map(|it| it.filter(|it| it.offer == migration.generation)).collect();
         let is_held = holds[0].is_some_and(|hold| !hold.is_yielded(volumes[0].id));
-        if !is_held || !holds.iter().flatten().any(|hold| hold.is_written) {
-            return Ok(());
-        }
-        let (id, from) = (migration.id.clone(), migration.from.clone());
-        match self.whereabouts(migration).await {
-            Some(Whereabouts::Left) => Ok(()),
-            Some(_) => Err(Failure::GuestStayed(id, from)),
-            None => Err(Failure::SourceSilent(id, from)),
-        }
+        let will_be_held = described[0].description.state.ownership.highest < migration.generation;
+        let is_written = holds.iter().flatten().any(|hold| hold.is_written);
+        let source = if is_written { Unyielded::Written } else { Unyielded::Idle };
+        Ok((is_held || will_be_held).then_some(source))
     }
 
     /// The holds that may be why requests wait on these hosts.

@@ -314,6 +314,18 @@ pub async fn drop_disk(
     Ok(ended)
 }
 
+/// Ends the source's access to each of the migration's `volumes`.
+pub async fn release_source(
+    targets: &Targets,
+    migration: &Migration,
+    volumes: &[Volume],
+) -> Result<()> {
+    let releases = migration.disks.iter().map(|disk| Record::Release(disk.generation)).zip(volumes);
+    let releases: Vec<_> =
+        releases.map(|(release, volume)| targets.commit(volume, release)).collect();
+    try_join_all(releases).await.map(drop)
+}
+
 /// A migration that is under way, with all that it moves.
 struct UnderWay<'a> {
     targets: &'a Targets,
@@ -498,11 +510,9 @@ impl UnderWay<'_> {
     async fn detach_source(&mut self) -> Result<()> {
         let Migration { from, disks, .. } = &self.migration;
         let grants: Vec<_> = generations(disks).into_iter().map(|old| grant(from, old)).collect();
-        let releases = disks.iter().map(|disk| Record::Release(disk.generation)).zip(&self.volumes);
-        let releases: Vec<_> =
-            releases.map(|(release, volume)| self.targets.commit(volume, release)).collect();
+        let releases = release_source(self.targets, &self.migration, &self.volumes);
         let unexports: Vec<_> = grants.iter().map(|&grant| self.hosts.unexport(grant)).collect();
-        tokio::join!(try_join_all(releases), join_all(unexports)).0?;
+        tokio::join!(releases, join_all(unexports)).0?;
         self.record_end(State::Finished, &grants);
         Ok(())
     }
@@ -515,7 +525,15 @@ impl UnderWay<'_> {
         }
         // A disk whose last connection has ended meanwhile can leave now.
         let Attachment { name, disks, connections, .. } = &mut self.attachment;
-        for disk in disks.iter_mut().filter(|_| !connections.is_empty()) {
+        let is_connected = !connections.is_empty();
+        // A held migration's source is fenced once its connections are closed, and so can't go on.
+        if state != State::Finished
+            && self.migration.is_hold_logged.0
+            && connections.iter().all(|it| it.is_closed)
+        {
+            connections.clear();
+        }
+        for disk in disks.iter_mut().filter(|_| is_connected) {
             if connections.iter().all(|it| it.volume != disk.name) {
                 disk.stage = DiskStage::Leaving;
                 self.transaction.put(&Work::Attachment.on(name));
@@ -633,6 +651,32 @@ mod tests {
         assert_eq!(rig.calls.migrations.get("m").await.unwrap().state, State::Aborted);
         for answer in [repeated, begin(&rig).await] {
             assert!(matches!(answer, Err(Failure::Aborted(_))), "{answer:?}");
+        }
+    }
+
+    /// W163. A call that is contended starts again, just as a repeat does.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_plug_or_an_unplug_that_took_effect_before_a_migration_is_not_refused() {
+        let rig = Rig::new().await;
+        for volume in ["disk", "old", "new"] {
+            rig.add_volume(volume).await;
+        }
+        let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into(), "old".into()]);
+        let (calls, intent) =
+            (&rig.calls.attachments, Intent::new(Meant::default(), Caller::new(|| true)));
+        calls.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        calls.add_disk("vm", "new").await.unwrap();
+        calls.remove_disk("vm", "old", &intent).await.unwrap();
+        begin(&rig).await.unwrap();
+        for repeat in
+            [calls.add_disk("vm", "new").await, calls.remove_disk("vm", "old", &intent).await]
+        {
+            assert_eq!(repeat.unwrap().volumes, ["disk", "new"]);
+        }
+        for change in
+            [calls.add_disk("vm", "old").await, calls.remove_disk("vm", "new", &intent).await]
+        {
+            assert!(matches!(change, Err(Failure::Migrating(_))), "{change:?}");
         }
     }
 

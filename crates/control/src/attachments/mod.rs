@@ -96,6 +96,10 @@ impl Attachments {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         check_not_connected(&attachment)?;
+        // A migration's beginning may have completed this call's work.
+        if attachment.migration.is_some() && attachment.disks.iter().any(|it| it.name == volume) {
+            return self.get(name).await;
+        }
         self.migrations.check_not_migrating(&attachment).await?;
         if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
             self.disks.settle(transaction, attachment).await?;
@@ -121,12 +125,16 @@ impl Attachments {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         check_not_connected(&attachment)?;
-        self.migrations.check_not_migrating(&attachment).await?;
         // A disk from before a salvage has another name than its caller knows.
         let has = |name: &&str| attachment.disks.iter().any(|disk| disk.name == *name);
         let earlier = self.copies.attached_before(volume).await?;
         let names = [volume].into_iter().chain(earlier.iter().map(String::as_str));
         let volume = Vec::from_iter(names).into_iter().find(has).unwrap_or(volume);
+        // A migration's beginning may have completed this call's work.
+        if attachment.migration.is_some() && !has(&volume) {
+            return self.get(name).await;
+        }
+        self.migrations.check_not_migrating(&attachment).await?;
         if has(&volume) {
             check_meant(intent, &attachment)?;
         }
