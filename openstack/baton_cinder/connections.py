@@ -3,10 +3,15 @@
 Baton decides what each connection means for the VM: an attachment, or the beginning or the end of a
 migration. What is left to do here is to name the VM, and to clear away leftovers. Cinder records a
 connector only once the driver has answered. So it never asks to undo a call that was cut short.
+
+Nor does Cinder say which attachment a call is for. So each has a connection of its own, whose name the
+driver adds to the connector. Cinder records that, and hands it back when the attachment is deleted.
 """
 
 import contextlib
 import uuid
+from collections.abc import Callable
+from typing import Any
 
 from cinder import context, objects
 from cinder.objects.fields import VolumeAttachStatus
@@ -16,6 +21,10 @@ from oslo_utils import excutils
 from baton_cinder.client import BatonError
 
 LOG = log.getLogger(__name__)
+# The connector's key for its connections' names, by volume. Cinder uses one connector for both ends of a copy.
+NAMES = "baton_connections"
+
+Json = dict[str, Any]
 
 
 class Connections:
@@ -23,16 +32,13 @@ class Connections:
         self._client = client
         self._wants_devices = wants_devices
 
-    def connect(self, volume, host):
+    def connect(self, volume: "objects.Volume", connector: Json) -> Json:
         """Returns the volume's `export` on the host, and its `device`."""
-        records = _records_of_users(volume)
+        host, records = connector["host"], _records_of_users(volume)
         ours = [it for it in records if _is_reserved(it) or _host(it) == host]
         if records and not ours:
             raise BatonError("attached", f"{volume.name} is in use on another host")
-        # With no VM, as when Cinder itself copies an image, the volume is an attachment by itself.
-        # Any project can name any instance, so each project's volumes are an attachment of their own.
-        instance = next((it.instance_uuid for it in ours if it.instance_uuid), None)
-        vm = f"{instance}.{volume.project_id}" if instance else volume.name
+        vm = _vm(volume, next((it.instance_uuid for it in ours if it.instance_uuid), None))
         self._clear_leftovers(volume, host, vm)
 
         # Always under a new name, since a call to delete an older one may still be on its way.
@@ -44,11 +50,16 @@ class Connections:
         except BatonError:
             with excutils.save_and_reraise_exception():
                 self._delete(new)
-        # The new one has the same export. Any that stay go with it, when the host is disconnected.
+        connector[NAMES] = {**connector.get(NAMES, {}), volume.name: new["name"]}
+        # Of those that no record names, the first may be an older record's, and any may be a reservation's.
+        older = [it for it in existing if it["host"] == host]
+        spare = [it for it in older if it["is_closed"]]
+        if not any(map(_is_reserved, records)):
+            named = [_name(it.connector, volume) for it in records]
+            spare += [it for it in older if it not in spare and it["name"] not in named][1:]
         with contextlib.suppress(BatonError):
-            for older in existing:
-                if older["host"] == host:
-                    self._delete(older)
+            for connection in spare:
+                self._delete(connection)
         if not existing:
             self._gather(volume, vm)
         return connected
@@ -63,19 +74,66 @@ class Connections:
             if first != volume.name:
                 self._client.call("POST", f"volumes/{volume.name}/move", {"beside": first}, is_patient=False)
 
-    def disconnect(self, volume, connector):
-        # Cinder's record of this attachment is still there. Any other keeps the connection. Cinder's own
-        # use of a volume has no record, and so must not be taken for the VM's, nor for one in the making.
+    def disconnect(self, volume: "objects.Volume", connector: Json) -> None:
+        # Cinder's record of this attachment is still there. Cinder's own use of a volume has no record,
+        # and so must not be taken for the VM's, nor for one in the making.
         host, records = connector["host"], _records_of_users(volume)
-        there = [it.connector for it in records if _host(it) == host]
-        if there != [connector] and (there or any(map(_is_reserved, records))):
-            return
+        there = [it for it in records if _host(it) == host]
+        if name := _name(connector, volume):
+            self._end_named(volume, host, name)
+        elif not there:
+            self._end_unrecorded(volume, host)
+        elif len(there) == 1 and {**there[0].connector, NAMES: None} == {**connector, NAMES: None}:
+            if name := _name(there[0].connector, volume):
+                self._end_named(volume, host, name)
+            else:
+                self._end_unnamed(volume, there[0])
+
+    def _end_named(self, volume: "objects.Volume", host: str, name: str) -> None:
         vm, existing = self._of(volume)
-        for connection in existing:
-            if connection["host"] == host:
+        names = [it["name"] for it in existing if it["host"] == host]
+        if name not in names:
+            # This is a repeat, or else the volume has been salvaged, and Baton knows the old one.
+            self._delete({"name": name, "volume": volume.name})
+            return
+        there = [it for it in _records_of(volume) if _host(it) == host]
+        own = [it.id for it in there if _name(it.connector, volume) == name]
+        # The host's last record takes the earlier connections with it. A later one may be of the next.
+        ended = names[: names.index(name) + 1] if len(own) == len(there) == 1 else [name]
+        self._end(volume, vm, ended, own)
+
+    def _end_unnamed(self, volume: "objects.Volume", record: "objects.VolumeAttachment") -> None:
+        """The record is from an earlier release of the driver, and has all of its host's connections."""
+        vm = self._of(volume)[0] or self._client.find(f"attachments/{_vm(volume, record.instance_uuid)}")
+        host = _host(record)
+        # A repeat may have overtaken this call, and what was read may be of the next attachment.
+        if vm and [it.id for it in _records_of(volume) if _host(it) == host] == [record.id]:
+            # A salvage adds a suffix to the old volume's name.
+            its = [it for it in vm["connections"] if it["volume"].partition(".")[0] == volume.name]
+            self._end(volume, vm, [it["name"] for it in its if it["host"] == host], [record.id])
+
+    def _end_unrecorded(self, volume: "objects.Volume", host: str) -> None:
+        vm, existing = self._of(volume)
+        records = _records_of_users(volume)
+        if not vm or host in map(_host, records):
+            return
+        # A reservation may be stale, so it must not keep open a migration that Cinder's own use has begun.
+        if host != vm["host"] or not any(map(_is_reserved, records)):
+            self._end(volume, vm, [it["name"] for it in existing if it["host"] == host], [])
+
+    def _end(self, volume: "objects.Volume", vm: Json, names: list[str], record_ids: list[str]) -> None:
+        """Deletes the connections, whose records Cinder will delete next, and then any leftovers."""
+        for name in names:
+            connection = {"name": name, "volume": volume.name}
+            try:
+                self._delete(connection, is_patient=not vm["migration"])
+            except BatonError:
+                if not vm["migration"]:
+                    raise
+                # No guest has gone where no record has a connector, though Nova has reserved its next place.
+                self._clear_leftovers(volume, None, vm["name"], is_ignored=_is_reserved)
                 self._delete(connection)
-        if vm:
-            self._clear_leftovers(volume, None, vm["name"])
+        self._clear_leftovers(volume, None, vm["name"], is_ignored=lambda it: it.id in record_ids)
 
     def disconnect_everywhere(self, volume):
         vm, existing = self._of(volume)
@@ -83,7 +141,10 @@ class Connections:
         for connection in sorted(existing, key=lambda it: it["host"] == vm["host"]):
             self._delete(connection)
 
-    def _clear_leftovers(self, volume, host, vm):
+    def _clear_leftovers(
+        self, volume: "objects.Volume", host: str | None, vm: str,
+        is_ignored: Callable[["objects.VolumeAttachment"], bool] = lambda _: False,
+    ) -> None:
         """Deletes the connections that Cinder has no record of. `host` is being connected, or None.
 
         Baton is read first. A record is made before its connection, so none can be missed.
@@ -91,7 +152,7 @@ class Connections:
         holder, existing = self._of(volume)
         siblings = self._client.find(f"attachments/{vm}") or {"connections": []}
         # The reservation is this call's own, and so excuses no other connection.
-        records = [it for it in _records_of(volume) if not (host and _is_reserved(it))]
+        records = [it for it in _records_of(volume) if not (host and _is_reserved(it) or is_ignored(it))]
         for connection in existing:
             is_wanted = (holder["name"], connection["host"]) == (vm, host)
             if not is_wanted and not _may_stand_for(records, connection):
@@ -104,7 +165,7 @@ class Connections:
         for connection in siblings["connections"]:
             if connection["volume"] != volume.name and (has_left or connection["host"] != siblings["host"]):
                 its = [it for it in records if it.volume.name == connection["volume"] and not _is_shelved(it)]
-                if not _may_stand_for(its, connection):
+                if not _may_stand_for([it for it in its if not is_ignored(it)], connection):
                     self._delete_leftover(connection)
 
     def _of(self, volume):
@@ -117,8 +178,17 @@ class Connections:
         LOG.warning("Deleting a connection that Cinder has no record of: %s", connection)
         self._delete(connection)
 
-    def _delete(self, connection):
-        self._client.call("DELETE", "volumes/{volume}/connections/{name}".format(**connection))
+    def _delete(self, connection: Json, is_patient: bool = True) -> None:
+        path = "volumes/{volume}/connections/{name}".format(**connection)
+        self._client.call("DELETE", path, is_patient=is_patient)
+
+
+def _vm(volume: "objects.Volume", instance: str | None) -> str:
+    """With no VM, as when Cinder itself copies an image, the volume is an attachment by itself.
+
+    Any project can name any instance, so each project's volumes are an attachment of their own.
+    """
+    return f"{instance}.{volume.project_id}" if instance else volume.name
 
 
 def _admin():
@@ -137,6 +207,10 @@ def _records_of_users(volume):
 
 def _host(record):
     return (record.connector or {}).get("host")
+
+
+def _name(connector: Json | None, volume: "objects.Volume") -> str | None:
+    return (connector or {}).get(NAMES, {}).get(volume.name)
 
 
 def _is_reserved(record):

@@ -144,7 +144,7 @@ class BatonDriver(driver.VolumeDriver):
 
     def initialize_connection(self, volume, connector):
         self._complete_growth(volume)
-        connected = self._connections.connect(volume, connector["host"])
+        connected = self._connections.connect(volume, connector)
         if connected["device"]:
             kind, data = "local", {"device_path": connected["device"]}
         else:

@@ -1,0 +1,17 @@
+# H145: with libvirt out of reach, a hold outlasts Nova's deletion
+
+## How it showed
+
+A tester of Cinder took libvirt's socket away as a busy guest left. The deletion of the source's attachment got 409, which Nova only logs, and the guest's writes stayed held (B7, O12).
+
+## Cause
+
+Nothing can say where the guest is. The calls are those of L75, one for one, in which the destination's copy was stale.
+
+## Fix
+
+None is possible while libvirt is silent. `baton migration finish` ends the wait.
+
+## Tests
+
+`test_a_source_is_detached_though_its_libvirt_cannot_say_that_the_guest_has_left`, which is expected to fail.

@@ -1,0 +1,158 @@
+"""A detach ends its own attachment's connection, and no other, whatever else has gone wrong."""
+
+import contextlib
+import os
+import sqlite3
+import threading
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.cloud import Cloud, Refused, wait_until
+from tests.known_bugs import known_bug
+from tests.load import writes
+from tests.test_outages import SLOW_S, RelayedCloud
+
+
+def forget_names(cloud: Cloud) -> None:
+    """Makes the records as the driver of 0.2.0 left them."""
+    with contextlib.closing(sqlite3.connect(Path(cloud._folder.name, "cinder.sqlite"), timeout=60)) as db, db:
+        db.execute("update volume_attachment set connector = json_remove(connector, '$.baton_connections')")
+
+
+def reserve(cloud: Cloud, volume: str, vm: str) -> None:
+    cloud.cinder("POST", "attachments", {"attachment": {"volume_uuid": volume, "instance_uuid": vm}})
+
+
+class Detaches(unittest.TestCase):
+    cloud: RelayedCloud
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cloud = RelayedCloud(os.environ["BATON"], os.environ["BATON_TEST_LOG"])
+        cls.addClassCleanup(cls.cloud.close)
+
+    def setUp(self) -> None:
+        self.volume, self.vm = self.cloud.volume(), str(uuid.uuid4())
+        self.attachment = self.cloud.attach(self.volume, "h1", self.vm)
+
+    def overtake_a_detach(self) -> None:
+        caught, go = threading.Event(), threading.Event()
+        self.cloud.relay.before_gets = [lambda: (caught.set(), go.wait(SLOW_S))]
+        with ThreadPoolExecutor() as threads:
+            threads.submit(self.attachment.delete)
+            wait_until("the first call was held", caught.is_set)
+            self.attachment.delete()
+            following = self.cloud.attach(self.volume, "h1")
+            go.set()
+        self.assertTrue(writes(following.uri), "a server has lost a volume that is in-use")
+
+    def test_a_slow_detach_spares_the_next_attachment(self) -> None:
+        self.overtake_a_detach()
+
+    def test_a_slow_detach_of_an_old_record_spares_the_next_attachment(self) -> None:
+        forget_names(self.cloud)
+        self.overtake_a_detach()
+
+    def detach_two_at_once(self, are_old: bool) -> None:
+        both = [self.attachment, self.cloud.attach_destination(self.volume, "h1", self.vm)]
+        if are_old:
+            forget_names(self.cloud)
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(lambda it: it.delete(), both))
+        self.assertFalse(writes(self.attachment.uri), "a detached volume can be written")
+
+    def test_two_detaches_at_once_leave_no_writer(self) -> None:
+        self.detach_two_at_once(are_old=False)
+
+    @known_bug("W164", "a detached volume can be written", race=True)
+    def test_two_detaches_of_old_records_at_once_leave_no_writer(self) -> None:
+        self.detach_two_at_once(are_old=True)
+
+    def test_either_of_two_attachments_on_a_host_keeps_the_volume(self) -> None:
+        forget_names(self.cloud)
+        self.cloud.attach_destination(self.volume, "h1", self.vm).delete()
+        self.assertTrue(writes(self.attachment.uri))
+        second = self.cloud.attach_destination(self.volume, "h1", self.vm)
+        self.attachment.delete()
+        self.assertTrue(writes(second.uri))
+        second.delete()
+        self.assertFalse(writes(second.uri))
+
+    def test_cinders_own_use_leaves_no_migration_though_a_reservation_is_stale(self) -> None:
+        reserve(self.cloud, self.volume, self.vm)
+        for verb in ("os-initialize_connection", "os-terminate_connection"):
+            self.cloud.act(self.volume, verb, {"connector": {"host": "h3"}})
+        self.assertIsNone(self.cloud.baton("GET", f"attachments/{self.vm}.admin")["migration"])
+        self.assertTrue(writes(self.attachment.uri))
+
+    def test_a_leftover_on_another_host_does_not_keep_a_server_from_moving(self) -> None:
+        leftover = {"name": "leftover", "attachment": f"{self.vm}.admin", "host": "h2"}
+        self.cloud.baton("POST", f"volumes/volume-{self.volume}/connections", leftover)
+        self.assertTrue(writes(self.attachment.uri))
+        reserve(self.cloud, self.volume, self.vm)
+        self.attachment.delete()
+        self.assertIsNone(self.cloud.baton("GET", f"volumes/volume-{self.volume}")["attachment"])
+
+    @known_bug("H143", "DELETE")
+    def test_a_source_that_has_died_in_a_migration_is_detached(self) -> None:
+        self.cloud.attach_destination(self.volume, "h2", self.vm)
+        self.assertTrue(writes(self.attachment.uri))
+        self.cloud.kill("h1")
+        self.addCleanup(self.cloud.revive, "h1")
+        self.attachment.delete()
+
+    @known_bug("H145", "DELETE")
+    def test_a_source_is_detached_though_its_libvirt_cannot_say_that_the_guest_has_left(self) -> None:
+        destination = self.cloud.attach_destination(self.volume, "h2", self.vm)
+        self.assertTrue(writes(self.attachment.uri))
+        self.attachment.delete()
+        self.assertTrue(writes(destination.uri))
+
+
+class LostNodes(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cloud = Cloud(os.environ["BATON"], os.environ["BATON_TEST_LOG"], nodes=6)
+        self.addCleanup(self.cloud.close)
+        self.volume, self.vm = self.cloud.volume(), str(uuid.uuid4())
+        self.attachment = self.cloud.attach(self.volume, "h1", self.vm)
+
+    def nodes(self, volume: str) -> set[str]:
+        return {it["node"] for it in self.cloud.baton("GET", f"volumes/volume-{volume}")["replicas"]}
+
+    def salvage_and_detach(self) -> None:
+        kept, *lost = self.nodes(self.volume)
+        for node in lost:
+            self.cloud.kill(node)
+
+        def is_salvaged() -> bool:
+            with contextlib.suppress(Refused):
+                body = {"node": kept, "accept_data_loss": True}
+                return bool(self.cloud.baton("POST", f"volumes/volume-{self.volume}/salvage", body))
+            return False
+
+        wait_until("it was salvaged", is_salvaged)
+        self.attachment.delete()
+        self.assertEqual(self.cloud.baton("GET", "attachments")["items"], [])
+
+    def test_a_salvaged_volume_is_detached(self) -> None:
+        self.salvage_and_detach()
+
+    def test_a_salvaged_volume_with_an_old_record_is_detached(self) -> None:
+        forget_names(self.cloud)
+        self.salvage_and_detach()
+
+    @known_bug("H144", "DELETE")
+    def test_a_server_is_detached_though_a_hot_plug_of_an_unavailable_volume_has_failed(self) -> None:
+        own = self.nodes(self.volume)
+        other = next(it for it in (self.cloud.volume() for _ in range(40)) if len(self.nodes(it) - own) >= 2)
+        for node in sorted(self.nodes(other) - own)[:2]:
+            self.cloud.kill(node)
+        # As the driver does, without its patience.
+        path = f"volumes/volume-{other}/connections"
+        body = {"name": "failed", "attachment": f"{self.vm}.admin", "host": "h1"}
+        for call in [("POST", path, body), ("DELETE", f"{path}/failed", None)]:
+            with contextlib.suppress(Refused):
+                self.cloud.baton(*call)
+        self.attachment.delete()
