@@ -32,4 +32,4 @@ A standby's record is in its own cluster's catalog, and changes by compare-and-s
 
 ## Left open
 
-Schedules and standbys are not in the nodes' logs, so a rebuild of the catalog forgets them. A worker's token is an admin's. Each controller reads all jobs in each survey, which has not been timed on a large fleet.
+A worker's token is an admin's. Each controller reads all jobs in each survey, which has not been timed on a large fleet.

@@ -43,7 +43,7 @@ Without a deposit, [an old row keeps only the powers that the logs bear out](../
 | `marks` | Raised to what the peers have seen | Show a disk to be old. Marks only rise, so an old one accuses no sound disk |
 | `backup-schedules`, `standbys`, `deposits` | From the deposits | With no deposit: make backups but prune none; follow only on volumes that an update still has |
 | `backup-jobs` | Emptied, and made again from the schedules | Nothing. It used to delete the snapshots of its repository |
-| `invitations`, `erased` | Emptied | Nothing |
+| `invitations`, `erased` | Emptied | Nothing. A salvage has [left each deletion with its remnant](bugs/W128-a-deleted-snapshot-returns.md) |
 | `history` | Stays | Be shown. A standby believes it only where its generation is the log's |
 | `authorities`, `certificates` | Stay | Hold up a replacement of the authority, until members say again what they hold |
 | `successions`, `replaced-keys` | Stay | Nothing: only version 18 reads them |

@@ -52,6 +52,27 @@ fn of_two_salvages_that_wait_for_a_second_node_the_later_keeps_the_name() {
     assert_eq!(visiting(api, "disk", first_byte), 2);
 }
 
+/// W128.
+#[test]
+fn a_snapshot_from_before_a_rebuild_stays_deleted_through_a_salvage_and_another() {
+    let cluster = with_a_disk();
+    let api = &cluster.api;
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    kill(&cluster, &["n1"]);
+    assert_eq!(api.delete("snapshots/monday").status, 204);
+    kill_until_missed(&cluster, &["n2", "n3"]);
+    cluster.revive("n1");
+    salvage(api, "disk", "n1");
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).empty_data().unwrap());
+    revive(&cluster, &["n2", "n3"]);
+    api.wait_healthy("disk");
+
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    assert_eq!(api.get("snapshots").body["items"], json!([]));
+}
+
 /// W105.
 #[test]
 fn the_deletion_of_a_salvaged_volume_with_no_log_waits_for_its_remnants_node() {

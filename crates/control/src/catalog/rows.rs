@@ -341,7 +341,7 @@ pub struct Left {
     pub id: VolumeId,
 }
 
-/// A deleted snapshot, as version 18 recorded it. Nothing reads it.
+/// A deleted snapshot from before the catalog's era. Its absence alone may be the rebuild's doing.
 #[derive(Serialize, Deserialize)]
 pub struct Erased {
     pub snapshot: SnapshotId,

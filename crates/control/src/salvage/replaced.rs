@@ -11,7 +11,8 @@ use baton_proto::admin::Deletion;
 use baton_proto::{Label, Record, Remnant, SnapshotId, State, VolumeId, VolumeLabel};
 
 use crate::catalog::rows::{
-    Placed, Snapshot, Unfinished, Volume, VolumeName, Work, is_nameless, name_before_deletion,
+    Erased, Placed, Snapshot, Unfinished, Volume, VolumeName, Work, is_nameless,
+    name_before_deletion,
 };
 use crate::catalog::{Catalog, Row};
 use crate::deletions::Deletions;
@@ -56,15 +57,16 @@ impl Replaced {
     }
 
     /// The copies that had heard of a deletion may all be gone, and a rebuild would then undo it. Of a
-    /// snapshot from before the catalog's era, its absence proves nothing.
+    /// snapshot from before the catalog's era, only a row of its deletion is proof.
     pub async fn note_missed_deletions(&self, id: VolumeId) -> Result<()> {
         let Some(volume) = self.catalog.volume(id).await?.filter(Volume::is_replaced) else {
             return Ok(());
         };
         for Remnant { shard, state, .. } in self.remnants.of(&volume).await {
             let (rows, era) = (self.catalog.all::<Snapshot>("").await?, self.catalog.era().await?);
+            let erased = self.catalog.all::<Erased>("").await?;
             let is_deleted = |id: &SnapshotId| {
-                id.0 > era
+                (id.0 > era || erased.iter().any(|it| it.snapshot == *id))
                     && state.labels.snapshot(*id).is_some()
                     && rows.iter().all(|it| it.id != *id)
             };

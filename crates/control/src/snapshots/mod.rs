@@ -30,7 +30,9 @@ use futures_util::future::{join_all, try_join_all};
 use self::exports::SnapshotExports;
 use self::holds::Holds;
 use self::keepers::{Keepers, taken};
-use crate::catalog::rows::{DISKS_MAX, Snapshot, SnapshotDisk, Unfinished, Volume, Work, now_ms};
+use crate::catalog::rows::{
+    DISKS_MAX, Erased, Snapshot, SnapshotDisk, Unfinished, Volume, Work, now_ms,
+};
 use crate::catalog::{Catalog, Transaction};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
@@ -139,6 +141,10 @@ impl Snapshots {
             .await?;
         let work = deletions.work("snapshot", name, Deletion::Snapshot(snapshot.id)).await?;
         transaction.put(&work);
+        let era = self.catalog.era().await?;
+        if snapshot.id.0 <= era {
+            transaction.put(&Erased { snapshot: snapshot.id, era });
+        }
         Caller::check_current()?;
         self.erase(transaction, &snapshot).await?;
         self.finish_deletion(&work).await
