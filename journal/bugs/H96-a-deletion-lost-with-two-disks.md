@@ -1,6 +1,6 @@
 # H96: a rebuild lists a deleted volume, after both disks with its deletion are lost
 
-This is open. It appears to be an error of the simulator's judge, and not of Baton.
+It was an error of the simulator's judge, and not of Baton.
 
 ## How it showed
 
@@ -17,9 +17,11 @@ A probe showed that only node 0 still had a tombstone, and that the same rebuild
 
 `judge_deletions` means to excuse that: a deletion can be lost with a disk that had it, and one more fault. But it looks for the harmed node among the copy's latest members, from which step 2 took node 2.
 
-## Options
+## Fix
 
-None was tried. The judge could also look in the copy's placement, which still names node 2. It would be stricter to note which disks logged the deletion, and excuse only the loss of them all.
+No rebuild could know better: the catalog and both disks with the deletion are gone. It lists the volume as one with no majority, and serves nothing from it.
+
+The judge now also excuses a volume that has no majority, if one of the nodes of its placement is harmed and another is expelled.
 
 ## Tests
 
