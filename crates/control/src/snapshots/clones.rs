@@ -254,6 +254,12 @@ impl Clones {
         Ok((reservation, bytes))
     }
 
+    async fn is_being_promoted(&self, volume: &Volume) -> Result<bool> {
+        let standbys = self.catalog.all::<api::Standby>("").await?;
+        let mut promoting = standbys.iter().filter(|it| it.state == api::StandbyState::Promoting);
+        Ok(promoting.any(|it| it.volumes.get(&volume.name) == Some(&volume.id.0)))
+    }
+
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
     /// has a higher one, and so fences a revert that is late.
     pub async fn revert(&self, name: &str, to: &api::Revert, intent: &Intent) -> Result<()> {
@@ -275,10 +281,21 @@ impl Clones {
             // This call is a repeat, and no host has had the volume since.
             return Ok(());
         }
-        self.keepers.check_room(&volume, "the old blocks could not be copied back")?;
-        let (reservation, bytes) = match state.snapshots.origin() {
-            None => Some(self.reserve(&volume, snapshot.id).await?).unzip(),
-            Some(_) => (None, None),
+        let room = async {
+            self.keepers.check_room(&volume, "the old blocks could not be copied back")?;
+            Ok(match state.snapshots.origin() {
+                None => Some(self.reserve(&volume, snapshot.id).await?).unzip(),
+                Some(_) => (None, None),
+            })
+        };
+        let (reservation, bytes) = match room.await {
+            // Half an update is of no use. Reads need no room, and the copying waits for some.
+            Err(Failure::FullNodes(..) | Failure::NoRoomToRevert(..))
+                if self.is_being_promoted(&volume).await? =>
+            {
+                (None, None)
+            }
+            room => room?,
         };
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.numbers.above(floor.0).await?);

@@ -16,7 +16,7 @@ use crate::half_done::{lose_catalog, rebuild};
 use crate::harness::{BATON, Background, MIB, Ran, TestCluster, temporary_folder, wait_until};
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
-const FOLLOW: &str = "standby follow vm --host h1 --once";
+pub const FOLLOW: &str = "standby follow vm --host h1 --once";
 
 /// A VM with one disk on the `first` cluster, and a standby of it on the `second`.
 pub struct Pair {
@@ -24,7 +24,7 @@ pub struct Pair {
     pub second: TestCluster,
     /// It has the repository.
     pub folder: TempDir,
-    live: String,
+    pub live: String,
 }
 
 impl Pair {
@@ -46,7 +46,7 @@ impl Pair {
         Self::with(TestCluster::in_folder(dir, &shape, &Program::at(&link)), folder)
     }
 
-    fn with(second: TestCluster, folder: TempDir) -> Self {
+    pub fn with(second: TestCluster, folder: TempDir) -> Self {
         let first = TestCluster::start();
         let live = first.api.vm("vm", "h1", &["disk"], 16 * MIB).exports["disk"].clone();
         Self { first, second, folder, live }

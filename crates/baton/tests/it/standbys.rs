@@ -1,0 +1,140 @@
+//! Standbys and schedules whose commands are cut short, or get in each other's way.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use baton_known_bug::known_bug;
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, MIB, TestCluster, noise, temporary_folder, wait_until};
+use crate::upgrade::standbys::{FOLLOW, Pair};
+
+fn save_next(api: &Api, mut record: Value, key: &str, value: Value) {
+    (record["revision"], record[key]) = (json!(record["revision"].as_u64().unwrap() + 1), value);
+    api.post("standbys", record).ok::<Value>();
+}
+
+/// A URL for the API, through which an update's last save arrives as a repeat would: after it has been
+/// carried out, and after another follower has saved the next revision.
+fn overtaking_the_last_save(cluster: &TestCluster) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (real, token) = (cluster.api(), cluster.token().to_owned());
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let mut far = TcpStream::connect(real.trim_start_matches("http://")).unwrap();
+            let mut answers = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut answers.0, &mut answers.1));
+            let (api, mut bytes) = (Api::new(&real, &token), [0; 4096]);
+            thread::spawn(move || {
+                while let Ok(count @ 1..) = near.read(&mut bytes) {
+                    let body = bytes[..count].rsplit(|&it| it == b'\n').next().unwrap();
+                    let record: Value = serde_json::from_slice(body).unwrap_or_default();
+                    if record["applied"].is_object() && record["applying"].is_null() {
+                        api.post("standbys", record.clone()).ok::<Value>();
+                        save_next(&api, record, "state", json!("following"));
+                    }
+                    far.write_all(&bytes[..count]).unwrap();
+                }
+            });
+        }
+    });
+    url
+}
+
+/// L95.
+#[test]
+fn a_follower_keeps_the_snapshot_of_a_save_whose_answer_was_lost() {
+    let pair = Pair::new();
+    pair.back_up(1);
+    let url = overtaking_the_last_save(&pair.second);
+    pair.run(&format!("{FOLLOW} --api {url}")).failed(4, "standby");
+    assert_eq!(pair.items("snapshots")[0]["name"], pair.record()["applied"]["name"]);
+}
+
+/// L96.
+#[test]
+fn a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes() {
+    let pair = Pair::new();
+    pair.update(1);
+    let attachment = pair.second.api.volume("disk").attachment.unwrap();
+    pair.run(&format!("attachment delete {attachment}")).ok();
+    pair.boot(1, 2);
+    pair.back_up(3);
+    pair.run(FOLLOW).failed(4, "has been in use");
+    save_next(&pair.second.api, pair.record(), "state", json!("promoting"));
+    pair.run("standby promote vm").failed(4, "has been in use");
+    pair.run("standby delete vm").ok();
+    pair.boot(2, 2);
+}
+
+/// H103.
+#[test]
+fn a_standby_whose_update_has_filled_its_cluster_is_promoted() {
+    const SIZE: u64 = 200 * MIB;
+    let small = TestCluster::with(Shape { capacity_bytes: Some(2 * SIZE), ..Shape::default() });
+    let pair = Pair::with(small, temporary_folder());
+    pair.first.api.call("PATCH", "volumes/disk", json!({ "size_bytes": SIZE })).ok::<Value>();
+    let mut live = Client::connect(&pair.live).unwrap();
+    let mut fill = |seed| {
+        let bytes = noise(seed, MIB as usize);
+        (0..SIZE).step_by(bytes.len()).for_each(|at| live.write(at, &bytes).unwrap());
+    };
+    pair.run("volume create probe --size 1M").ok();
+    pair.second.api.snapshot("probe", &["probe"]);
+    fill(1);
+    pair.update(1);
+    fill(2);
+    pair.back_up(2);
+    assert_ne!(pair.run(FOLLOW).code, Some(0), "the update has fitted");
+    wait_until("the nodes were full", || {
+        pair.second.api.post("volumes/probe/revert", json!({ "snapshot": "probe" })).status == 507
+    });
+    pair.run("standby promote vm").ok();
+    let vm = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
+    let vm: baton_api::Attachment = pair.second.api.post("attachments", vm).ok();
+    let (mut disk, whole) = (Client::connect(&vm.exports["disk"]).unwrap(), noise(1, MIB as usize));
+    assert!((1..SIZE / MIB).all(|at| disk.read(at * MIB, MIB as _).unwrap() == whole));
+}
+
+#[test]
+fn no_vm_gets_a_standbys_volumes_before_its_promotion_has_ended() {
+    known_bug!("W145" fails with "a VM has got it");
+    let pair = Pair::new();
+    let api = &pair.second.api;
+    pair.update(1);
+    save_next(api, pair.record(), "state", json!("promoting"));
+    pair.run(&format!("attachment delete {}", api.volume("disk").attachment.unwrap())).ok();
+    let vm = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
+    assert_eq!(api.post("attachments", vm).status, 409, "a VM has got it");
+}
+
+#[test]
+fn a_standbys_deletion_takes_a_snapshot_that_a_killed_follower_has_left() {
+    known_bug!("H126" fails with "a snapshot is left");
+    let pair = Pair::new();
+    pair.update(1);
+    pair.second.api.snapshot("standby-0123456789abcdef", &["disk"]);
+    pair.run("standby delete vm").ok();
+    assert_eq!(pair.items("snapshots"), json!([]), "a snapshot is left");
+}
+
+#[test]
+fn the_end_of_a_schedule_spares_the_snapshot_that_a_backup_is_reading() {
+    known_bug!("H125" fails with "its export is closed");
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let jobs = || api.get("backup-jobs").body["items"].as_array().unwrap().len();
+    api.vm("vm", "h1", &["disk"], MIB);
+    cluster.baton("backup schedule vm --every 1d --repository /backups").ok();
+    wait_until("it had a job", || jobs() == 1);
+    let name = &baton_api::backup_snapshots("vm", "/backups")[0];
+    api.snapshot(name, &["disk"]);
+    let mut export = Client::connect(&api.export(name, "h1", None)["disk"]).unwrap();
+    cluster.baton("backup unschedule vm").ok();
+    wait_until("its job had ended", || jobs() == 0);
+    export.read(0, 4096).expect("its export is closed");
+}
