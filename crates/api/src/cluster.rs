@@ -206,7 +206,7 @@ words! {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Host {
     pub name: String,
-    /// It is connected to the controller that answered.
+    /// Its agent is connected to a controller, and has not been silent for 10 s.
     pub up: bool,
 }
 

@@ -1,5 +1,6 @@
 //! Hosts: showing them, and the commands that they take.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,16 @@ use crate::part::part;
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host answers once its volumes have, which may have to wait for a failover.
 const HOST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a host is down.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Absence {
+    Disconnected,
+    /// Its machine keeps the connection open, but its agent does not answer.
+    Frozen,
+}
+
+pub type Absentees = BTreeMap<String, Absence>;
 
 part! {
     pub struct Hosts {
@@ -38,17 +49,22 @@ impl Hosts {
     }
 
     fn show(&self, host: Host) -> api::Host {
-        api::Host { up: self.links.is_up(Party::Host(host.id())), name: host.name }
+        api::Host { up: self.absence(host.id()).is_none(), name: host.name }
     }
 
-    /// How many hosts there are, and which of them are not connected. Revoked ones don't count.
-    pub fn count_and_absentees(&self, roster: &Roster) -> (usize, Vec<String>) {
+    fn absence(&self, host: HostId) -> Option<Absence> {
+        match self.links.is_up(Party::Host(host)) {
+            true => self.links.is_frozen(host).then_some(Absence::Frozen),
+            false => Some(Absence::Disconnected),
+        }
+    }
+
+    /// How many hosts there are, and which of them are down. Revoked ones don't count.
+    pub fn count_and_absentees(&self, roster: &Roster) -> (usize, Absentees) {
         let mut hosts = Vec::from_iter(&roster.hosts);
         hosts.retain(|(_, name)| !roster.revoked.contains(&Identity::new(Role::Host, *name)));
-        let absent = hosts.iter().filter(|(host, _)| !self.links.is_up(Party::Host(**host)));
-        let mut absent: Vec<_> = absent.map(|(_, name)| (*name).clone()).collect();
-        absent.sort();
-        (hosts.len(), absent)
+        let absent = hosts.iter().filter_map(|&(&id, name)| Some((self.absence(id)?, name)));
+        (hosts.len(), absent.map(|(absence, name)| (name.clone(), absence)).collect())
     }
 
     /// The id of a host that can be given an export now.

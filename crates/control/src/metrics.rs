@@ -100,7 +100,10 @@ impl Metrics {
             nodes: gauge("nodes", "Nodes that have not been removed"),
             nodes_down: gauge("nodes_down", "Those of them with a shard that is not reporting"),
             hosts: gauge("hosts", "Hosts that have joined, and are not revoked"),
-            hosts_down: gauge("hosts_down", "Those of them that are not connected"),
+            hosts_down: gauge(
+                "hosts_down",
+                "Those of them that are not connected, or do not answer",
+            ),
             volumes_served: gauge("volumes_served", "Volumes whose target has a majority"),
             volumes_degraded: gauge(
                 "volumes_degraded",

@@ -139,6 +139,26 @@ fn a_host_that_is_revoked_no_longer_counts_as_down() {
     assert!(cluster.baton("status").ok().contains("1 of 1 up"));
 }
 
+/// W171
+#[test]
+fn every_controller_reports_a_frozen_agent_and_no_idle_one() {
+    let etcd = crate::etcd::Etcd::start();
+    let (cluster, apis) = crate::etcd::cluster_on(&etcd);
+    cluster.process("h1").pause().unwrap();
+    for api in &apis {
+        wait_until("it alone was reported", || {
+            let status: Status = api.get("status").ok();
+            status.hosts_up == 1 && status.problems.iter().any(|it| it.message.ends_with(": h1"))
+        });
+        assert!(!api.get("hosts/h1").ok::<baton_api::Host>().up);
+    }
+    wait_until("it was counted", || gauge(&cluster, "hosts_down") == 1);
+    cluster.process("h1").resume().unwrap();
+    for api in &apis {
+        wait_until("it was back", || api.get("status").ok::<Status>().hosts_up == 2);
+    }
+}
+
 /// W84
 #[test]
 fn an_undrain_waits_for_the_catch_up_though_another_node_is_down() {

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Endpoint, Event, Place, now};
-use baton_proto::NodeId;
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::roster::Roster;
 use baton_proto::{ControlId, Identity, Link, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
+use baton_proto::{HostId, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -133,6 +133,10 @@ impl Links {
 
     pub fn is_responsive(&self, member: Party) -> bool {
         self.switchboard.lock().is_responsive(now(), member)
+    }
+
+    pub fn is_frozen(&self, host: HostId) -> bool {
+        self.switchboard.lock().is_frozen(host)
     }
 
     pub fn hears(&self, peer: ControlId) -> bool {
@@ -376,6 +380,7 @@ impl Driver {
             }
         }
         board.handle_timeout(now);
+        board.call_roll(now);
         let (actions, notices) = (board.take_actions(), board.take_notices());
         drop(board);
 

@@ -16,18 +16,23 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use baton_proto::admin::{AdminMessage, Report};
+use baton_proto::admin::{AdminMessage, Command, Report};
 use baton_proto::gateway::{ControlMessage, Forwarded, Gossip};
 use baton_proto::limits::{GATEWAY_HEARTBEAT_INTERVAL, GATEWAY_SILENCE};
 use baton_proto::{ControlId, HostId, Identity, Message, NodeId, Party, Reply, ShardId, Time};
 use tokio::sync::oneshot;
 
+use super::latency::STALL;
 use super::screening::screen;
 
 /// A member that owes an answer, and has said nothing at all for this long, is not waited for.
 const SILENCE: Duration = Duration::from_millis(300);
 /// How often a shard that owes an answer is pinged.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// How often each host is asked for a sign of life. An idle one says nothing by itself.
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(2);
+/// A host that has let this many roll calls pass has been silent for as long as a stall takes.
+const ROLL_CALLS_MISSED_MAX: u64 = STALL.as_secs() / ROLL_CALL_INTERVAL.as_secs();
 /// How long the members of a lost gateway have to find another.
 const REDIAL_TIME: Duration = GATEWAY_SILENCE.saturating_mul(2);
 /// Keeps a list of members well within a frame.
@@ -76,8 +81,10 @@ struct Member {
     /// When the first call was made since the member last said anything.
     unheard_since: Option<Time>,
     pinged: Time,
-    /// A host's: the tags of the peers' calls that we have passed on, and that it has yet to answer.
+    /// A host's: the tags of the roll calls, and of the peers' calls, that it has yet to answer.
     owed: VecDeque<u64>,
+    /// A host's, since it last said anything. A time would count this controller's own pauses too.
+    roll_calls: u64,
 }
 
 struct Peer {
@@ -97,6 +104,7 @@ pub struct Switchboard {
     /// Machines are sent heartbeats until then.
     fit_until: Time,
     next_heartbeat: Time,
+    next_roll_call: Time,
     /// Each stems from an admitted call or from a message that was read, and those are bounded.
     actions: Vec<Action>,
     notices: Vec<Notice>,
@@ -136,6 +144,7 @@ impl Switchboard {
             peers: HashMap::new(),
             fit_until: Time(0),
             next_heartbeat: Time(0),
+            next_roll_call: Time(0),
             actions: Vec::new(),
             notices: Vec::new(),
         }
@@ -148,6 +157,11 @@ impl Switchboard {
     pub fn is_responsive(&self, now: Time, member: Party) -> bool {
         let is_silent = |it: &Member| it.unheard_since.is_some_and(|since| now - since > SILENCE);
         self.members.get(&member).is_some_and(|it| !is_silent(it))
+    }
+
+    /// The host is up, but its agent has long ignored the roll calls.
+    pub fn is_frozen(&self, host: HostId) -> bool {
+        self.members.get(&Party::Host(host)).is_some_and(|it| it.roll_calls > ROLL_CALLS_MISSED_MAX)
     }
 
     pub fn hears(&self, peer: ControlId) -> bool {
@@ -169,9 +183,8 @@ impl Switchboard {
         member: Party,
         message: impl FnOnce(u64) -> ControlMessage,
     ) -> Option<(u64, oneshot::Receiver<ControlMessage>)> {
+        let tag = self.new_tag();
         let callee = self.members.get_mut(&member)?;
-        self.last_tag = self.last_tag.wrapping_add(1);
-        let tag = u64::from(self.tag_prefix) << u32::BITS | u64::from(self.last_tag);
         let (message, (answer, answered)) = (message(tag), oneshot::channel());
         callee.calls.insert(tag, (message.clone(), answer));
         callee.unheard_since.get_or_insert(now);
@@ -191,6 +204,24 @@ impl Switchboard {
                 shard.pinged = now;
                 self.send(member, ControlMessage::Ping);
             }
+        }
+    }
+
+    /// Asks each host for a sign of life, if it is time to. It sends a command that every agent
+    /// answers at once, since a gateway passes on no host's `Pong`.
+    pub fn call_roll(&mut self, now: Time) {
+        if now < self.next_roll_call {
+            return;
+        }
+        self.next_roll_call = now + ROLL_CALL_INTERVAL;
+        let call = AdminMessage::Command { tag: self.new_tag(), command: Command::Exports };
+        let call = ControlMessage::Admin(call);
+        for host in Vec::from_iter(self.members().filter(|it| matches!(it, Party::Host(_)))) {
+            self.members.entry(host).and_modify(|it| it.roll_calls += 1);
+            if self.is_gateway_of(host) {
+                self.note_owed(host, &call);
+            }
+            self.send(host, call.clone());
         }
     }
 
@@ -325,6 +356,11 @@ impl Switchboard {
         mem::take(&mut self.notices)
     }
 
+    fn new_tag(&mut self) -> u64 {
+        self.last_tag = self.last_tag.wrapping_add(1);
+        u64::from(self.tag_prefix) << u32::BITS | u64::from(self.last_tag)
+    }
+
     fn is_gateway_of(&self, member: Party) -> bool {
         self.members.get(&member).is_some_and(|it| it.routes.last() == Some(&Route::Direct))
     }
@@ -407,7 +443,7 @@ impl Switchboard {
 
     fn note_life(&mut self, member: Party) -> Option<&mut Member> {
         let member = self.members.get_mut(&member)?;
-        member.unheard_since = None;
+        (member.unheard_since, member.roll_calls) = (None, 0);
         Some(member)
     }
 
@@ -453,7 +489,7 @@ impl Switchboard {
         change(&mut member.routes);
         let Some(&new) = member.routes.last() else { return old.is_some() };
         if Some(new) != old {
-            member.unheard_since = None;
+            (member.unheard_since, member.roll_calls) = (None, 0);
             let calls = member.calls.values().map(|(message, _)| new.carry(party, message.clone()));
             self.actions.extend(calls);
         }

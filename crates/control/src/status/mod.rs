@@ -20,7 +20,7 @@ use crate::backups::schedules::Schedules;
 use crate::catalog::rows::{Rebuilt, Unfinished, Work};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::Result;
-use crate::hosts::Hosts;
+use crate::hosts::{Absence, Absentees, Hosts};
 use crate::keys::Keys;
 use crate::members::{Fleet, STALL, Versions, Waits};
 use crate::nodes::doubts::Doubts;
@@ -180,14 +180,23 @@ impl Status {
         }
     }
 
-    fn control_problems(&self, absent: &[String]) -> Vec<Problem> {
+    fn control_problems(&self, absent: &Absentees) -> Vec<Problem> {
         let mut problems = Vec::new();
-        if !absent.is_empty() {
-            problems.push(warning(
-                format!("{} hosts are not connected: {}", absent.len(), list(absent)),
-                "Start their agents. To force a VM off a dead host, migrate it and call `switch`. \
-                 Revoke a host that is gone for good.",
-            ));
+        for (absence, state, remedy) in [
+            (Absence::Disconnected, "are not connected", "Start their agents."),
+            (Absence::Frozen, "do not answer", "Their agents are paused or hung: restart them."),
+        ] {
+            let names = absent.iter().filter(|(_, it)| **it == absence);
+            let names = Vec::from_iter(names.map(|(name, _)| name.clone()));
+            if !names.is_empty() {
+                problems.push(warning(
+                    format!("{} hosts {state}: {}", names.len(), list(&names)),
+                    format!(
+                        "{remedy} To force a VM off a dead host, migrate it and call `switch`. \
+                         Revoke a host that is gone for good."
+                    ),
+                ));
+            }
         }
         let roster = self.fleet.roster();
         let mut stalled =

@@ -218,3 +218,39 @@ fn a_host_gets_one_bounded_answer_to_a_peer_for_each_of_its_calls_and_nothing_el
     };
     assert!(result.is_err());
 }
+
+impl Mesh {
+    /// One roll call by each running controller. Returns which of them then call the host frozen.
+    fn call_roll(&mut self) -> [bool; 3] {
+        self.run(ROLL_CALL_INTERVAL);
+        (0..3)
+            .filter(|&at| !self.is_stopped[at])
+            .for_each(|at| self.boards[at].call_roll(self.now));
+        self.run(Duration::ZERO);
+        self.boards.each_ref().map(|it| it.is_frozen(HostId(7)))
+    }
+}
+
+#[test]
+fn every_controller_tells_a_frozen_host_from_a_slow_one() {
+    let mut mesh = Mesh::new();
+    mesh.connect(HOST, 1);
+    for is_frozen in [false, false, true, false] {
+        (0..ROLL_CALLS_MISSED_MAX).for_each(|_| assert_eq!(mesh.call_roll(), [false; 3]));
+        if is_frozen {
+            assert_eq!(mesh.call_roll(), [true; 3]);
+        }
+        mesh.answer(1);
+    }
+}
+
+#[test]
+fn a_controllers_own_pause_is_not_held_against_a_host() {
+    let mut mesh = Mesh::new();
+    mesh.connect(HOST, 1);
+    mesh.call_roll();
+    mesh.is_stopped[1] = true;
+    (0..30).for_each(|_| assert_eq!(mesh.call_roll(), [false; 3]));
+    mesh.is_stopped[1] = false;
+    assert_eq!(mesh.call_roll(), [false; 3]);
+}
