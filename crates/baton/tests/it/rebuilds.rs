@@ -97,6 +97,50 @@ fn migrations_that_were_finished_stay_so_through_a_rebuild() {
     assert_eq!(api.volume("data").owner.as_deref(), Some("h1"));
 }
 
+/// W170
+#[test]
+fn a_rebuild_during_a_migration_keeps_the_one_before() {
+    for is_switched in [false, true] {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        api.vm("vm", "h1", &["root", "data"], GIB);
+        api.begin("out", "vm", "h2");
+        api.step("out", "finish").ok::<Migration>();
+        api.begin("back", "vm", "h1");
+        if is_switched {
+            api.step("back", "switch").ok::<Migration>();
+        }
+        lose_catalog(&cluster);
+        rebuild(api, &[]);
+        api.step("back", "finish").ok::<Migration>();
+        assert_eq!(api.begin("out", "vm", "h2").state, MigrationState::Finished);
+        api.step("out", "finish").ok::<Migration>();
+        assert_eq!(api.volume("data").owner.as_deref(), Some("h1"));
+    }
+}
+
+/// W170
+#[test]
+fn a_migration_that_only_an_old_catalog_knows_can_be_repeated_after_a_rebuild() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    for number in 0..12 {
+        if number == 10 {
+            kill(&cluster, &["c1"]);
+            copy_machine(&cluster, false);
+            cluster.revive("c1");
+        }
+        api.begin(&format!("m{number}"), "vm", ["h2", "h1"][number % 2]);
+        api.step(&format!("m{number}"), "finish").ok::<Migration>();
+    }
+    kill(&cluster, &["c1"]);
+    copy_machine(&cluster, true);
+    cluster.revive("c1");
+    rebuild(api, &[]);
+    assert_eq!(api.begin("m0", "vm", "h2").state, MigrationState::Finished);
+}
+
 #[test]
 fn an_old_catalog_that_one_stale_node_vouches_for_closes_no_running_vms_disk() {
     let cluster = TestCluster::start();

@@ -48,11 +48,11 @@ pub(super) async fn write(
 ) -> Result<()> {
     let (contents, mut tables) = (&surveyed.contents, Tables::default());
     let old = rewrite.catalog().all::<Attachment>("").await?;
-    let lead = |it: &Attachment| Some(((it.disks.first()?.id, it.disks[0].generation), it.id));
-    let ids: HashMap<_, _> = old.iter().filter_map(lead).collect();
+    let old: HashMap<_, _> = old.iter().map(|it| (&it.name, it)).collect();
     for found in &contents.attachments {
-        let id = ids.get(&(found.disks[0].volume, found.disks[0].generation));
-        tables.add_attachment(found, id.copied().unwrap_or_else(unique_number), contents);
+        let is_its = |disk: &Disk| found.has_had(&contents.volumes, disk.id, disk.generation);
+        let old = old.get(&found.name).filter(|old| old.disks.iter().any(is_its));
+        tables.add_attachment(found, old.map_or_else(unique_number, |it| it.id), contents);
     }
     tables.add_snapshots(contents);
     tables.add_volumes(surveyed);
@@ -187,12 +187,8 @@ impl Tables {
             holds_writes: it.is_held_by_export,
             is_hold_logged: baton_proto::Since(it.is_held),
         }));
-        let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);
-        let ended = labels.flat_map(|labels| labels.ended_migrations());
-        let ended: BTreeMap<_, _> = ended.rev().map(|it| (it.grant.generation, it)).collect();
-        for EndedMigration { grant, has_switched } in ended.into_values() {
-            let is_listed = migration.as_ref().is_some_and(|it| it.generation == grant.generation);
-            let Some(label) = grant.migration.as_ref().filter(|_| !is_listed) else { continue };
+        for EndedMigration { grant, has_switched } in found.earlier_migrations(&contents.volumes) {
+            let Some(label) = &grant.migration else { continue };
             self.migrations.push(Migration {
                 id: label.id.clone(),
                 attachment: name.clone(),
@@ -202,7 +198,7 @@ impl Tables {
                 generation: grant.generation,
                 socket: None,
                 disks: disks.clone(),
-                state: if *has_switched {
+                state: if has_switched {
                     MigrationState::Finished
                 } else {
                     MigrationState::Aborted

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_proto::{Connection, Generation, GrantLabel, MigrationLabel, VolumeId};
+use baton_proto::{Connection, EndedMigration, Generation, GrantLabel, MigrationLabel, VolumeId};
 
 use super::{Socket, Sockets, Standing, Volume, Volumes, rename_duplicates};
 
@@ -41,6 +41,38 @@ pub struct Migration {
     pub is_held: bool,
     /// As in version 18, which logged no hold.
     pub is_held_by_export: bool,
+}
+
+impl Attachment {
+    /// The migrations before its latest. One enters a log's list of those that have ended only with
+    /// the release of its grant, so the one that brought it to its host is not there yet.
+    pub fn earlier_migrations(&self, volumes: &Volumes) -> Vec<EndedMigration> {
+        let mut earlier = BTreeMap::new();
+        for it in self.disks.iter().flat_map(|disk| disk.past(volumes)) {
+            earlier.entry(it.grant.generation).or_insert(it);
+        }
+        if let Some(latest) = &self.migration {
+            earlier.remove(&latest.generation);
+        }
+        earlier.into_values().collect()
+    }
+
+    /// Whether it has the volume under that generation, or had before one of its migrations.
+    pub fn has_had(&self, volumes: &Volumes, volume: VolumeId, generation: Generation) -> bool {
+        self.disks.iter().filter(|disk| disk.volume == volume).any(|disk| {
+            let mut past = disk.past(volumes).filter_map(|it| it.grant.migration);
+            disk.generation == generation || past.any(|it| it.source == generation)
+        })
+    }
+}
+
+impl Disk {
+    fn past(&self, volumes: &Volumes) -> impl Iterator<Item = EndedMigration> {
+        let labels = &volumes[&self.volume].state.labels;
+        let arrival = labels.grant(self.generation).filter(|it| it.migration.is_some());
+        let arrival = arrival.map(|it| EndedMigration { grant: it.clone(), has_switched: true });
+        labels.ended_migrations().iter().cloned().chain(arrival)
+    }
 }
 
 /// What one volume's log says of its attachment.
