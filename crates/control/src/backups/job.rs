@@ -1,30 +1,48 @@
 //! When one VM's next backup is due, and who may make it.
+//!
+//! A job's times vouch for a VM only while they are of the volumes that it has now, and are not from
+//! the future. They outlast a detach.
+
+use std::collections::BTreeSet;
 
 use baton_api::{self as api, BACKUP_CLAIM_S, BackupReport, BackupSchedule};
+use baton_proto::{Since, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::TEXT_CHARS_MAX;
 
 const RETRY_MS_MAX: u64 = 5 * 60 * 1000;
+/// Controllers' clocks may differ by this much before a time counts as being from the future.
+const SKEW_MS_MAX: u64 = 60 * 1000;
+/// A detached VM's job is kept for this long, or for two periods if that is longer.
+const REST_MS_MIN: u64 = 35 * 24 * 60 * 60 * 1000;
 
-/// The catalog has one for each VM that a schedule covers.
+/// The catalog has one for each VM that a schedule covers, or did until a recent detach.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Job {
     pub attachment: String,
     /// Its own, or the default.
     pub schedule: BackupSchedule,
-    /// When it was first covered.
+    /// Without `last_ms`: since when it has needed a backup. If it is later than that: when the VM
+    /// was attached again.
     since_ms: u64,
     /// When the last good backup began.
     last_ms: Option<u64>,
     claim: Option<Claim>,
     /// When the last try failed, and why.
     failure: Option<(u64, String)>,
+    /// The VM's, as last seen. An older controller drops them, and they are then found out afresh.
+    #[serde(default)]
+    volumes: Since<20, BTreeSet<VolumeId>>,
+    /// When the default schedule let go of the VM, for being detached.
+    #[serde(default)]
+    rests_since_ms: Since<20, Option<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Claim {
     worker: String,
+    /// Zero if the VM has gained a volume since, which this backup may lack.
     began_ms: u64,
     renewed_ms: u64,
 }
@@ -32,37 +50,91 @@ struct Claim {
 impl Job {
     pub fn new(attachment: &str, schedule: &BackupSchedule, now_ms: u64) -> Self {
         let (attachment, schedule) = (attachment.to_owned(), schedule.clone());
-        Self { attachment, schedule, since_ms: now_ms, last_ms: None, claim: None, failure: None }
+        Self {
+            attachment,
+            schedule,
+            since_ms: now_ms,
+            last_ms: None,
+            claim: None,
+            failure: None,
+            volumes: Since::default(),
+            rests_since_ms: Since::default(),
+        }
+    }
+
+    /// Empty if they are not known.
+    pub fn volumes(&self) -> &BTreeSet<VolumeId> {
+        &self.volumes.0
+    }
+
+    /// A backup that lacks one of these no longer counts, but the VM is overdue no later for that.
+    pub fn set_volumes(&mut self, volumes: BTreeSet<VolumeId>) {
+        if !self.volumes.0.is_empty() && !volumes.is_subset(&self.volumes.0) {
+            self.since_ms = self.last_ms.take().unwrap_or(self.since_ms);
+            self.claim.iter_mut().for_each(|claim| claim.began_ms = 0);
+        }
+        self.volumes.0 = volumes;
+    }
+
+    /// Until it [wakes](Self::wake), it only remembers how old the VM's last backup is.
+    pub fn rest(&mut self, now_ms: u64) {
+        self.rests_since_ms.0.get_or_insert(now_ms);
+        (self.claim, self.failure) = (None, None);
+    }
+
+    pub fn wake(&mut self, now_ms: u64) {
+        if self.rests_since_ms.0.take().is_some() && self.last_ms.is_some() {
+            self.since_ms = now_ms;
+        }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.rests_since_ms.0.is_some()
+    }
+
+    /// It has rested for so long that its VM is taken to be gone.
+    pub fn has_expired(&self, now_ms: u64) -> bool {
+        let limit_ms = REST_MS_MIN.max(2 * self.period_ms());
+        self.rests_since_ms.0.is_some_and(|since| now_ms.abs_diff(since) > limit_ms)
+    }
+
+    /// A clock is wrong, or was. The time is left as it is, since the wrong one may be ours.
+    fn is_future(&self, at_ms: u64, now_ms: u64) -> bool {
+        at_ms > now_ms + SKEW_MS_MAX.min(self.period_ms() / 2)
     }
 
     fn period_ms(&self) -> u64 {
         1000 * u64::from(self.schedule.every_s.max(1))
     }
 
-    /// The first is due at once. After that each VM has its own moment in the period, which its name
-    /// picks, so that a fleet's backups spread evenly.
-    pub fn due_ms(&self) -> u64 {
+    /// The first is due at once, also after a rest. After that each VM has its own moment in the
+    /// period, which its name picks, so that a fleet's backups spread evenly.
+    pub fn due_ms(&self, now_ms: u64) -> u64 {
         let period = self.period_ms();
         let sum = blake3::hash(self.attachment.as_bytes());
         let phase =
             u64::from_le_bytes(*sum.as_bytes().first_chunk().expect("it is longer")) % period;
-        let planned =
-            self.last_ms.map_or(self.since_ms, |last| last + period - (last + phase) % period);
-        let retry = self.failure.as_ref().map_or(0, |(at, _)| at + RETRY_MS_MAX.min(period / 8));
+        let planned = match self.last_ms.filter(|&last| last >= self.since_ms) {
+            Some(last) if !self.is_future(last, now_ms) => last + period - (last + phase) % period,
+            _ => self.since_ms.min(now_ms),
+        };
+        let failure = self.failure.as_ref().filter(|(at, _)| !self.is_future(*at, now_ms));
+        let retry = failure.map_or(0, |(at, _)| at + RETRY_MS_MAX.min(period / 8));
         planned.max(retry)
     }
 
     pub fn is_free_and_due(&self, now_ms: u64) -> bool {
-        self.worker(now_ms).is_none() && self.due_ms() <= now_ms
+        self.worker(now_ms).is_none() && self.due_ms(now_ms) <= now_ms
     }
 
     pub fn is_overdue(&self, now_ms: u64) -> bool {
-        now_ms > self.last_ms.unwrap_or(self.since_ms) + self.period_ms() * 3 / 2
+        let from_ms = self.last_ms.unwrap_or(self.since_ms);
+        now_ms > from_ms + self.period_ms() * 3 / 2 || self.is_future(from_ms, now_ms)
     }
 
     pub fn worker(&self, now_ms: u64) -> Option<&str> {
-        let claim = self.claim.as_ref().filter(|it| now_ms < it.renewed_ms + 1000 * BACKUP_CLAIM_S);
-        claim.map(|claim| &*claim.worker)
+        let is_live = |it: &&Claim| now_ms.abs_diff(it.renewed_ms) < 1000 * BACKUP_CLAIM_S;
+        self.claim.as_ref().filter(is_live).map(|claim| &*claim.worker)
     }
 
     pub fn error(&self) -> Option<&str> {
@@ -85,7 +157,8 @@ impl Job {
     /// Only the word of the worker that has the claim counts.
     pub fn report(&mut self, report: &BackupReport, now_ms: u64) {
         let Some(claim) = self.claim.take_if(|claim| claim.worker == report.worker) else { return };
-        if report.made {
+        if report.made && claim.began_ms > 0 {
+            self.since_ms = self.since_ms.min(claim.began_ms);
             self.last_ms = Some(claim.began_ms);
         }
         let error = report.error.as_deref().or((!report.made).then_some("its worker gave it up"));
@@ -104,7 +177,7 @@ impl Job {
             repository: self.schedule.repository.clone(),
             keep: self.schedule.keep,
             last: self.last_ms.map(time),
-            next: time(self.due_ms()),
+            next: time(self.due_ms(now_ms)),
             overdue: self.is_overdue(now_ms),
             worker: self.worker(now_ms).map(String::from),
             error: self.error().map(String::from),
@@ -135,15 +208,42 @@ mod tests {
     fn a_fleet_that_is_first_backed_up_at_once_spreads_over_the_day_and_never_drifts() {
         let mut by_hour = [0; 24];
         for mut job in (0..2400).map(|number| daily(&format!("vm-{number}"))) {
-            assert!(job.claim("w", 0));
+            assert!(job.claim("w", 1));
             job.report(&report("w", true), 1);
-            let due = job.due_ms();
+            let due = job.due_ms(1);
             by_hour[((due - 1) / HOUR) as usize] += 1;
             assert!(!job.claim("w", due - 1) && job.claim("w", due + HOUR));
             job.report(&report("w", true), due + 2 * HOUR);
-            assert_eq!(job.due_ms(), due + 24 * HOUR);
+            assert_eq!(job.due_ms(due + 2 * HOUR), due + 24 * HOUR);
         }
         assert!(by_hour.iter().all(|count| (60..140).contains(count)), "{by_hour:?}");
+    }
+
+    #[test]
+    fn no_time_from_the_future_delays_a_backup_or_hides_that_it_is_overdue() {
+        let (ahead, now) = (720 * HOUR, HOUR);
+        for made in [None, Some(false), Some(true)] {
+            let mut job = Job { since_ms: ahead, ..daily("vm") };
+            assert!(job.claim("early", ahead));
+            made.into_iter().for_each(|made| job.report(&report("early", made), ahead));
+            assert!(!job.is_overdue(ahead - 1000) && !job.is_free_and_due(ahead - 1000));
+            assert!(job.is_overdue(now) && job.claim("w", now));
+            job.report(&report("w", true), now);
+            assert!(!job.is_overdue(now) && !job.is_free_and_due(now));
+        }
+    }
+
+    #[test]
+    fn a_backup_that_began_before_the_vm_had_a_volume_does_not_count() {
+        let mut job = daily("vm");
+        job.set_volumes([VolumeId(1), VolumeId(2)].into());
+        for (volume, counts) in [(2, true), (3, false)] {
+            let now = volume * 48 * HOUR;
+            assert!(job.claim("w", now));
+            job.set_volumes([VolumeId(volume)].into());
+            job.report(&report("w", true), now);
+            assert_eq!([job.is_free_and_due(now), job.is_overdue(now)], [!counts; 2]);
+        }
     }
 
     #[test]
@@ -153,7 +253,7 @@ mod tests {
         assert!(job.claim("other", 110_000));
         job.report(&report("dead", true), 120_000);
         job.report(&report("other", false), HOUR);
-        assert_eq!(job.due_ms(), HOUR + RETRY_MS_MAX);
+        assert_eq!(job.due_ms(HOUR), HOUR + RETRY_MS_MAX);
         assert!(!job.is_overdue(36 * HOUR) && job.is_overdue(37 * HOUR));
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use baton_api::{BackupJob, BackupReport, BackupSchedule, Meant, Page, Paging, Problem};
-use futures_util::future::join_all;
+use baton_proto::VolumeId;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -13,7 +14,7 @@ use tokio::time::timeout;
 use super::deposits::Deposits;
 use super::job::Job;
 use super::{PAUSE_MAX, check_finalised, check_repository, pause_after, v19};
-use crate::catalog::rows::{Attachment, Snapshot, now_ms};
+use crate::catalog::rows::{Attachment, DiskStage, Snapshot, now_ms};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::intent::{Caller, Intent};
@@ -45,6 +46,7 @@ part! {
 /// As of the last survey, and of this controller's own changes since.
 #[derive(Default)]
 struct Seen {
+    /// All but those that rest.
     jobs: BTreeMap<String, Job>,
     /// Those that schedules name.
     repositories: Option<BTreeSet<String>>,
@@ -87,7 +89,11 @@ impl Schedules {
     }
 
     pub async fn jobs(&self, paging: &Paging) -> Result<Page<BackupJob>> {
-        crate::paging::shown(&self.catalog, paging, async |job: Job| job.shown(now_ms())).await
+        let Page { items, next } = crate::paging::page::<Job>(&self.catalog, paging).await?;
+        let shown = items.into_iter().filter(|job| !job.is_resting()).map(|mut job| async move {
+            self.follow_volumes(&mut job).await.map(|()| job.shown(now_ms()))
+        });
+        Ok(Page { items: try_join_all(Vec::from_iter(shown)).await?, next })
     }
 
     /// Those that have been due the longest.
@@ -99,7 +105,7 @@ impl Schedules {
         }
         let is_due = |job: &&Job| job.schedule.repository == repository && job.is_free_and_due(now);
         let mut due = Vec::from_iter(seen.jobs.values().filter(is_due));
-        due.sort_by_cached_key(|job| job.due_ms());
+        due.sort_by_cached_key(|job| job.due_ms(now));
         Ok(Page {
             items: due.iter().take(LISTED_MAX).map(|job| job.shown(now)).collect(),
             next: None,
@@ -122,8 +128,10 @@ impl Schedules {
         change: impl FnOnce(&mut Job) -> T,
     ) -> Result<(BackupJob, T)> {
         let mut transaction = self.catalog.transaction();
-        let before: Job = known(transaction.get(vm).await?, "backup-job", vm)?;
+        let before = transaction.get::<Job>(vm).await?.filter(|job| !job.is_resting());
+        let before = known(before, "backup-job", vm)?;
         let mut job = before.clone();
+        self.follow_volumes(&mut job).await?;
         let outcome = change(&mut job);
         if job != before {
             transaction.put(&job);
@@ -187,30 +195,33 @@ impl Schedules {
         }
     }
 
-    /// Gives each VM that a schedule covers a job, and no other.
+    /// Gives each VM that a schedule covers a job, and lets a detached VM's rest.
     async fn survey(&self) -> Result<()> {
         let forgotten = v19::problems(&self.catalog).await?;
         let schedules = by_key(self.catalog.all::<BackupSchedule>("").await?);
-        let jobs = by_key(self.catalog.all::<Job>("").await?);
-        let mut wanted = BTreeMap::new();
-        if let Some(default) = schedules.get(key(None)) {
-            wanted.extend(
-                self.catalog.all::<Attachment>("").await?.into_iter().map(|it| (it.name, default)),
-            );
-            wanted.retain(|vm, _| !baton_api::is_scaffolding(vm));
-        }
-        wanted.extend(schedules.values().filter_map(|it| Some((it.attachment.clone()?, it))));
-        wanted.retain(|_, schedule| schedule.every_s > 0);
-        let is_stale =
-            |vm: &&String| jobs.get(*vm).map(|job| &job.schedule) != wanted.get(*vm).copied();
-        let stale = BTreeSet::from_iter(wanted.keys().chain(jobs.keys()).filter(is_stale).cloned());
+        let mut jobs = by_key(self.catalog.all::<Job>("").await?);
+        let attachments = match schedules.is_empty() {
+            true => BTreeMap::new(),
+            false => by_key(self.catalog.all::<Attachment>("").await?),
+        };
+        let is_stale = |vm: &&String| {
+            let (job, attachment) = (jobs.get(*vm), attachments.get(*vm));
+            let [own, default] = [Some(vm.as_str()), None].map(|it| schedules.get(key(it)));
+            let volumes = attachment.and_then(volumes_of);
+            wanted(vm, job, own, default, attachment.is_some()).as_ref() != job
+                || job.zip(volumes).is_some_and(|(job, volumes)| *job.volumes() != volumes)
+        };
+        let named = schedules.values().filter_map(|it| it.attachment.as_ref());
+        let vms = BTreeSet::from_iter(named.chain(attachments.keys()).chain(jobs.keys()));
+        let stale = Vec::from_iter(vms.into_iter().filter(is_stale).cloned());
+        jobs.retain(|_, job| !job.is_resting());
         {
             let mut seen = self.seen.lock();
             seen.repositories = Some(schedules.values().map(|it| it.repository.clone()).collect());
             (seen.jobs, seen.forgotten) = (jobs, forgotten);
         }
         let mut outcome = Ok(());
-        for some in Vec::from_iter(stale).chunks(CHANGES_AT_ONCE) {
+        for some in stale.chunks(CHANGES_AT_ONCE) {
             let updates = Vec::from_iter(some.iter().map(|vm| repeat(move || self.update(vm))));
             outcome = join_all(updates).await.into_iter().fold(outcome, Result::and);
         }
@@ -220,50 +231,93 @@ impl Schedules {
     /// It reads afresh, since the survey may be long past.
     async fn update(&self, vm: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        let mut schedule = transaction.get::<BackupSchedule>(vm).await?;
-        if schedule.is_none()
-            && !baton_api::is_scaffolding(vm)
-            && self.catalog.get::<Attachment>(vm).await?.is_some()
+        let own = transaction.get::<BackupSchedule>(vm).await?;
+        let default = transaction.get::<BackupSchedule>(key(None)).await?;
+        let is_attached = self.catalog.get::<Attachment>(vm).await?.is_some();
+        let old = transaction.get::<Job>(vm).await?;
+        let mut new = wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached);
+        if let Some(old) = &old
+            && new.as_ref().is_none_or(|new| {
+                new.is_resting() || new.schedule.repository != old.schedule.repository
+            })
         {
-            schedule = transaction.get(key(None)).await?;
+            if old.worker(now_ms()).is_some() {
+                return Ok(());
+            }
+            self.delete_snapshots(old).await?;
+            transaction.delete(old);
         }
-        let (old, schedule) =
-            (transaction.get::<Job>(vm).await?, schedule.filter(|it| it.every_s > 0));
-        let new = match (old, schedule) {
-            (Some(mut job), Some(schedule)) if job.schedule.repository == schedule.repository => {
-                job.schedule = schedule;
-                Some(job)
-            }
-            (Some(job), _) if job.worker(now_ms()).is_some() => return Ok(()),
-            (old, schedule) => {
-                if let Some(job) = old {
-                    self.delete_snapshots(&job).await?;
-                    transaction.delete(&job);
-                }
-                schedule.map(|schedule| Job::new(vm, &schedule, now_ms()))
-            }
-        };
-        new.iter().for_each(|job| transaction.put(job));
+        if let Some(job) = &mut new {
+            self.follow_volumes(job).await?;
+            transaction.put(job);
+        }
         transaction.commit().await?;
-        match new {
+        match new.filter(|job| !job.is_resting()) {
             Some(job) => self.seen.lock().jobs.insert(vm.to_owned(), job),
             None => self.seen.lock().jobs.remove(vm),
         };
         Ok(())
     }
 
-    /// Or they would keep a deleted VM's volumes for ever.
-    async fn delete_snapshots(&self, job: &Job) -> Result<()> {
-        for name in baton_api::backup_snapshots(&job.attachment, &job.schedule.repository) {
-            let Some(snapshot) = self.catalog.get::<Snapshot>(&name).await? else { continue };
-            let intent = Intent::new(Meant::id(snapshot.id.0), Caller::new(|| true));
-            for export in &snapshot.exports {
-                self.snapshot_exports.close(&name, &export.host, &intent).await?;
-            }
-            self.snapshots.delete(&name, &intent).await?;
+    /// Tells the job which volumes its VM has now. For one that an older controller has stored, the
+    /// snapshot that its last backup has left says which it had then.
+    async fn follow_volumes(&self, job: &mut Job) -> Result<()> {
+        if job.volumes().is_empty()
+            && let Some(oldest) = self.snapshots_of(job).await?.iter().min_by_key(|it| it.id)
+        {
+            job.set_volumes(oldest.disks.iter().map(|disk| disk.id).collect());
+        }
+        let attachment = self.catalog.get::<Attachment>(&job.attachment).await?;
+        if let Some(volumes) = attachment.as_ref().and_then(volumes_of) {
+            job.set_volumes(volumes);
         }
         Ok(())
     }
+
+    async fn snapshots_of(&self, job: &Job) -> Result<Vec<Snapshot>> {
+        let names = baton_api::backup_snapshots(&job.attachment, &job.schedule.repository);
+        Ok(self.catalog.transaction().get_each(&names).await?.into_iter().flatten().collect())
+    }
+
+    /// Or they would keep a deleted VM's volumes for ever.
+    async fn delete_snapshots(&self, job: &Job) -> Result<()> {
+        for snapshot in self.snapshots_of(job).await? {
+            let intent = Intent::new(Meant::id(snapshot.id.0), Caller::new(|| true));
+            for export in &snapshot.exports {
+                self.snapshot_exports.close(&snapshot.name, &export.host, &intent).await?;
+            }
+            self.snapshots.delete(&snapshot.name, &intent).await?;
+        }
+        Ok(())
+    }
+}
+
+/// What becomes of a VM's job, by its own schedule or else by the default.
+fn wanted(
+    vm: &str,
+    old: Option<&Job>,
+    own: Option<&BackupSchedule>,
+    default: Option<&BackupSchedule>,
+    is_attached: bool,
+) -> Option<Job> {
+    let default = default.filter(|_| !baton_api::is_scaffolding(vm));
+    let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
+    let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
+    if own.is_none() && !is_attached {
+        let mut job = old.filter(|job| !job.has_expired(now))?;
+        job.rest(now);
+        return Some(job);
+    }
+    let mut job = old.unwrap_or_else(|| Job::new(vm, schedule, now));
+    job.schedule.clone_from(schedule);
+    job.wake(now);
+    Some(job)
+}
+
+/// `None` while all of its disks are joining or leaving.
+fn volumes_of(attachment: &Attachment) -> Option<BTreeSet<VolumeId>> {
+    let disks = attachment.disks.iter().filter(|it| matches!(it.stage, DiskStage::Exported { .. }));
+    Some(BTreeSet::from_iter(disks.map(|disk| disk.id))).filter(|it| !it.is_empty())
 }
 
 /// A schedule's key in the catalog. That of the default is no VM's name.

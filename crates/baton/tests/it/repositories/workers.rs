@@ -111,3 +111,44 @@ fn a_worker_prunes_a_repository_that_is_too_full_for_a_backup() {
     site.run(&cluster, "backup schedule db --every 8s --keep-last 1").ok();
     wait_until("it had made a backup", || job(&cluster)["last"].is_string());
 }
+
+/// Has a worker make one backup by the default schedule, and stops it. Returns the job's `last`.
+fn back_up_once(cluster: &TestCluster, site: &Site, every: &str) -> Value {
+    site.run(cluster, &format!("backup schedule --all --every {every}")).ok();
+    let worker = site.worker(cluster, "");
+    wait_until("it had made a backup", || job(cluster)["last"].is_string());
+    worker.end_with(Signal::TERM);
+    job(cluster)["last"].take()
+}
+
+/// W173.
+#[test]
+fn a_new_vm_does_not_inherit_the_last_backup_of_its_namesake() {
+    let (cluster, site, _) = start();
+    site.run(&cluster, "backup schedule db --every 1w").ok();
+    back_up_once(&cluster, &site, "1w");
+    cluster.baton("attachment delete db").ok();
+    cluster.api.vm("db", "h1", &["new-disk"], GIB);
+    assert_eq!(job(&cluster)["last"], Value::Null);
+    let _worker = site.worker(&cluster, "");
+    wait_until("it had its own", || job(&cluster)["last"].is_string());
+    assert!(site.run(&cluster, "backup list").ok().contains("new-disk"));
+}
+
+/// W174.
+#[test]
+fn a_vm_that_is_often_stopped_is_overdue_all_the_same() {
+    let (cluster, site, _) = start();
+    let last = back_up_once(&cluster, &site, "8s");
+    wait_until("it was overdue", || {
+        cluster.baton("attachment delete db").ok();
+        wait_until("it was let go of", || job(&cluster).is_null());
+        cluster.baton("attachment create db --host h1 db").ok();
+        wait_until("it was covered again", || !job(&cluster).is_null());
+        assert_eq!(job(&cluster)["last"], last);
+        job(&cluster)["overdue"] == true
+    });
+    wait_until("status said so", || {
+        cluster.api.get("status").ok::<Value>()["problems"].to_string().contains("overdue: db")
+    });
+}

@@ -1,0 +1,15 @@
+# W173: a new VM inherits its namesake's last backup
+
+**Status:** fixed.
+
+## Problem
+
+A tester of workers deleted a VM, and made another of that name. It was "on time", and had no backup for up to a period (D5). A job knew its VM only by name.
+
+## Decision
+
+A job knows its VM's volumes, and a backup that lacks one does not count: see [the design](../what-a-job-vouches-for.md).
+
+**Tests:** `repositories::workers::a_new_vm_does_not_inherit_the_last_backup_of_its_namesake`, and `a_backup_that_began_before_the_vm_had_a_volume_does_not_count`.
+
+**Cost:** One more backup when a VM gains a disk. A new field in the job's row.

@@ -1,0 +1,15 @@
+# W174: a VM that is stopped now and then is never overdue
+
+**Status:** fixed.
+
+## Problem
+
+A tester of workers stopped the only worker, and detached a VM briefly in each period. Its backup grew four periods old, and `status` stayed `ok` (D5, O10). Each detach deleted the job, and with it the backup's age.
+
+## Decision
+
+A detached VM's job rests, and keeps its times: see [the design](../what-a-job-vouches-for.md).
+
+**Test:** `repositories::workers::a_vm_that_is_often_stopped_is_overdue_all_the_same`.
+
+**Cost:** A row for 35 days for each VM that has been detached, which surveys read. A page of jobs can be short, with a `next`. A new field in the job's row.
