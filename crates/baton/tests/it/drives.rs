@@ -376,11 +376,14 @@ fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_what_else_it_held(
     assert!(drives(&cluster).iter().all(|drive| drive.log_bytes > 0), "{:?}", drives(&cluster));
     let held = drives(&cluster)[1].used_bytes;
     assert!(held <= 36 * MIB, "it held {held} of 96 MiB");
+    let replicas = tenants.names.iter().flat_map(|name| cluster.api.volume(name).replicas);
+    let own = replicas.filter(|it| it.node == "n1" && it.shard == 1).count() as u64;
     restart(&cluster, || empty(&folder(&cluster, 1)));
     wait_until("it was refilled", || repaired_bytes(&cluster) >= 16 * MIB);
     tenants.wait_healthy();
-    // The shard had two of the six volumes.
-    assert!(repaired_bytes(&cluster) <= 32 * MIB + held, "{}", repaired_bytes(&cluster));
+    // `held` has a third of the shard's volumes. The rest is for the busy volume's 8 MiB, and for pages.
+    let most = held + (2 * own * 16 * MIB + 32 * MIB) / 3;
+    assert!(repaired_bytes(&cluster) <= most, "{} with {own} volumes", repaired_bytes(&cluster));
     tenants.assert_all_on_n1();
 }
 
