@@ -146,7 +146,7 @@ its replicas are [in doubt](#waiting) until they have caught up. Peers and the c
 of it gets EIO, and a write to it mends it. Once that is found, the volume is not healthy, and `baton status` lists it. While a replica that may have a good copy is away, the
 read waits. So it does for 30 s for a copy that a disk fails to read, and such a copy is kept until
 a better one has come. After that time the read gets EIO, but the block is not given up: it can be read again once the drive recovers. One that gives the same wrong bytes in eight reads counts as bad, but is kept too, and repair tries it again.
-So is an extent's map, until other replicas can replace it. A drain of the drive gives up both. Until then such a block keeps its part of a deleted snapshot, and stalls the fill of a clone or a revert.
+So is an extent's map, until other replicas can replace it. A drain of the drive waits for both. Until then such a block keeps its part of a deleted snapshot, and stalls the fill of a clone or a revert.
 So does a block that is lost for good, until all three replicas of the source have said so.
 If a target can't read an extent's map, and one block of that extent is bad on both other replicas, then after 30 s
 that block gets EIO, until the map can be read or the block is written again.

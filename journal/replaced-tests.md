@@ -1182,3 +1182,11 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `a_target_that_has_lost_its_vote_and_its_majority_gives_way…` | Its set-up wanted a whole replica to have no vote, 5 s after a voter had died. That was [T44](bugs/T44-a-returned-replica-never-votes.md). | It makes the same cut before, during and after the vote's return, with the same limit. | Not yet reviewed. |
 | `one_of_two_voters_speaks_for_the_other…` | It wanted one of two voters to be written off unasked, which was [H130](bugs/H130-one-of-two-voters-written-off.md). | It wants that allowed if an operator asks, and refused otherwise. | Not yet reviewed. |
 | `judge_deletions` in the simulator | It meant to excuse a deletion that is lost with both disks that had it, but looked for the harmed one only among the last copy's members ([H96](bugs/H96-a-deletion-lost-with-two-disks.md)). | It also excuses a volume with no majority, of whose placed nodes one is harmed and another expelled. | Not yet reviewed. |
+
+## Drives, drains and trims
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `an_emptied_drive_with_a_log_costs…` | It assumed that the shard had two of six volumes ([T65](bugs/T65-a-test-counted-on-even-placement.md)). | It counts them. With two, the limit is as before. | Not yet reviewed. |
+| `a_block_in_the_log_that_stays_damaged_holds_up_no_drain`, `a_page_that_seems_rotten_holds_up_no_drain` | They demanded the loss that is [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md). | The two `a_drain_ends_once…` have the same faults. The drain must end after a repair, with every block right. | Not yet reviewed. |
+| `layers_merge_down_past_a_rotten_block_in_an_extent_that_lacks_room_to_catch_up` | It marked H89 by seed 364, which W119's fix re-rolled. None of 900 seeds showed it then. | `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` builds the case, and has the mark. | Not yet reviewed. |

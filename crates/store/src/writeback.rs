@@ -353,7 +353,8 @@ impl WriteBack {
                 survivors.iter().filter(|it| it.data.is_none()).map(|it| it.block).collect();
             jobs.start(engine, key, Task::Check(self.checks.clone(), unread));
         }
-        // A block that is marked as damaged keeps its segment until it is repaired, but holds up no drain.
+        // A block that is marked as damaged keeps its segment until it is repaired, and a drain waits
+        // for that. No repair comes to a block of a base that no clone needs.
         let is_given_up = |it: &&&Survivor| {
             it.data.is_none()
                 && it.is_current(engine)
@@ -365,6 +366,7 @@ impl WriteBack {
                     .damaged(key.1)
                     .contains(it.block)
                 && engine.is_leaving(engine.lease().geometry().segment(it.address))
+                && engine.index().needless(key).contains(it.block)
         };
         let given_up = survivors.iter().filter(is_given_up);
         let slots: Vec<_> = given_up.map(|it| (it.block, it.slot.at(Place::Damaged))).collect();

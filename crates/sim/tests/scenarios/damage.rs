@@ -143,6 +143,27 @@ fn no_block_is_lost_though_a_map_page_seems_rotten_on_every_replica_for_a_while(
     });
 }
 
+/// L84.
+#[test]
+fn no_block_is_lost_though_a_volume_moves_while_every_replica_reads_wrong() {
+    tell_in(&Shape { nodes: 6, racks: 6, ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.run_for(ms(8000))?;
+        for node in 0..3 {
+            world.inflict(Fault::Kill(node), ms(1));
+            world.run_for(ms(1))?;
+        }
+        (0..3).for_each(|node| world.feign_rot(node, ms(20_000)));
+        world.place(LEAD, [3, 4, 5]);
+        world.run_for(ms(20_000))?;
+        for stats in (0..3).map(|node| world.store(node).expect("it runs").inner.stats()) {
+            assert!(stats.damaged_pages + stats.damaged_blocks > 0);
+        }
+        wait(world, ms(75_000), "the replicas are whole", is_whole)
+    });
+}
+
 #[test]
 fn a_read_waits_for_the_one_replica_that_still_has_its_block() {
     tell(|world| {

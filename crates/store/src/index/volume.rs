@@ -800,6 +800,11 @@ impl View<'_> {
         self.extent.delta(block).filter(|slot| matches!(slot.place, Place::Log(_)))
     }
 
+    /// Where a block was when it was marked as damaged.
+    pub fn last_place(&self, block: u8) -> Place {
+        self.in_log(block).map_or(Place::Home, |it| it.place)
+    }
+
     /// Whether the block is marked as damaged, but is still where it was, and may yet read right.
     pub fn may_read_right(&self, block: u8) -> bool {
         let has_place = self.in_log(block).is_some() || self.home(block).is_some();

@@ -498,7 +498,7 @@ impl Jobs {
     }
 
     /// Whether to give up a page that seems rotten, though it may be stored right. It goes once it is
-    /// needless, or if it may be another's, or holds up a drain.
+    /// needless, or if it may be another's. A drain waits for that.
     fn may_drop_page<Q: Queue>(&mut self, engine: &Engine<Q>, key: ExtentKey, task: &Task) -> bool {
         let (volume, row) = (engine.index().volume(key.0), key.1);
         if let Task::Merge(_, patch) = task {
@@ -511,7 +511,8 @@ impl Jobs {
         let mut units = stored.homes.into_iter().flatten().chain(stored.page.map(|it| it.unit));
         patch::is_page_overwritten(volume, row)
             || volume.replica().unverified.contains(row.0)
-            || units.any(|unit| !engine.lease().is_active(unit.drive))
+            || (engine.index().needless(key) == Bits::ALL
+                && units.any(|unit| !engine.lease().is_active(unit.drive)))
     }
 
     /// A page that it needs can't be read, or its snapshot is gone.
@@ -562,8 +563,8 @@ impl Jobs {
         let volume = engine.index().volume(id);
         let is_unchanged = |it: &Block| {
             let view = job.pages.view(volume, it.row);
-            view.slot(it.number) == it.slot
-                && engine.source(&view, it.number, it.slot.place) == it.source
+            let place = if it.is_marked { view.last_place(it.number) } else { it.slot.place };
+            view.slot(it.number) == it.slot && engine.source(&view, it.number, place) == it.source
         };
         job.blocks.retain(is_unchanged);
         let page = job.pages.of(volume, row).cloned();
@@ -708,6 +709,7 @@ impl Jobs {
         };
         job.blocks.clear();
         let is_for_repair = matches!(job.task, Task::Gather(..));
+        let tries_damaged = is_for_repair || matches!(job.task, Task::Vacate(..));
         let kept = job.overlay.latest(versions.end);
         for (row, numbers) in chosen {
             let view = job.pages.view(volume, row);
@@ -734,10 +736,9 @@ impl Jobs {
                         return Block::kept(row, other, other.version >= past_gaps);
                     }
                 }
-                // Repair asks again and again for a block that is lost, and its sum vouches for it.
-                if slot.place == Place::Damaged && slot.sum != 0 && is_for_repair {
-                    let place = view.in_log(number).map_or(Place::Home, |it| it.place);
-                    let source = engine.source(&view, number, place);
+                // Repair and drains ask again and again for a block that is lost, and its sum vouches for it.
+                if slot.place == Place::Damaged && slot.sum != 0 && tries_damaged {
+                    let source = engine.source(&view, number, view.last_place(number));
                     let block = Block::new(engine.sum_key(), row, number, slot, source);
                     return Block { is_marked: true, ..block };
                 }
@@ -1061,7 +1062,8 @@ fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {
     engine.takes_data() || engine.space() == Space::Exhausted
 }
 
-/// Lets go of each of those homes whose blocks have all been read, and have not changed since.
+/// Lets go of each of those homes whose blocks have all been read, and have not changed since. A damaged
+/// block may be the last copy, and yet read right. So it keeps its home until it does, or is replaced.
 fn vacate<Q: Queue>(
     engine: &mut Engine<Q>,
     key: ExtentKey,
@@ -1077,9 +1079,15 @@ fn vacate<Q: Queue>(
         .iter()
         .enumerate()
         .filter(|(_, home)| home.is_some_and(|it| homes.contains(&it)));
+    let needless = engine.index().needless(key);
+    let is_needed = |&(block, slot): &(u8, Slot)| match slot.place {
+        Place::Damaged => {
+            view.may_read_right(block) && view.in_log(block).is_none() && !needless.contains(block)
+        }
+        place => place == Place::Home,
+    };
     let moves = chosen.filter_map(|(at, _)| {
-        let needed =
-            view.slots().filter(|(block, slot)| unit_of(*block) == at && slot.place == Place::Home);
+        let needed = view.slots().filter(|(block, _)| unit_of(*block) == at).filter(is_needed);
         let with_data = |(block, slot)| {
             Some((block, slot, read.iter().find(|it| it.number == block)?.data.clone()?))
         };

@@ -56,18 +56,50 @@ fn a_block_in_the_log_outlasts_wrong_reads_checkpoints_and_a_restart() {
     assert!(rig.store.next_missing_block(VOLUME, 0).is_none_or(|it| it.extent > 0));
 }
 
+/// L84. The first drive is drained for a minute, and then `mend` lets that end.
+fn assert_drain_loses_nothing(mut rig: Rig, mend: impl FnOnce(&mut Rig)) {
+    rig.pool.add(spec(1, MemoryDisk::new(2))).unwrap();
+    rig.pool.set_draining("0", true).unwrap();
+    rig.rest(60);
+    mend(&mut rig);
+    let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
+    rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
+    assert!(rig.read(VOLUME, FIRST) == Ok(payload(10, 4)), "the drain has lost blocks");
+    assert!(rig.read(VOLUME, SECOND) == Ok(payload(20, 4)), "the drain has lost blocks");
+}
+
+fn read_right_again(rig: &mut Rig) {
+    rig.drive().garbles = None;
+}
+
 #[test]
-fn a_block_in_the_log_that_stays_damaged_holds_up_no_drain() {
+fn a_drain_waits_for_a_block_in_the_log_that_reads_wrong_for_a_time() {
+    assert_drain_loses_nothing(with_a_block_in_the_log_taken_for_damaged(), read_right_again);
+}
+
+#[test]
+fn a_drain_waits_for_a_block_at_home_that_reads_wrong_for_a_time() {
+    let mut rig = with_two_writes();
+    pass_a_checkpoint(&mut rig);
+    let mut rig = rig.lose_power();
+    assert!(rig.read(VOLUME, FIRST).is_ok());
+    let flip = |_, data: &mut [u8]| {
+        data.chunks_mut(BLOCK_BYTES).filter(|it| **it == block(11)).for_each(|it| it[40] ^= 8);
+    };
+    rig.drive().garbles = Some(Box::new(flip));
+    assert_drain_loses_nothing(rig, read_right_again);
+}
+
+#[test]
+fn a_drain_ends_once_a_rotten_block_in_the_log_is_repaired() {
     let mut rig = with_two_writes().lose_power();
     let logged = rig.drive().find(&block(11))[0];
     rig.drive().flip_bit(logged);
     assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
-    rig.pool.add(spec(1, MemoryDisk::new(2))).unwrap();
-    rig.pool.set_draining("0", true).unwrap();
-    let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
-    rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
-    assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [1]);
-    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+    assert_drain_loses_nothing(rig, |rig| {
+        assert_eq!(rig.store.next_missing_block(VOLUME, 0).unwrap().damaged, [1]);
+        repair(rig, &mut with_two_writes());
+    });
 }
 
 #[test]
@@ -292,13 +324,14 @@ fn a_page_that_seems_rotten_goes_once_all_its_blocks_are_overwritten() {
 }
 
 #[test]
-fn a_page_that_seems_rotten_holds_up_no_drain() {
-    let mut rig = with_a_page_that_seems_rotten();
-    rig.pool.add(spec(1, MemoryDisk::new(2))).unwrap();
-    rig.pool.set_draining("0", true).unwrap();
-    let is_drained = |rig: &mut Rig| rig.pool.status().drives[0].state == DriveState::Drained;
-    rig.wait_for("the drain", |rig| is_drained(rig).then_some(()));
-    assert_eq!(rig.read(VOLUME, SECOND), Err(Incomplete));
+fn a_drain_waits_for_a_page_that_seems_rotten_for_a_time() {
+    assert_drain_loses_nothing(with_a_page_that_seems_rotten(), read_right_again);
+}
+
+#[test]
+fn a_drain_ends_once_a_page_that_seems_rotten_is_repaired() {
+    let mend = |rig: &mut Rig| repair(rig, &mut with_two_writes());
+    assert_drain_loses_nothing(with_a_page_that_seems_rotten(), mend);
 }
 
 #[test]
