@@ -59,7 +59,7 @@ The design said to ask for the domain's state, and that events only prompt. With
 
 The controller's screening of hosts' answers threw the new one away, so an inferred finish was never refused. A test through Cinder found that.
 
-If libvirt or the agent restarts just as an undefined domain leaves, the event is lost, and the writes wait for `switch` or `finish`.
+If libvirt or the agent restarts just as an undefined domain leaves, the event is lost, and the writes wait for `switch` or `finish` ([T45](bugs/T45-a-restart-leaves-writes-held.md)).
 
 The benchmark first ended its held moves with `switch`. In a pileup of 300 moves those calls queued at the controller, and the median handoff took 886 ms.
 It now has a stand-in for libvirt, and that takes 25 ms, against 10 ms with no hold. Each figure is of one run.

@@ -1,12 +1,25 @@
-# H95: a killed `volume grow` leaves its guest paused
+# H95: a killed `volume grow` left its guest paused
 
-This bug is open. It was found by reading, and has no test.
+## How it showed
+
+A reviewer found it by reading. SIGKILL during the pause left the guest paused for good, and Ctrl-Z until the command went on (D21).
 
 ## Cause
 
-Where QEMU must reconnect to see the new size, `GuestDisk::show_size` pauses the guest, and resumes it afterwards. It puts off SIGINT, SIGTERM and SIGHUP until then.
-But only that process knows who paused the guest, so after SIGKILL or a crash nothing resumes it. A second run finds the guest paused, and leaves it so.
+Where QEMU must reconnect to see the new size, the command paused the guest, and only that process knew of it.
 
-## Options
+## Fix
 
-None was tried. The pause could be noted where a second run finds it, or be left to the host's agent.
+A child in a process group of its own, `baton redial`, pauses the guest, resizes its disk and resumes it. It needs nothing from the command meanwhile.
+If the child dies, the command resumes the guest. To kill both is [H156](H156-both-processes-of-a-grow-are-killed.md).
+
+At first that failed in one run of three. The likely cause is that QEMU gave the next client the answer that the killed one was owed, so that each answer was one behind.
+QMP requests now have ids, and the tests send every client such a stray answer.
+
+## Tests
+
+`a_guest_runs_on_though_the_commands_whole_group_is_interrupted_stopped_or_killed` and `a_guest_runs_on_though_the_process_that_paused_it_is_killed`.
+
+## Cost
+
+One more process.

@@ -1,12 +1,15 @@
 //! Showing a running guest that its disk has grown (journal/growing-under-a-guest.md).
 
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, Meant, Volume, VolumeChange, socket_of};
+use baton_api::{Client, Volume, socket_of};
+use baton_host::nbd::KNOCK_BYTES;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
+use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
@@ -14,8 +17,10 @@ use crate::tool::{Interruptions, VIRSH, take_turn};
 
 /// How long an agent has to hang up by itself, or to grow a block device.
 const AGENT_PATIENCE: Duration = Duration::from_secs(1);
-/// How long QEMU has to answer, or to connect anew.
+/// How long QEMU has to answer.
 const QEMU_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a paused guest's QEMU has to connect anew.
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
 
 #[derive(clap::Args)]
@@ -36,21 +41,45 @@ enum Monitor {
 
 /// A volume, as one running QEMU has it.
 pub struct GuestDisk {
-    monitor: Monitor,
+    guest: Options,
+    vm: String,
     node: String,
-    is_device: bool,
+    /// As QEMU spells it. A block device has none.
+    socket: Option<String>,
     /// What a LUKS header keeps from the guest.
     header_bytes: u64,
 }
 
+/// Pauses a guest, has its QEMU connect anew, and resumes it. It is a process of its own, in a group of
+/// its own, so that it goes on when the command that needs it is interrupted, stopped or killed.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton redial --domain db --node vda --size-bytes 1073741824")]
+pub struct Redial {
+    #[command(flatten)]
+    guest: Options,
+    /// QEMU's name for the disk
+    #[arg(long)]
+    node: String,
+    /// The size that the guest is to see
+    #[arg(long)]
+    size_bytes: u64,
+}
+
 impl Options {
+    async fn connect(&self) -> Result<Monitor, Error> {
+        match self {
+            Self { domain: Some(domain), .. } => Ok(Monitor::Libvirt { domain: domain.clone() }),
+            Self { qmp: Some(socket), .. } => Monitor::connect(socket).await,
+            _ => Err(Error::Usage("give --domain or --qmp".into())),
+        }
+    }
+
     /// `None` if no guest is named.
     pub async fn find(self, api: &Client, volume: &Volume) -> Result<Option<GuestDisk>, Error> {
-        let mut monitor = match self {
-            Self { domain: Some(domain), .. } => Monitor::Libvirt { domain },
-            Self { qmp: Some(socket), .. } => Monitor::connect(&socket).await?,
-            _ => return Ok(None),
-        };
+        if self.domain.is_none() && self.qmp.is_none() {
+            return Ok(None);
+        }
+        let mut monitor = self.connect().await?;
         let name = &volume.name;
         let unattached = || Error::Conflict(format!("{name} is not attached, so no guest has it"));
         let vm = api.attachment(volume.attachment.as_ref().ok_or_else(unattached)?).await?;
@@ -81,12 +110,10 @@ impl Options {
                 }
                 let header = &disk["image"]["format-specific"]["data"]["payload-offset"];
                 let (node, header_bytes) = (node.into(), header.as_u64().unwrap_or(0));
-                return Ok(Some(GuestDisk {
-                    monitor,
-                    node,
-                    is_device: is_device(file),
-                    header_bytes,
-                }));
+                let mut words = file.split('"').flat_map(|it| it.split("?socket="));
+                let socket = words.find(|it| it.ends_with(&format!("/{socket}"))).map(Into::into);
+                let (guest, vm) = (self, vm.name.clone());
+                return Ok(Some(GuestDisk { guest, vm, node, socket, header_bytes }));
             }
         }
         Err(Error::Usage(format!(
@@ -116,55 +143,67 @@ fn maps_straight(driver: &Value, file: &str) -> bool {
 }
 
 impl GuestDisk {
-    pub async fn show_size(mut self, api: &Client, volume: &Volume) -> Result<(), Error> {
+    pub async fn show_size(self, volume: &Volume) -> Result<(), Error> {
         // QEMU can't be told only to grow a disk, so no other growth may come between a look and an order.
-        let _turn = take_turn(("grow", volume.id), || ()).await?;
-        let size = volume.size_bytes - self.header_bytes;
-        if self.is_device {
-            return self.resize(size, QEMU_PATIENCE).await;
-        }
-        if self.resize(size, AGENT_PATIENCE).await.is_ok() {
+        // Nor may that of another disk end this one's pause.
+        let turn = take_turn(("grow", &self.vm), || ()).await?;
+        let (node, size) = (&self.node, volume.size_bytes - self.header_bytes);
+        let mut monitor = self.guest.connect().await?;
+        let Some(socket) = &self.socket else {
+            return monitor.resize(node, size, QEMU_PATIENCE).await;
+        };
+        if monitor.resize(node, size, AGENT_PATIENCE).await.is_ok() {
             return Ok(());
         }
-        // This QEMU may fail the requests that meet a closed connection, so the guest must make none.
         let mut interruptions = Interruptions::catch()?;
-        let was_running = self.monitor.status().await? == "running";
-        let reconnect = async {
-            if was_running {
-                self.monitor.order("stop", "suspend").await?;
-            }
-            let change = VolumeChange { reconnect: true, ..VolumeChange::default() };
-            let api = api.meaning(Meant::id(volume.id)).retrying_for(Duration::ZERO);
-            api.change_volume(&volume.name, &change).await?;
-            self.resize(size, QEMU_PATIENCE).await
-        };
-        let resized = reconnect.await;
-        // In any other state, such as after a migration, it is no longer ours to resume.
-        if was_running && self.monitor.status().await? == "paused" {
-            self.monitor.order("cont", "resume").await?;
-        }
-        resized.and(interruptions.pause(RETRY).await)
-    }
+        monitor.check_reach(socket, &volume.name).await?;
+        let was_running = monitor.status().await? == "running";
+        // A QMP socket takes one client at a time.
+        drop(monitor);
 
-    async fn resize(&mut self, size: u64, patience: Duration) -> Result<(), Error> {
-        let Self { monitor, node, .. } = self;
-        let began = Instant::now();
-        loop {
-            let disks = monitor.ask("query-block", json!({})).await?;
-            let disk = inserted(&disks).find(|it| it["node-name"] == **node);
-            let shown = disk.and_then(|it| it["image"]["virtual-size"].as_u64());
-            if shown.ok_or_else(|| Error::Conflict("the guest has let that disk go".into()))? > size
-            {
-                return Ok(());
-            }
-            // QEMU connects anew only when it has a request to send.
-            let read = json!({ "command-line": format!("qemu-io {node} \"read -q 0 4k\"") });
-            monitor.ask("human-monitor-command", read).await?;
-            match monitor.ask("block_resize", json!({ "node-name": node, "size": size })).await {
-                Err(_) if began.elapsed() < patience => sleep(RETRY).await,
-                answer => return answer.map(drop),
-            }
+        let mut redial = Command::new("/proc/self/exe");
+        redial.arg0("baton").args(["redial", "--node", node, "--size-bytes", &size.to_string()]);
+        redial.args(self.guest.domain.iter().map(|it| format!("--domain={it}")));
+        redial.args(self.guest.qmp.iter().flat_map(|it| [Path::new("--qmp"), it]));
+        // With the turn as its input, that lasts as long as either process.
+        redial.process_group(0).stdin(OwnedFd::from(turn.try_clone()?));
+        let ended = redial.output().await?;
+        if ended.status.success() {
+            return interruptions.pause(RETRY).await;
         }
+        if was_running {
+            self.guest.connect().await?.resume().await?;
+        }
+        let said = String::from_utf8_lossy(&ended.stderr);
+        let why = said.trim().strip_prefix("error: ").map_or(ended.status.to_string(), Into::into);
+        Err(Error::Program("showing the guest its new size".into(), why))
+    }
+}
+
+impl Redial {
+    pub fn run(self) -> Result<(), Error> {
+        crate::remote::runtime()?.block_on(async {
+            let _put_off = Interruptions::catch()?;
+            let mut monitor = self.guest.connect().await?;
+            let was_running = monitor.status().await? == "running";
+            let redial = async {
+                // This QEMU may fail the requests that meet a closed connection, so the guest must make none.
+                if was_running {
+                    monitor.order("stop", "suspend").await?;
+                }
+                for length in KNOCK_BYTES {
+                    monitor.read(&self.node, length).await?;
+                }
+                monitor.resize(&self.node, self.size_bytes, PAUSE_MAX).await.map_err(|error| {
+                    Error::Conflict(format!("{error}; if its host's agent is older than this command, upgrade that first"))
+                })
+            };
+            let resized = redial.await;
+            if was_running {
+                monitor.resume().await?;
+            }
+            resized
+        })
     }
 }
 
@@ -180,6 +219,57 @@ impl Monitor {
         Ok(self.ask("query-status", json!({})).await?["status"].clone())
     }
 
+    /// In any other state than a plain pause, such as after a migration, it is no longer ours to resume.
+    async fn resume(&mut self) -> Result<(), Error> {
+        if self.status().await? == "paused" {
+            self.order("cont", "resume").await?;
+        }
+        Ok(())
+    }
+
+    /// Whether it worked is not told.
+    async fn read(&mut self, node: &str, length: u32) -> Result<(), Error> {
+        let read = json!({ "command-line": format!("qemu-io {node} \"read -q 0 {length}\"") });
+        self.ask("human-monitor-command", read).await.map(drop)
+    }
+
+    async fn resize(&mut self, node: &str, size: u64, patience: Duration) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            let disks = self.ask("query-block", json!({})).await?;
+            let disk = inserted(&disks).find(|it| it["node-name"] == node);
+            let shown = disk.and_then(|it| it["image"]["virtual-size"].as_u64());
+            if shown.ok_or_else(|| Error::Conflict("the guest has let that disk go".into()))? > size
+            {
+                return Ok(());
+            }
+            // QEMU connects anew only when it has a request to send.
+            self.read(node, 4096).await?;
+            match self.ask("block_resize", json!({ "node-name": node, "size": size })).await {
+                Err(_) if began.elapsed() < patience => sleep(RETRY).await,
+                answer => return answer.map(drop),
+            }
+        }
+    }
+
+    /// A QEMU that has changed its user or root may be unable to connect again. So it tries that first.
+    async fn check_reach(&mut self, socket: &str, export: &str) -> Result<(), Error> {
+        let name = json!({ "node-name": "baton-probe" });
+        let probe = json!({
+            "node-name": name["node-name"], "driver": "nbd", "read-only": true,
+            "server": { "type": "unix", "path": socket }, "export": export,
+        });
+        // A run that was killed may have left one.
+        self.ask("blockdev-del", name.clone()).await.ok();
+        self.ask("blockdev-add", probe).await.map_err(|error| {
+            Error::Conflict(format!(
+                "the volume has grown, but its guest keeps the old size, since QEMU can't connect \
+                 anew: {error}. Let it at that socket and repeat this, or migrate or restart the guest"
+            ))
+        })?;
+        self.ask("blockdev-del", name).await.map(drop)
+    }
+
     /// For what libvirt must know of.
     async fn order(&mut self, in_qmp: &str, in_virsh: &str) -> Result<(), Error> {
         match self {
@@ -191,7 +281,13 @@ impl Monitor {
     }
 
     async fn ask(&mut self, command: &str, arguments: Value) -> Result<Value, Error> {
-        let request = json!({ "execute": command, "arguments": arguments }).to_string();
+        let id = format!("baton-{}-{command}", std::process::id());
+        let mut request = json!({ "execute": command, "arguments": arguments });
+        // libvirt adds its own.
+        if matches!(self, Self::Qmp(_)) {
+            request["id"] = id.as_str().into();
+        }
+        let request = request.to_string();
         let failed = |why: &str| Error::Program(format!("QEMU's {command}"), why.into());
         let parse = |text: &[u8]| {
             serde_json::from_slice::<Value>(text)
@@ -205,13 +301,13 @@ impl Monitor {
             )?,
             Self::Qmp(stream) => {
                 stream.write_all(request.as_bytes()).await?;
-                // The greeting and events come between the answers.
+                // The greeting and events come between the answers, and so may one to an earlier client.
                 loop {
                     let mut line = Vec::new();
                     let read = timeout(QEMU_PATIENCE, stream.read_until(b'\n', &mut line)).await;
                     read.map_err(|_| failed("no answer: has another program that socket open?"))??;
                     let message = parse(&line)?;
-                    if message.get("return").or(message.get("error")).is_some() {
+                    if message["id"] == id {
                         break message;
                     }
                 }

@@ -114,6 +114,8 @@ enum Command {
     Bench(Box<bench::Bench>),
     /// Play this machine's share of the VMs, for a `baton bench` on a running cluster
     BenchWorker(bench::Worker),
+    #[command(hide = true)]
+    Redial(guest::Redial),
     /// Run a controller
     #[command(
         subcommand,
@@ -178,6 +180,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Host(hosts) => hosts.run(),
         Command::Bench(bench) => bench.run(),
         Command::BenchWorker(worker) => worker.run(),
+        Command::Redial(redial) => redial.run(),
         Command::Control(verb) => verb.run(Role::Control),
         Command::Cert(certs) => certs.run(),
         Command::Catalog(catalog) => catalog.run(),

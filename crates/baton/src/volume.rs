@@ -211,7 +211,7 @@ impl Verb {
                 let change = VolumeChange { size_bytes: size, ..Default::default() };
                 let grown = api.meaning(Meant::id(volume.id)).change_volume(&name, &change).await?;
                 if let Some(disk) = disk {
-                    disk.show_size(api, &grown).await?;
+                    disk.show_size(&grown).await?;
                 }
                 out.one(grown)
             }

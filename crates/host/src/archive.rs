@@ -14,19 +14,22 @@ use baton_net::Directory;
 use baton_proto::Generation;
 use baton_proto::admin::Export;
 use mio::net::UnixListener;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::slots::Slots;
-use crate::sockets::Sockets;
+use crate::sockets::{FileId, Sockets};
 
 /// How long a change that nobody awaits may wait to share a flush. The disk may be a node's too.
 const SAVE_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// How often sockets that have been removed are made again.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Counts the changes that are awaited.
 pub type Revision = u64;
 
 pub enum News {
-    /// It comes before the `Saved` of the change that made the export.
+    /// It comes before the `Saved` of the change that made the export. It replaces any earlier one.
     Listening(Generation, UnixListener),
     /// All changes up to this one have been saved, or could not be.
     Saved(Revision, io::Result<()>),
@@ -57,10 +60,10 @@ impl Archive {
         let (slots, text) = Slots::open(path)?;
         let saved: Vec<Export> = text.map_or(Ok(Vec::new()), |it| serde_json::from_slice(&it))?;
         let ((changes, inbox), (outbox, news)) = (mpsc::channel(), mpsc::channel());
-        let exports = BTreeMap::new();
+        let (exports, bound) = Default::default();
         let (unsaved_since, is_in_both) = (None, false);
         let mut writer =
-            Writer { slots, sockets, exports, unsaved_since, is_in_both, directory, outbox };
+            Writer { slots, sockets, bound, exports, unsaved_since, is_in_both, directory, outbox };
         for export in &saved {
             writer.listen(export.grant.generation)?;
             writer.exports.insert(export.grant.generation, export.clone());
@@ -96,6 +99,8 @@ impl Archive {
 struct Writer {
     slots: Slots,
     sockets: Sockets,
+    /// The socket that each export was given, unless it has gone and can't be made again.
+    bound: BTreeMap<Generation, FileId>,
     exports: BTreeMap<Generation, Export>,
     unsaved_since: Option<Instant>,
     /// Both slots are known to have the latest save.
@@ -107,9 +112,13 @@ struct Writer {
 
 impl Writer {
     fn run(mut self, inbox: &Receiver<Change>, wake: impl Fn()) {
-        let mut last = 0;
+        let (mut last, mut round_at) = (0, Instant::now());
         loop {
-            let first = match inbox.recv_timeout(self.save_due_in()) {
+            if round_at.elapsed() >= ROUND_INTERVAL {
+                round_at = Instant::now();
+                self.replace_lost_sockets(&wake);
+            }
+            let first = match inbox.recv_timeout(self.save_due_in().min(ROUND_INTERVAL)) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
@@ -133,18 +142,22 @@ impl Writer {
         self.unsaved_since.map_or(Duration::MAX, left)
     }
 
-    fn apply(&mut self, Change { generation, export, .. }: Change) -> io::Result<()> {
+    fn apply(&mut self, Change { generation, export, awaited }: Change) -> io::Result<()> {
+        let is_new = export.is_some() && !self.exports.contains_key(&generation);
+        if is_new || (awaited.is_some() && !self.has_socket(generation)) {
+            self.listen(generation)?;
+        }
         if self.exports.get(&generation) == export.as_ref() {
             return Ok(());
         }
         if let Some(export) = export {
-            if !self.exports.contains_key(&generation) {
-                self.listen(generation)?;
+            if is_new {
                 info!(%generation, attachment = export.attachment, "exporting");
             }
             self.exports.insert(generation, export);
         } else {
             self.sockets.unlink(generation);
+            self.bound.remove(&generation);
             info!(%generation, "no longer exporting");
             self.exports.remove(&generation);
         }
@@ -152,11 +165,31 @@ impl Writer {
         Ok(())
     }
 
-    fn listen(&self, generation: Generation) -> io::Result<()> {
+    fn has_socket(&self, generation: Generation) -> bool {
+        self.bound.get(&generation).is_some_and(|it| self.sockets.file_at(generation) == Some(*it))
+    }
+
+    fn replace_lost_sockets(&mut self, wake: impl Fn()) {
+        let lost = self.exports.keys().copied().filter(|it| !self.has_socket(*it));
+        for generation in lost.collect::<Vec<_>>() {
+            let is_news = self.bound.remove(&generation).is_some();
+            match self.listen(generation) {
+                Ok(()) => {
+                    warn!(%generation, "an export's socket had gone, and has been made again");
+                    wake();
+                }
+                Err(error) if is_news => warn!(%generation, %error, "an export's socket has gone"),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn listen(&mut self, generation: Generation) -> io::Result<()> {
         let listener = self.sockets.bind(generation).map_err(|error| {
             let socket = self.sockets.path(generation);
             io::Error::new(error.kind(), format!("can't listen on {}: {error}", socket.display()))
         })?;
+        self.bound.extend(self.sockets.file_at(generation).map(|file| (generation, file)));
         self.outbox.send(News::Listening(generation, listener)).ok();
         Ok(())
     }

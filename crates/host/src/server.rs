@@ -186,7 +186,11 @@ impl Server {
 
     #[cold]
     fn hear_libvirt(&mut self, now: Time) {
-        while let Some(news) = self.libvirt.poll_news(now, |it| self.frontend.written_at(it)) {
+        while let Some(news) = self.libvirt.poll_news(
+            now,
+            |it| self.frontend.written_at(it),
+            |it| self.frontend.is_open(it),
+        ) {
             match news {
                 News::Prompt(generation) => self.agent.prompt(now, generation),
                 News::Answer(Asker::Agent(question), whereabouts) => {

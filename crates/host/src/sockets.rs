@@ -7,33 +7,41 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, symli
 use std::path::{Path, PathBuf};
 
 use baton_proto::Generation;
-use mio::net::UnixListener;
+use mio::net::{UnixListener, UnixStream};
 use rustix::process::geteuid;
 
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
 const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.01234567.sock".len();
 
+/// A file's device and inode.
+pub type FileId = (u64, u64);
+
 #[derive(Clone)]
 pub struct Sockets {
+    /// Where they really are.
+    home: PathBuf,
+    /// The same, or a link to it.
     folder: PathBuf,
     cluster: u32,
     group: Option<u32>,
 }
 
 impl Sockets {
-    /// Readies the folder, and clears it of an earlier run's sockets.
+    /// Readies the folder, and clears it of an earlier run's sockets. Others may share it.
     pub fn prepare(folder: &Path, cluster: &str, group: Option<u32>) -> io::Result<Self> {
-        fs::create_dir_all(folder)?;
-        restrict(folder, group, 0o750)?;
+        let short = make_folder(folder, group)?;
+        let cluster = baton_proto::checksum(cluster.as_bytes());
+        let this = Self { home: folder.canonicalize()?, folder: short, cluster, group };
+        let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "sock") {
-                fs::remove_file(path)?;
+            if let Some(generation) = this.generation_at(&path)
+                && UnixStream::connect(this.path(generation)).is_err_and(is_refused)
+            {
+                this.unlink(generation);
             }
         }
-        let folder = folder.canonicalize()?;
-        let folder = if suits_a_uri(&folder) { folder } else { shortcut_to(&folder)? };
-        Ok(Self { folder, cluster: baton_proto::checksum(cluster.as_bytes()), group })
+        Ok(this)
     }
 
     /// The same in every run, since a VM reconnects to it. Every cluster counts its generations from
@@ -67,16 +75,32 @@ impl Sockets {
     }
 
     pub fn bind(&self, generation: Generation) -> io::Result<UnixListener> {
+        if !self.folder.exists() {
+            make_folder(&self.home, self.group)?;
+        }
         self.unlink(generation);
         let listener = UnixListener::bind(self.path(generation))?;
         restrict(&self.path(generation), self.group, 0o660)?;
         Ok(listener)
     }
 
+    /// What a client would find at the generation's path.
+    pub fn file_at(&self, generation: Generation) -> Option<FileId> {
+        fs::metadata(self.path(generation)).ok().map(|it| (it.dev(), it.ino()))
+    }
+
     /// A socket that stays behind refuses connections, and goes at the next start.
     pub fn unlink(&self, generation: Generation) {
         fs::remove_file(self.path(generation)).ok();
     }
+}
+
+/// Returns the path by which clients are to reach it.
+fn make_folder(folder: &Path, group: Option<u32>) -> io::Result<PathBuf> {
+    fs::create_dir_all(folder)?;
+    restrict(folder, group, 0o750)?;
+    let folder = folder.canonicalize()?;
+    if suits_a_uri(&folder) { Ok(folder) } else { shortcut_to(&folder) }
 }
 
 /// With no group, the owner's part of `mode` alone.
@@ -113,8 +137,6 @@ fn shortcut_to(folder: &Path) -> io::Result<PathBuf> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::net::UnixStream;
-
     use super::*;
 
     fn mode(path: &Path) -> u32 {
@@ -144,5 +166,21 @@ mod tests {
         let _listener = second.bind(generation).unwrap();
         UnixStream::connect(first.path(generation)).unwrap();
         fs::remove_file(second.folder).unwrap();
+    }
+
+    /// H155.
+    #[test]
+    fn a_start_clears_only_its_own_clusters_dead_sockets() {
+        let dir = tempfile::tempdir().unwrap();
+        let prepare = |cluster| Sockets::prepare(dir.path(), cluster, None).unwrap();
+        let (ours, theirs, foreign) = (prepare("c"), prepare("d"), dir.path().join("qmp.sock"));
+        let (live, dead) = (Generation(1), Generation(2));
+        let _listeners = [ours.bind(live), theirs.bind(live), UnixListener::bind(&foreign)];
+        drop([ours.bind(dead), theirs.bind(dead)]);
+        prepare("c");
+        for kept in [ours.path(live), theirs.path(live), theirs.path(dead), foreign] {
+            assert!(kept.exists(), "{kept:?}");
+        }
+        assert!(!ours.path(dead).exists());
     }
 }

@@ -1,20 +1,43 @@
 //! What `volume grow` and `host evacuate` do with guests that are not as Baton would have set them up.
 
+mod pauses;
+
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
+use baton_nbd_client::Client;
 use serde_json::Value;
 
 use crate::harness::{Background, GIB, MIB, TestCluster, run, temporary_folder, wait_until};
 
-fn size_in_guest(monitor: &str) -> u64 {
+fn ask(monitor: &str, command: &str) -> Value {
     let mut stream = UnixStream::connect(monitor).unwrap();
-    stream.write_all(br#"{"execute": "qmp_capabilities"} {"execute": "query-block"}"#).unwrap();
-    let size = |line: String| {
-        let answer: Value = serde_json::from_str(&line).unwrap();
-        answer["return"][0]["inserted"]["image"]["virtual-size"].as_u64()
-    };
-    BufReader::new(stream).lines().map(Result::unwrap).find_map(size).unwrap()
+    write!(stream, r#"{{"execute": "qmp_capabilities"}} {{"execute": "{command}"}}"#).unwrap();
+    let answer =
+        |line: String| serde_json::from_str::<Value>(&line).unwrap().get("return").cloned();
+    BufReader::new(stream).lines().map(Result::unwrap).filter_map(answer).nth(1).unwrap()
+}
+
+fn size_in_guest(monitor: &str) -> u64 {
+    ask(monitor, "query-block")[0]["inserted"]["image"]["virtual-size"].as_u64().unwrap()
+}
+
+/// H108.
+#[test]
+fn a_socket_that_is_removed_comes_back_even_with_its_folder() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let socket = Path::new(baton_api::socket_of(uri).unwrap());
+    let mut first = Client::connect(uri).unwrap();
+    fs::remove_file(socket).unwrap();
+    cluster.baton("attachment create vm --host h1 disk").ok();
+    Client::connect(uri).unwrap().write(0, &[1; 512]).unwrap();
+
+    fs::rename(socket.parent().unwrap(), socket.parent().unwrap().with_extension("gone")).unwrap();
+    wait_until("the socket came back", || Client::connect(uri).is_ok());
+    assert_eq!(first.read(0, 512).unwrap(), [1; 512]);
 }
 
 /// L76. Each volume has 64 MiB, and holds a thin qcow2 image of 1 GiB.

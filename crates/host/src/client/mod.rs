@@ -17,7 +17,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 
-use crate::nbd::{Command, Errno, Handshake, Offered, Outbox, ProtocolError};
+use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
 /// A client that leaves this much of its replies unread is not read from either.
@@ -84,6 +84,7 @@ pub struct Client {
     held_bytes: usize,
     /// How often it has been found holding memory since it last moved a byte.
     idle_reviews: u32,
+    knock: Knock,
 }
 
 impl Drop for Client {
@@ -120,6 +121,7 @@ impl Client {
             shared: Rc::default(),
             held_bytes: 0,
             idle_reviews: 0,
+            knock: Knock::default(),
         })
     }
 
@@ -333,6 +335,9 @@ impl Client {
         }
         let Some(request) = decode_request(input)? else { return Ok(false) };
         input.advance(REQUEST_BYTES);
+        if self.grown_volume().is_some() && self.knock.is_completed_by(&request) {
+            self.hang_up();
+        }
         if request.command == Command::Disconnect {
             self.is_leaving = true;
         } else {

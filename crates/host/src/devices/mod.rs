@@ -137,6 +137,8 @@ impl Keeper {
     /// Brings the kernel and the links in line with what is wanted.
     fn round(&mut self) -> io::Result<()> {
         let devices = kernel::devices()?;
+        // In case it has been removed. If that fails, so does the reading below.
+        fs::create_dir(self.sockets.links()).ok();
         let device = |disk: &Disk| devices.get(&self.link(disk)).copied();
         // First, since a stale link could lead to the device that is connected next.
         let ended: BTreeSet<_> = self.ended.iter().map(|disk| self.link(disk)).collect();

@@ -288,6 +288,10 @@ impl Frontend {
             || self.requests.pending.values().any(is_left)
     }
 
+    pub fn is_open(&self, generation: Generation) -> bool {
+        self.clients_of(generation).next().is_some()
+    }
+
     pub fn written_at(&self, generation: Generation) -> Time {
         self.doors.get(&generation).map_or(Time(0), |door| door.shared.written_at.get())
     }

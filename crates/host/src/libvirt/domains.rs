@@ -9,8 +9,9 @@ use std::io;
 use std::path::Path;
 
 use baton_proto::{Generation, Time};
+use tracing::warn;
 
-use super::rpc::{Connection, State, Uuid};
+use super::rpc::{Connection, Refusal, State, Uuid};
 use crate::sockets::Sockets;
 
 /// What libvirt says of a guest. If several domains have its disks, the first of these counts.
@@ -20,13 +21,36 @@ pub enum Sighting {
     PostCopy,
     /// With when that was heard.
     Migrated(Time),
+    /// The same, but another domain runs whose disks libvirt won't tell.
+    MigratedUnlessOpen(Time),
     Stopped,
     None,
 }
 
+enum Disks {
+    Listed(BTreeSet<Generation>),
+    /// XML that doesn't parse.
+    Garbled(String),
+    /// libvirt has answered with an error.
+    Hidden,
+}
+
 struct Domain {
-    generations: BTreeSet<Generation>,
+    disks: Disks,
     sighting: Sighting,
+}
+
+impl Domain {
+    /// A garbled one may keep a guest here, but can't take it away.
+    fn uses(&self, generation: Generation) -> bool {
+        match &self.disks {
+            Disks::Listed(generations) => generations.contains(&generation),
+            Disks::Garbled(xml) => {
+                self.sighting == Sighting::Here && xml.contains(&format!("/{generation}."))
+            }
+            Disks::Hidden => false,
+        }
+    }
 }
 
 pub struct Domains {
@@ -34,14 +58,17 @@ pub struct Domains {
     sockets: Sockets,
     /// Those that are active, and those that have ended whose disks are still exported.
     domains: BTreeMap<Uuid, Domain>,
+    /// Those that were there at first. They are kept, since a new agent may have yet to get its exports.
+    surveyed: BTreeSet<Uuid>,
     prompts: BTreeSet<Generation>,
 }
 
 impl Domains {
-    pub fn survey(connection: Connection, sockets: Sockets) -> io::Result<Self> {
+    pub fn survey(mut connection: Connection, sockets: Sockets) -> io::Result<Self> {
         let (domains, prompts) = Default::default();
-        let mut this = Self { connection, sockets, domains, prompts };
-        for uuid in this.connection.domains()? {
+        let surveyed = connection.domains()?.into_iter().collect();
+        let mut this = Self { connection, sockets, domains, surveyed, prompts };
+        for uuid in this.surveyed.clone() {
             if let Some(state) = this.connection.state(uuid)? {
                 this.note(uuid, Some(state))?;
             }
@@ -66,6 +93,7 @@ impl Domains {
 
     /// Where the generation's guest was at some moment of this call.
     pub fn locate(&mut self, generation: Generation) -> io::Result<Sighting> {
+        self.hidden().into_iter().try_for_each(|uuid| self.note(uuid, None))?;
         loop {
             let (heard, mut found) = (self.users(generation), Sighting::None);
             for &(uuid, sighting) in &heard {
@@ -75,9 +103,21 @@ impl Domains {
             self.connection.ping()?;
             self.take_in_events()?;
             if self.users(generation) == heard {
-                return Ok(found);
+                return Ok(match found {
+                    _ if self.hidden().is_empty() => found,
+                    Sighting::PostCopy => Sighting::None,
+                    Sighting::Migrated(at) => Sighting::MigratedUnlessOpen(at),
+                    _ => found,
+                });
             }
         }
+    }
+
+    /// The running domains that could have any disk.
+    fn hidden(&self) -> Vec<Uuid> {
+        let is_hidden =
+            |it: &Domain| matches!(it, Domain { disks: Disks::Hidden, sighting: Sighting::Here });
+        self.domains.iter().filter(|it| is_hidden(it.1)).map(|it| *it.0).collect()
     }
 
     /// Only a departure needs it. A question about a domain that is being torn down would wait for
@@ -95,7 +135,7 @@ impl Domains {
     }
 
     fn users(&self, generation: Generation) -> Vec<(Uuid, Sighting)> {
-        let users = self.domains.iter().filter(|(_, it)| it.generations.contains(&generation));
+        let users = self.domains.iter().filter(|(_, it)| it.uses(generation));
         users.map(|(uuid, domain)| (*uuid, domain.sighting)).collect()
     }
 
@@ -104,8 +144,10 @@ impl Domains {
             self.note(uuid, state)?;
         }
         let is_exported = |generation: &Generation| self.sockets.path(*generation).exists();
-        self.domains.retain(|_, it| {
-            it.sighting == Sighting::Here || it.generations.iter().any(is_exported)
+        self.domains.retain(|uuid, it| {
+            it.sighting == Sighting::Here
+                || self.surveyed.contains(uuid)
+                || matches!(&it.disks, Disks::Listed(all) if all.iter().any(is_exported))
         });
         Ok(())
     }
@@ -120,28 +162,46 @@ impl Domains {
             (Some(State::Migrated), _) => Sighting::Migrated(baton_net::now()),
             (None, Some(known)) => known.sighting,
         };
-        let mut generations = known.map(|it| it.generations).unwrap_or_default();
-        if let Some(xml) = self.connection.xml(uuid)? {
-            let xml = roxmltree::Document::parse(&xml).map_err(io::Error::other)?;
-            // Only an active domain has an id. A definition may have other disks than the guest had.
-            if xml.root_element().has_attribute("id") || generations.is_empty() {
-                generations = disks(&xml).filter_map(|it| self.sockets.generation_at(it)).collect();
-            }
+        let disks = self.ask_for_disks(uuid, known.map(|it| it.disks))?;
+        if let (Sighting::PostCopy | Sighting::Migrated(_), Disks::Listed(all)) = (sighting, &disks)
+        {
+            self.prompts.extend(all);
         }
-        if matches!(sighting, Sighting::PostCopy | Sighting::Migrated(_)) {
-            self.prompts.extend(&generations);
-        }
-        self.domains.insert(uuid, Domain { generations, sighting });
+        self.domains.insert(uuid, Domain { disks, sighting });
         Ok(())
+    }
+
+    fn ask_for_disks(&mut self, uuid: Uuid, known: Option<Disks>) -> io::Result<Disks> {
+        Ok(match (self.connection.xml(uuid)?, known) {
+            // A definition may have other disks than the guest had.
+            (Ok(xml), Some(known)) if !is_active(&xml) => known,
+            (Ok(xml), _) => {
+                generations(&xml, &self.sockets).map_or(Disks::Garbled(xml), Disks::Listed)
+            }
+            (Err(Refusal::NoDomain), known) => known.unwrap_or(Disks::Listed(BTreeSet::new())),
+            (Err(_), Some(Disks::Hidden)) => Disks::Hidden,
+            (Err(error), _) => {
+                warn!(domain = format!("{uuid:032x}"), %error, "libvirt won't describe a domain");
+                Disks::Hidden
+            }
+        })
     }
 }
 
-/// The paths of the sockets, devices and files behind a domain's disks.
-fn disks<'a>(xml: &'a roxmltree::Document) -> impl Iterator<Item = &'a Path> {
-    let parts =
-        xml.descendants().filter(|it| it.has_tag_name("disk")).flat_map(|it| it.descendants());
-    parts
-        .flat_map(|it| ["socket", "dev", "file"].map(|key| it.attribute(key)))
-        .flatten()
-        .map(Path::new)
+/// Only an active domain has an id.
+fn is_active(xml: &str) -> bool {
+    xml.split('>').next().is_some_and(|root| root.contains(" id="))
+}
+
+/// Those of the sockets, devices and files behind a domain's disks.
+///
+/// `<metadata>` is other programs' XML, which libvirt passes on though it may not parse, or may have a
+/// `<disk>` of its own. It comes before libvirt's `<devices>`, so only the last of those is read.
+fn generations(xml: &str, sockets: &Sockets) -> Option<BTreeSet<Generation>> {
+    let devices = xml[xml.rfind("<devices>")?..].split_inclusive("</devices>").next()?;
+    let devices = roxmltree::Document::parse(devices).ok()?;
+    let disks = devices.descendants().filter(|it| it.has_tag_name("disk"));
+    let parts = disks.flat_map(|it| it.descendants());
+    let paths = parts.flat_map(|it| ["socket", "dev", "file"].map(|key| it.attribute(key)));
+    Some(paths.flatten().filter_map(|it| sockets.generation_at(Path::new(it))).collect())
 }

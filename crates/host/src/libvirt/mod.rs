@@ -58,11 +58,12 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         self.watcher.ask(asker, generation);
     }
 
-    /// `written_at` says when a generation was last sent a write.
+    /// `written_at` says when a generation was last sent a write, and `is_open` whether it has a client.
     pub fn poll_news(
         &mut self,
         now: Time,
         written_at: impl Fn(Generation) -> Time,
+        is_open: impl Fn(Generation) -> bool,
     ) -> Option<News<Asker>> {
         while let Some(report) = self.watcher.poll_report() {
             let (asker, generation, sighting) = match report {
@@ -74,9 +75,16 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                     self.draining.push_back((now + DRAIN_TIME, asker));
                     continue;
                 }
+                Sighting::MigratedUnlessOpen(_) if is_open(generation) => Whereabouts::Unknown,
                 // A later write is from some other user of the disks, which may still be here.
-                Sighting::Migrated(at) if written_at(generation) < at => Whereabouts::Left,
-                Sighting::Migrated(_) | Sighting::None => Whereabouts::Unknown,
+                Sighting::Migrated(at) | Sighting::MigratedUnlessOpen(at) => {
+                    if written_at(generation) < at {
+                        Whereabouts::Left
+                    } else {
+                        Whereabouts::Unknown
+                    }
+                }
+                Sighting::None => Whereabouts::Unknown,
                 Sighting::Here | Sighting::Stopped => Whereabouts::Stayed,
             };
             return Some(News::Answer(asker, whereabouts));

@@ -44,6 +44,15 @@ pub enum State {
 /// A change of a domain. It has no state if only a device has come or gone.
 pub type Event = (Uuid, Option<State>);
 
+/// An error that libvirt has answered with. The connection is as good as before.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no such domain")]
+    NoDomain,
+    #[error("{0}")]
+    Other(String),
+}
+
 pub struct Connection {
     stream: UnixStream,
     events: VecDeque<Event>,
@@ -84,7 +93,11 @@ impl Connection {
 
     /// `None` if libvirt has no such domain.
     pub fn state(&mut self, domain: Uuid) -> io::Result<Option<State>> {
-        let Some(mut answer) = self.ask_about(domain, GET_STATE)? else { return Ok(None) };
+        let mut answer = match self.ask_about(domain, GET_STATE)? {
+            Ok(answer) => answer,
+            Err(Refusal::NoDomain) => return Ok(None),
+            Err(Refusal::Other(_)) => return Ok(Some(State::Here)),
+        };
         // `virDomainState`, and its reason.
         Ok(Some(match (answer.try_get_u32()?, answer.try_get_u32()?) {
             (3, 12 | 13) => State::PostCopy,
@@ -95,9 +108,11 @@ impl Connection {
         }))
     }
 
-    /// `None` if libvirt has no such domain.
-    pub fn xml(&mut self, domain: Uuid) -> io::Result<Option<String>> {
-        self.ask_about(domain, GET_XML)?.map(|mut it| take_string(&mut it)).transpose()
+    pub fn xml(&mut self, domain: Uuid) -> io::Result<Result<String, Refusal>> {
+        match self.ask_about(domain, GET_XML)? {
+            Ok(mut answer) => take_string(&mut answer).map(Ok),
+            Err(refusal) => Ok(Err(refusal)),
+        }
     }
 
     /// Call when the socket is readable.
@@ -110,16 +125,17 @@ impl Connection {
         self.events.pop_front()
     }
 
-    fn ask_about(&mut self, domain: Uuid, procedure: u32) -> io::Result<Option<Bytes>> {
+    fn ask_about(&mut self, domain: Uuid, procedure: u32) -> io::Result<Result<Bytes, Refusal>> {
         // A domain's name and number, which libvirt ignores, go round its UUID. Then come the flags.
         let body = [string(""), domain.to_be_bytes().into(), words(&[0, 0])].concat();
-        match self.call(procedure, &body) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            answer => answer.map(Some),
-        }
+        self.ask(procedure, &body)
     }
 
     fn call(&mut self, procedure: u32, body: &[u8]) -> io::Result<Bytes> {
+        self.ask(procedure, body)?.map_err(io::Error::other)
+    }
+
+    fn ask(&mut self, procedure: u32, body: &[u8]) -> io::Result<Result<Bytes, Refusal>> {
         let header = words(&[PROGRAM, 1, procedure, 0, 0, 0]);
         let length = (4 + header.len() + body.len()) as u32;
         self.stream.write_all(&[&words(&[length]), &header, body].concat())?;
@@ -131,7 +147,7 @@ impl Connection {
     }
 
     /// Reads one packet, and returns it if it is an answer.
-    fn receive(&mut self) -> io::Result<Option<Bytes>> {
+    fn receive(&mut self) -> io::Result<Option<Result<Bytes, Refusal>>> {
         let (reply, no_domain) = (1, 42);
         let mut length = [0; 4];
         self.stream.read_exact(&mut length)?;
@@ -146,12 +162,13 @@ impl Connection {
             return Ok(None);
         }
         if status == 0 {
-            return Ok(Some(packet));
+            return Ok(Some(Ok(packet)));
         }
-        match take_words::<3>(&mut packet)? {
-            [code, ..] if code == no_domain => Err(io::ErrorKind::NotFound.into()),
-            [_code, _origin, _has_message] => Err(io::Error::other(take_string(&mut packet)?)),
-        }
+        Ok(Some(Err(match take_words::<3>(&mut packet)? {
+            [code, ..] if code == no_domain => Refusal::NoDomain,
+            [_code, _origin, 0] => Refusal::Other("libvirt gives no reason".into()),
+            [_code, _origin, _has_message] => Refusal::Other(take_string(&mut packet)?),
+        })))
     }
 }
 

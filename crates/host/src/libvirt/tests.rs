@@ -16,8 +16,10 @@ const STARTED: [u32; 2] = [2, 0];
 const POST_COPY_BEGAN: [u32; 2] = [3, 7];
 const DESTROYED: [u32; 2] = [5, 1];
 const MIGRATED: [u32; 2] = [5, 3];
+const OFF_SINCE_MIGRATED: [u32; 2] = [5, 4];
+const NEIGHBOUR: u32 = 8;
 
-/// It has one domain, with no definition.
+/// It has one domain, with no definition, and may have a neighbour that always runs.
 #[derive(Default)]
 struct Daemon {
     client: Option<UnixStream>,
@@ -25,6 +27,8 @@ struct Daemon {
     disk: String,
     /// Events that follow the next answer.
     late: Vec<[u32; 2]>,
+    /// Its XML, or the error that comes in its place.
+    neighbour: Option<Result<String, &'static str>>,
 }
 
 impl Daemon {
@@ -41,17 +45,35 @@ impl Daemon {
         self.send([318, 2, 0], &[words(&[0]), Self::domain(), words(&event)].concat());
     }
 
-    fn answer(&mut self, procedure: u32) {
+    fn neighbour() -> Vec<u8> {
+        [string("other"), words(&[NEIGHBOUR; 5])].concat()
+    }
+
+    fn answer(&mut self, call: &[u8]) {
+        let word = |at: usize| u32::from_be_bytes(call[at..at + 4].try_into().unwrap());
+        let (procedure, is_of_neighbour) = (word(12), word(32) == NEIGHBOUR);
         let (status, body) = match (procedure, self.state) {
+            (273, _) if self.neighbour.is_some() => {
+                (0, [words(&[2]), Self::neighbour(), Self::domain()].concat())
+            }
+            (212, _) if is_of_neighbour => (0, words(&RUNNING)),
+            (14, _) if is_of_neighbour => match self.neighbour.as_ref().unwrap() {
+                Ok(xml) => (0, string(xml)),
+                Err(why) => (1, [words(&[1, 10, 1]), string(why)].concat()),
+            },
             (273, _) => (0, [words(&[1]), Self::domain()].concat()),
             (14 | 212, None) => (1, words(&[42, 10, 0])),
-            (14, _) => (0, string(&format!("<domain id='1'><disk>{}</disk></domain>", self.disk))),
+            (14, _) => (0, string(&xml("", &format!("<disk>{}</disk>", self.disk)))),
             (212, Some(state)) => (0, words(&state)),
             _ => (0, words(&[0])),
         };
         self.send([procedure, 1, status], &body);
         std::mem::take(&mut self.late).into_iter().for_each(|event| self.tell(event));
     }
+}
+
+fn xml(metadata: &str, devices: &str) -> String {
+    format!("<domain id='1'><metadata>{metadata}</metadata><devices>{devices}</devices></domain>")
 }
 
 /// As an agent does when it starts.
@@ -66,6 +88,7 @@ struct Scene {
     libvirt: Libvirt<()>,
     daemon: Arc<Mutex<Daemon>>,
     written_at: Time,
+    is_open: bool,
     folder: tempfile::TempDir,
 }
 
@@ -89,15 +112,12 @@ impl Scene {
                 shared.lock().unwrap().client = client.try_clone().ok();
                 let mut call = [0; 256];
                 while client.read(&mut call).is_ok_and(|length| length > 0) {
-                    shared
-                        .lock()
-                        .unwrap()
-                        .answer(u32::from_be_bytes(call[12..16].try_into().unwrap()));
+                    shared.lock().unwrap().answer(&call);
                 }
             }
         });
         let libvirt = watch(folder.path());
-        let mut scene = Self { libvirt, daemon, written_at: Time(0), folder };
+        let mut scene = Self { libvirt, daemon, written_at: Time(0), is_open: false, folder };
         assert_ne!(scene.ask(), Whereabouts::Left);
         scene
     }
@@ -108,10 +128,30 @@ impl Scene {
         events.iter().for_each(|event| daemon.tell(*event));
     }
 
+    /// `describe` is given the guest's own disk.
+    fn start_neighbour(&self, describe: impl Fn(&str) -> Result<String, &'static str>) {
+        let mut daemon = self.daemon.lock().unwrap();
+        daemon.neighbour = Some(describe(&format!("<disk>{}</disk>", daemon.disk)));
+        daemon.send([318, 2, 0], &[words(&[0]), Daemon::neighbour(), words(&STARTED)].concat());
+    }
+
+    fn hang_up(&self) {
+        self.daemon
+            .lock()
+            .unwrap()
+            .client
+            .take()
+            .unwrap()
+            .shutdown(std::net::Shutdown::Both)
+            .unwrap();
+    }
+
     fn news(&mut self) -> News<()> {
         let began = Instant::now();
         loop {
-            if let Some(news) = self.libvirt.poll_news(baton_net::now(), |_| self.written_at) {
+            if let Some(news) =
+                self.libvirt.poll_news(baton_net::now(), |_| self.written_at, |_| self.is_open)
+            {
                 return news;
             }
             assert!(began.elapsed() < Duration::from_secs(60), "there is no news");
@@ -177,7 +217,7 @@ fn a_migration_says_nothing_of_whoever_has_written_to_the_disks_since() {
 fn events_from_before_a_break_in_the_connection_are_forgotten() {
     let mut scene = Scene::start();
     scene.migrate();
-    scene.daemon.lock().unwrap().client.take().unwrap().shutdown(std::net::Shutdown::Both).unwrap();
+    scene.hang_up();
     assert_eq!([scene.ask(), scene.ask()], [Whereabouts::Unknown; 2]);
 }
 
@@ -208,7 +248,71 @@ fn a_daemon_that_hangs_holds_up_no_asker_and_gives_no_answer_until_it_goes_on() 
     let daemon = scene.daemon.clone();
     let hang = daemon.lock().unwrap();
     (0..5000).for_each(|_| scene.libvirt.ask((), GENERATION));
-    assert_eq!(scene.libvirt.poll_news(baton_net::NEVER, |_| Time(0)), None);
+    assert_eq!(scene.libvirt.poll_news(baton_net::NEVER, |_| Time(0), |_| false), None);
     drop(hang);
     assert_eq!(scene.news(), News::Answer((), Whereabouts::Stayed));
+}
+
+/// H104.
+#[test]
+fn an_odd_neighbour_hides_no_departure() {
+    for odd in [Ok(xml("<a b:c='d'/>", "")), Ok(xml("", "<alias name='&'/>")), Err("too long")] {
+        let mut scene = Scene::start();
+        scene.start_neighbour(|_| odd.clone());
+        assert_eq!(scene.ask(), Whereabouts::Stayed, "{odd:?}");
+        scene.migrate();
+    }
+}
+
+#[test]
+fn a_guest_has_not_left_while_an_odd_neighbour_has_its_disk() {
+    for (metadata, device) in [("<a b:c='d'/><devices></devices>", ""), ("", "<alias name='&'/>")] {
+        let mut scene = Scene::start();
+        scene.migrate();
+        scene.start_neighbour(|disk| Ok(xml(metadata, &format!("{device}{disk}"))));
+        assert_eq!(scene.ask(), Whereabouts::Stayed);
+    }
+}
+
+/// The disk's real user is a QEMU that libvirt doesn't know.
+#[test]
+fn a_domain_that_only_mentions_a_disk_does_not_speak_for_it() {
+    let mut scene = Scene::with_disk(|_| String::new());
+    let socket = Sockets::prepare(scene.folder.path(), "c", None).unwrap();
+    let _listener = socket.bind(GENERATION).unwrap();
+    let mention = format!("<disk socket='{}'/>", socket.path(GENERATION).display());
+    scene.start_neighbour(|_| Ok(xml(&mention, "")));
+    assert_eq!(scene.ask(), Whereabouts::Unknown);
+}
+
+/// T45.
+#[test]
+fn a_departure_is_found_by_an_agent_that_asks_libvirt_before_it_has_its_exports() {
+    for state in [OFF_SINCE_MIGRATED, IN_POST_COPY] {
+        let mut scene = Scene::start();
+        scene.change(Some(state), &[]);
+        let folder = scene.folder.path();
+        let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
+        let sockets = Sockets::prepare(folder, "c", None).unwrap();
+        scene.libvirt =
+            Libvirt::start(vec![address], sockets.clone(), Gauge::default(), || {}).unwrap();
+        // The daemon serves one client at a time.
+        scene.hang_up();
+        scene.ask();
+        let _listener = sockets.bind(GENERATION).unwrap();
+        assert_eq!(scene.ask(), Whereabouts::Left);
+    }
+}
+
+#[test]
+fn a_neighbour_that_libvirt_will_not_describe_may_be_whoever_has_the_disk_open() {
+    for (state, event) in [(None, MIGRATED), (Some(IN_POST_COPY), POST_COPY_BEGAN)] {
+        let mut scene = Scene::start();
+        scene.is_open = true;
+        scene.start_neighbour(|_| Err("too long"));
+        scene.change(state, &[event]);
+        assert_eq!(scene.ask(), Whereabouts::Unknown);
+        scene.daemon.lock().unwrap().neighbour = Some(Ok(xml("", "")));
+        assert_eq!(scene.ask(), Whereabouts::Left);
+    }
 }

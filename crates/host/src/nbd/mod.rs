@@ -1,10 +1,12 @@
 //! The server's side of NBD, in its fixed newstyle. Bytes go in and out; there are no sockets here.
 
 mod handshake;
+mod knock;
 mod outbox;
 mod transmission;
 
 pub use self::handshake::{ClientOption, Handshake, Offered, Step, decode_option};
+pub use self::knock::{KNOCK_BYTES, Knock};
 pub use self::outbox::Outbox;
 pub use self::transmission::{Command, Errno, REQUEST_BYTES, Request, Terms, decode_request};
 

@@ -1,9 +1,13 @@
 //! Migrations as Nova makes them: default settings, and a destination that starts by itself.
 
+use std::net::Shutdown;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::atomic::Ordering;
-use std::{fs, thread};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use baton_api::{Attachment, Migration, MigrationState, socket_of};
+use baton_known_bug::known_bug;
 use baton_nbd_client::Client;
 
 use super::mishaps::{Relay, privileged, state};
@@ -61,6 +65,26 @@ fn a_guest_that_runs_at_both_ends_loses_nothing_and_runs_on() {
     scene.assert_nothing_lost(&h2, &[MigrationState::Aborted, MigrationState::Finished]);
 }
 
+/// H104.
+#[test]
+fn a_guest_writes_after_it_has_left_a_neighbour_whose_xml_does_not_parse() {
+    let (scene, h1, h2) = Scene::watched();
+    let neighbour = "<domain type='qemu'><name>other</name><memory unit='MiB'>16</memory>
+        <os><type arch='x86_64'>hvm</type></os>
+        <metadata><app:owner xmlns:app='urn:app'><app:team xsi:nil='true'/></app:owner></metadata>
+        </domain>";
+    fs::write(scene.guest.path("other.xml"), neighbour).unwrap();
+    h1.virsh(&format!("create {}", scene.guest.path("other.xml"))).ok();
+    let once_written = |xml| {
+        scene.console.wait_for_more_records();
+        xml
+    };
+    migrate(&scene, "move", [&h1, &h2], "", once_written).ok();
+    scene.console.wait_for_more_records();
+    scene.cluster.api.step("move", "finish").ok::<Migration>();
+    scene.assert_nothing_lost(&h2, &[MigrationState::Finished]);
+}
+
 /// T29.
 #[test]
 fn a_guest_writes_during_post_copy_with_no_controller() {
@@ -108,4 +132,36 @@ fn the_end_of_a_guest_that_never_left_finishes_no_migration() {
     scene.cluster.revive("h1");
     baton("attachment disconnect plugged old").failed(4, "has not migrated");
     assert_eq!(scene.cluster.api.volume("plugged").owner.as_deref(), Some("h1"));
+}
+
+/// To the agent, it is as if libvirt had restarted.
+#[test]
+fn a_guest_writes_though_libvirt_forgot_it_while_its_agent_had_no_connection() {
+    known_bug!("T45" fails with "its writes are still held");
+    let (scene, h1, h2) = Scene::start();
+    let folder = scene.runtime.path().join("libvirt");
+    fs::create_dir(&folder).unwrap();
+    let listener = UnixListener::bind(folder.join("libvirt-sock")).unwrap();
+    let agents = ["h1", "h2"].map(|_| listener.accept().unwrap().0);
+    for agent in &agents {
+        let daemon = UnixStream::connect(scene.guest.path("h1/libvirt/libvirt-sock")).unwrap();
+        for ends in [[agent, &daemon], [&daemon, agent]] {
+            let [mut from, mut to] = ends.map(|it| it.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+        }
+    }
+    scene.wait_until_watched();
+    let unwatched = |xml| {
+        fs::remove_dir_all(&folder).unwrap();
+        agents.iter().for_each(|it| it.shutdown(Shutdown::Both).unwrap());
+        scene.console.wait_for_more_records();
+        xml
+    };
+    migrate(&scene, "move", [&h1, &h2], "", unwatched).ok();
+    scene.show_libvirt();
+    let resumed = Instant::now();
+    wait_until("the disks switched", || {
+        assert!(resumed.elapsed() < Duration::from_secs(10), "its writes are still held");
+        migration(&scene, "move").state == MigrationState::Switched
+    });
 }

@@ -1,0 +1,136 @@
+//! Whatever befalls `volume grow`, its guest runs on, with its disk.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::unix::fs::symlink;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::process::CommandExt;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use baton_known_bug::known_bug;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use tempfile::TempDir;
+
+use super::{ask, size_in_guest};
+use crate::harness::{Background, MIB, TestCluster, baton, temporary_folder, wait_until};
+
+struct Scene {
+    _qemu: Background,
+    monitor: String,
+    folder: TempDir,
+    cluster: TestCluster,
+}
+
+impl Scene {
+    /// QEMU reaches its socket through the link `sockets`. `prefix` gives the way to that from its folder.
+    fn start(delay: u32, prefix: impl Fn(&str) -> &str) -> Self {
+        let (cluster, folder) = (TestCluster::start(), temporary_folder());
+        let uri = &cluster.api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"];
+        let (sockets, socket) = baton_api::socket_of(uri).unwrap().rsplit_once('/').unwrap();
+        let home = folder.path().to_str().unwrap();
+        symlink(sockets, format!("{home}/sockets")).unwrap();
+        let (monitor, prefix) = (format!("{home}/qmp"), prefix(home));
+        let qemu = format!(
+            "qemu-system-x86_64 -accel tcg -m 32 -nodefaults -display none \
+             -qmp unix:{monitor},server=on,wait=off -qmp unix:{monitor}.spare,server=on,wait=off \
+             -blockdev driver=nbd,node-name=disk,server.type=unix,server.path={prefix}/sockets/{socket},export=disk,reconnect-delay={delay} \
+             -device virtio-blk,drive=disk"
+        );
+        let _qemu = Background::spawn(Background::command(&qemu).current_dir(home));
+        wait_until("QEMU listened", || UnixStream::connect(&monitor).is_ok());
+        assert_eq!(size_in_guest(&monitor), 64 * MIB);
+        Self { _qemu, monitor, folder, cluster }
+    }
+
+    fn is_running(&self) -> bool {
+        ask(&self.monitor, "query-status")["status"] == "running"
+    }
+
+    /// The fault comes just as the guest has been paused. It is given the command, and who paused it.
+    fn grow_with(&self, fault: impl FnOnce(Pid, Pid)) -> Background {
+        let [relay, spare] = ["relay", "spare"].map(|it| format!("{}.{it}", self.monitor));
+        let listener = UnixListener::bind(&relay).unwrap();
+        let ((tell, paused), (go_on, told)) = (mpsc::channel(), mpsc::channel::<()>());
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let qemu = UnixStream::connect(&spare).unwrap();
+                // QEMU gives its next client the answer that a killed one was owed.
+                (&client).write_all(b"{\"return\": {}}\n").ok();
+                thread::scope(|scope| {
+                    scope.spawn(|| io::copy(&mut &qemu, &mut io::LineWriter::new(&client)));
+                    let mut order = [0; 4096];
+                    while let Ok(length @ 1..) = (&client).read(&mut order) {
+                        (&qemu).write_all(&order[..length]).ok();
+                        if String::from_utf8_lossy(&order[..length]).contains("\"stop\"") {
+                            tell.send(socket_peercred(&client).unwrap().pid).unwrap();
+                            told.recv().ok();
+                        }
+                    }
+                    qemu.shutdown(Shutdown::Both).ok();
+                });
+            }
+        });
+        let mut grow = baton(&format!("volume grow disk --size 128M --qmp {relay}"));
+        grow.env("BATON_API", self.cluster.api()).env("BATON_TOKEN", self.cluster.token());
+        let grow = Background::spawn(grow.process_group(0));
+        let pauser = paused.recv_timeout(Duration::from_secs(60)).unwrap();
+        wait_until("the guest was paused", || !self.is_running());
+        fault(Pid::from_raw(grow.id() as i32).unwrap(), pauser);
+        drop(go_on);
+        grow
+    }
+}
+
+/// H95 and H105.
+#[test]
+fn a_guest_runs_on_though_the_commands_whole_group_is_interrupted_stopped_or_killed() {
+    for signal in [Signal::KILL, Signal::STOP, Signal::INT] {
+        let scene = Scene::start(0, |home| home);
+        let _grow = scene.grow_with(|command, _| kill_process_group(command, signal).unwrap());
+        wait_until("the guest ran again", || scene.is_running());
+        assert_eq!(size_in_guest(&scene.monitor), 128 * MIB);
+    }
+}
+
+#[test]
+fn a_guest_runs_on_though_the_process_that_paused_it_is_killed() {
+    let scene = Scene::start(0, |home| home);
+    let _grow = scene.grow_with(|_, pauser| kill_process(pauser, Signal::KILL).unwrap());
+    wait_until("the guest ran again", || scene.is_running());
+}
+
+#[test]
+fn a_second_growth_resumes_a_guest_whose_first_had_both_its_processes_killed() {
+    known_bug!("H156" fails with "the guest stays paused");
+    let scene = Scene::start(0, |home| home);
+    let _grow = scene.grow_with(|command, pauser| {
+        [command, pauser].into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
+    });
+    scene.cluster.baton(&format!("volume grow disk --size 128M --qmp {}", scene.monitor)).ok();
+    assert!(scene.is_running(), "the guest stays paused");
+}
+
+/// H105.
+#[test]
+fn a_paused_guest_waits_for_no_controller() {
+    let scene = Scene::start(0, |home| home);
+    scene.grow_with(|_, _| scene.cluster.process("c1").kill().unwrap()).wait_for_success();
+    assert!(scene.is_running());
+    assert_eq!(size_in_guest(&scene.monitor), 128 * MIB);
+}
+
+/// H105. The command would cut off the first, and the agent the second.
+#[test]
+fn a_qemu_that_could_not_connect_again_keeps_its_connection() {
+    for scene in [Scene::start(0, |home| home), Scene::start(60, |_| ".")] {
+        fs::remove_file(scene.folder.path().join("sockets")).unwrap();
+        let grow = format!("volume grow disk --size 128M --qmp {}", scene.monitor);
+        scene.cluster.baton(&grow).failed(4, "QEMU can't connect anew");
+        assert!(scene.is_running());
+        let metrics = crate::harness::fetch(&scene.cluster.process("h1").url("/metrics")).unwrap();
+        assert!(metrics.contains("baton_host_clients 1"), "{metrics}");
+    }
+}
