@@ -10,8 +10,12 @@ The disk stays in the attachment as leaving until its log has fenced the host, w
 
 ## Fix
 
-None yet. A leaving disk should move out of the attachment, into work of its own.
+A disk whose connection ends before it has joined moves into an attachment of its own, and leaves from there. One that had joined is [H146](H146-an-unfinished-unplug-pins-a-vm.md).
 
 ## Tests
 
-`test_a_server_is_detached_though_a_hot_plug_of_an_unavailable_volume_has_failed`, which is expected to fail.
+`test_a_server_moves_though_a_hot_plug_of_an_unavailable_volume_has_failed`.
+
+## Cost
+
+Until the volume has a majority again, it is shown as attached to `leaving-…`. No format changes.

@@ -143,16 +143,29 @@ class LostNodes(unittest.TestCase):
         forget_names(self.cloud)
         self.salvage_and_detach()
 
-    @known_bug("H144", "DELETE")
-    def test_a_server_is_detached_though_a_hot_plug_of_an_unavailable_volume_has_failed(self) -> None:
+    def move_after_giving_up_a_volume(self, was_plugged: bool) -> None:
         own = self.nodes(self.volume)
         other = next(it for it in (self.cloud.volume() for _ in range(40)) if len(self.nodes(it) - own) >= 2)
-        for node in sorted(self.nodes(other) - own)[:2]:
-            self.cloud.kill(node)
         # As the driver does, without its patience.
         path = f"volumes/volume-{other}/connections"
         body = {"name": "failed", "attachment": f"{self.vm}.admin", "host": "h1"}
-        for call in [("POST", path, body), ("DELETE", f"{path}/failed", None)]:
-            with contextlib.suppress(Refused):
-                self.cloud.baton(*call)
+        if was_plugged:
+            self.cloud.baton("POST", path, body)
+        lost = sorted(self.nodes(other) - own)[:2]
+        for node in lost:
+            self.cloud.kill(node)
+        self.assertRaises(Refused, self.cloud.baton, "POST", path, body)
+        self.assertRaises(Refused, self.cloud.baton, "DELETE", f"{path}/failed")
         self.attachment.delete()
+        self.assertTrue(writes(self.cloud.attach(self.volume, "h2", self.vm).uri))
+        for node in lost:
+            self.cloud.revive(node)
+        wait_until("it had left", lambda: len(self.cloud.baton("GET", "attachments")["items"]) == 1)
+        self.assertTrue(writes(self.cloud.attach(other, "h2", self.vm).uri))
+
+    def test_a_server_moves_though_a_hot_plug_of_an_unavailable_volume_has_failed(self) -> None:
+        self.move_after_giving_up_a_volume(was_plugged=False)
+
+    @known_bug("H146", "DELETE")
+    def test_a_server_moves_though_an_unavailable_volume_is_being_unplugged(self) -> None:
+        self.move_after_giving_up_a_volume(was_plugged=True)

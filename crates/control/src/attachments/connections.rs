@@ -34,7 +34,7 @@ use baton_proto::{Generation, State};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::attachments::disks::{Disks, is_settled, record_unsettled};
+use crate::attachments::disks::{Disks, is_settled, record_unsettled, split_off};
 use crate::attachments::exports::{grant, volumes_of};
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
@@ -136,8 +136,12 @@ impl Connections {
             transaction.commit().await?;
             return self.disks.label_connections(volume).await;
         }
-        let disk = attachment.disks.iter_mut().find(|disk| disk.name == volume);
-        disk.expect("a connection's volume is one of the disks").stage = DiskStage::Leaving;
+        let index = attachment.disks.iter().position(|disk| disk.name == volume);
+        let index = index.expect("a connection's volume is one of the disks");
+        let stage = std::mem::replace(&mut attachment.disks[index].stage, DiskStage::Leaving);
+        if stage == DiskStage::Joining {
+            attachment = split_off(&mut transaction, attachment, index).await?;
+        }
         record_unsettled(&mut transaction, &attachment).await?;
         self.disks.let_go(transaction, attachment).await.map(drop)
     }

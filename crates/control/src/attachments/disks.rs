@@ -336,6 +336,31 @@ pub fn check_meant(intent: &Intent, attachment: &Attachment) -> Result<()> {
     intent.check("attachment", &attachment.name, Meant::generation(attachment.generation().0))
 }
 
+/// Moves a leaving disk, which has a generation of its own, into a new attachment, and returns that.
+/// Its volume may have no majority, and a VM that never had it must not wait for one.
+pub async fn split_off(
+    transaction: &mut Transaction,
+    mut vm: Attachment,
+    index: usize,
+) -> Result<Attachment> {
+    let disk = vm.disks.remove(index);
+    let name = format!("leaving-{:016x}", rand::random::<u64>());
+    let mut volume: Volume = transaction.get(&disk.name).await?.ok_or(CONTENDED)?;
+    volume.attachment = Some(name.clone());
+    volume.revise(None);
+    transaction.put(&volume);
+    transaction
+        .put(&Exported { grant: grant(&vm.host, disk.generation), attachment: name.clone() });
+    match vm.disks.is_empty() {
+        true => transaction.delete(&vm),
+        false => transaction.put(&vm),
+    }
+    if is_settled(&vm) {
+        transaction.delete(&Work::Attachment.on(&vm.name));
+    }
+    Ok(Attachment { disks: vec![disk], highest: vm.highest, ..Attachment::new(&name, &vm.host) })
+}
+
 pub async fn record_unsettled(
     transaction: &mut Transaction,
     attachment: &Attachment,
