@@ -159,6 +159,25 @@ fn every_controller_reports_a_frozen_agent_and_no_idle_one() {
     }
 }
 
+/// W175
+#[test]
+fn a_controllers_first_status_calls_no_running_node_down() {
+    let cluster = TestCluster::start();
+    for _ in 0..10 {
+        cluster.process("c1").kill().unwrap();
+        wait_until("it was missed", || fetch(&cluster.process("h1").url("/ready")).is_none());
+        cluster.process("c1").start().unwrap();
+        let mut first = None;
+        wait_until("it answered", || first.insert(cluster.api.get("status")).status == 200);
+        let nodes = first.unwrap().ok::<Status>().nodes;
+        assert_eq!(
+            nodes.iter().filter(|it| it.up && it.capacity_bytes > 0).count(),
+            3,
+            "{nodes:?}"
+        );
+    }
+}
+
 /// W84
 #[test]
 fn an_undrain_waits_for_the_catch_up_though_another_node_is_down() {

@@ -21,6 +21,8 @@ use crate::failure::Failure;
 const REPORTS_MISSED_MAX: u32 = 4;
 /// A node is admitted on its next report, or else on the one after.
 const ADMISSION_TIME: Duration = REPORT_INTERVAL.saturating_mul(REPORTS_MISSED_MAX - 1);
+/// A running node finds a new controller within this time. It dials at least once a second.
+const DIALLING_TIME: Duration = baton_proto::limits::GATEWAY_SILENCE;
 /// How many reports a shard's load is averaged over, roughly.
 const SMOOTHING: f64 = 10.0;
 const TURNED_AWAY_MAX: usize = 64;
@@ -180,13 +182,16 @@ impl Fleet {
     }
 
     /// Comes before nodes are shown as up or down. No report counts while the catalog is out of use,
-    /// so a connected shard seems to be down until its first report after that.
+    /// so a connected shard seems to be down until its first report after that. So does one whose
+    /// node has yet to dial a controller that has just started.
     pub async fn await_admissions(&self, is_connected: impl Fn(ShardId) -> bool) {
         let is_awaited = || {
-            let (roster, started) = (self.roster(), || self.inner.lock().started);
+            let roster = self.roster();
+            let age = self.inner.lock().started.elapsed();
             let mut shards = roster.nodes_in_use().flat_map(Node::running_shards);
-            started().elapsed() < ADMISSION_TIME
-                && shards.any(|shard| !self.is_up(shard) && is_connected(shard))
+            age < ADMISSION_TIME
+                && shards
+                    .any(|shard| !self.is_up(shard) && (age < DIALLING_TIME || is_connected(shard)))
         };
         while is_awaited() {
             tokio::time::sleep(REPORT_INTERVAL / 20).await;

@@ -46,9 +46,9 @@ impl NodeViews {
     }
 
     pub async fn await_admissions(&self) {
-        if self.catalog.is_open() {
-            self.fleet.await_admissions(|it| self.links.is_responsive(Party::Shard(it))).await;
-        }
+        let can_be_admitted =
+            |it| self.catalog.is_open() && self.links.is_responsive(Party::Shard(it));
+        self.fleet.await_admissions(can_be_admitted).await;
     }
 
     pub async fn show(&self, node: Node) -> api::Node {
