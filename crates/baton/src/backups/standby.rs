@@ -184,7 +184,9 @@ impl Follow {
             newest => newest?,
         };
         let applied = backup_of(&record.applied);
-        if applied >= Some(newest) {
+        if applied == Some(newest)
+            || applied > Some(newest) && !is_after_update(api, &record, newest).await?
+        {
             return Ok(true);
         }
 
@@ -209,6 +211,15 @@ impl Follow {
             }
         }
     }
+}
+
+/// Whether the backup was made after the standby's last update. It is then newer than the one that
+/// was applied, even if a wrong clock has given that a later date.
+async fn is_after_update(api: &Client, record: &Standby, backup: BackupId) -> Result<bool, Error> {
+    let Some(applied) = &record.applied else { return Ok(true) };
+    let snapshot = if_found(api.snapshot(&applied.name).await)?;
+    let updated = snapshot.and_then(|it| it.created.parse::<Timestamp>().ok());
+    Ok(updated.is_some_and(|updated| updated < backup.instant()))
 }
 
 /// One party's work on a standby, which goes on only while nobody else changes the record.

@@ -71,6 +71,21 @@ fn a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes() {
     pair.boot(2, 2);
 }
 
+/// W176.
+#[test]
+fn a_standby_goes_on_from_a_backup_that_was_dated_in_the_future() {
+    let pair = Pair::new();
+    pair.update(1);
+    let mut applied = pair.record()["applied"].take();
+    applied["backup"] = json!(format!("2999{}", &applied["backup"].as_str().unwrap()[4..]));
+    save_next(&pair.second.api, pair.record(), "applied", applied.clone());
+    pair.run(FOLLOW).ok();
+    assert_eq!(pair.record()["applied"], applied, "it has gone back to an older backup");
+    pair.update(2);
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 3);
+}
+
 /// H103.
 #[test]
 fn a_standby_whose_update_has_filled_its_cluster_is_promoted() {
