@@ -13,11 +13,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
-use baton_proto::VolumeId;
 use baton_proto::admin::{CatalogMark, Listing, NodeMode};
 use baton_proto::admin::{CommandError, Done, Revocation, SignedRevocations};
 use baton_proto::roster::{Roster, RosterCommand, SignedRoster};
 use baton_proto::{NodeId, ShardId, UnknownVersion, Version, checksum};
+use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -28,6 +28,8 @@ use self::rosters::Rosters;
 const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Far more nodes than any cluster has, so that a hostile one can't fill a host's memory.
 const RUMOURS_MAX: usize = 1 << 14;
+/// Keeps an answer well within a frame.
+const SALVAGES_AT_ONCE: usize = 4096;
 
 /// Begins the file, since version 18.
 const MAGIC: &[u8] = b"BatonDir";
@@ -53,7 +55,7 @@ struct Contents {
     signed: Vec<SignedRevocations>,
     /// Only a node is given one.
     catalog_mark: Option<CatalogMark>,
-    /// Unused. Version 18 has it in the file.
+    /// Each volume's latest salvage under version 18, whose rebuild of the catalog asks for them.
     salvages: BTreeMap<VolumeId, u16>,
     /// In the file it follows the rest, unless it is empty, as it is in version 18.
     #[serde(skip)]
@@ -260,6 +262,24 @@ impl Directory {
         }
     }
 
+    pub fn note_salvages(&self, news: &[Salvaged]) {
+        let mut contents = self.contents();
+        for &Salvaged { volume, count } in news {
+            if contents.salvages.get(&volume).is_none_or(|&known| known < count) {
+                contents.salvages.insert(volume, count);
+                contents.note_change();
+            }
+        }
+        self.save_soon(contents);
+    }
+
+    /// Of the first few volumes after this one.
+    pub fn salvages(&self, after: VolumeId) -> Vec<Salvaged> {
+        let contents = self.contents();
+        let later = contents.salvages.range(after..).filter(|(volume, _)| **volume > after);
+        later.take(SALVAGES_AT_ONCE).map(|(&volume, &count)| Salvaged { volume, count }).collect()
+    }
+
     /// Returns once all that has been learnt so far is durable.
     pub fn save(&self) -> io::Result<()> {
         let _file = self.0.file.lock().expect("no thread panics while it saves");
@@ -329,6 +349,20 @@ fn intact(bytes: &[u8]) -> Option<&[u8]> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn each_volumes_latest_salvage_outlasts_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Directory::open(folder.path().join("directory"));
+        let salvaged = |volume, count| Salvaged { volume: VolumeId(volume), count };
+        let directory = open();
+        directory.note_salvages(&[salvaged(1, 2), salvaged(2, 1), salvaged(1, 1)]);
+        directory.save().unwrap();
+        assert_eq!(open().salvages(VolumeId(0)), [salvaged(1, 2), salvaged(2, 1)]);
+        assert_eq!(open().salvages(VolumeId(1)), [salvaged(2, 1)]);
+    }
+
     #[test]
     fn the_files_match_the_samples() {
         baton_samples::sheet("directory", |sheet| {

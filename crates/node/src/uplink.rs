@@ -208,6 +208,9 @@ impl Uplink {
                 self.directory.set_catalog_mark(mark);
             }
             Event::Message(controller, message) => {
+                if let Message::Admin(AdminMessage::Salvaged(news)) = &message {
+                    self.directory.note_salvages(news);
+                }
                 self.tell_all(|| News::Event(Event::Message(controller, message.clone())));
             }
         }
@@ -235,6 +238,7 @@ impl Uplink {
                 recollection.nodes.push(me);
                 Done::Recollection(recollection)
             }
+            Command::Salvaged { after } => Done::Salvaged(self.directory.salvages(*after)),
             Command::HasRevoked(member) => Done::Saved(self.directory.has_saved_revocation(member)),
             _ => return None,
         };

@@ -540,7 +540,7 @@ pub enum Command {
     ForgetDeletion { deletion: Deletion, up_to: ReplicaId },
     /// To a shard: the highest mark that it has seen on each other disk.
     Marks,
-    /// Unused.
+    /// To a node, from a controller of version 18: the salvages that it knows, a page at a time.
     Salvaged { after: VolumeId },
     /// To a host: all of its exports.
     HeldExports,

@@ -159,3 +159,25 @@ fn a_catalog_that_is_lost_before_any_node_has_a_roster_is_rebuilt_whole() {
     assert_eq!(cluster.api.volume("disk").attachment.as_deref(), Some("vm"));
     assert_eq!(first_byte(uri), 1);
 }
+
+/// H100.
+#[test]
+fn a_catalog_that_is_lost_once_the_nodes_are_upgraded_is_rebuilt_before_finalising() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::start(folder.path(), &etcd);
+    let api = &site.cluster.api;
+    let uri = &api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    write(uri, 1);
+    create(api, "deleted");
+    roll_all(&site, |_| ());
+    assert_eq!(api.delete("volumes/deleted").status, 204);
+
+    lose_catalog(&site, &etcd);
+    restart_on(&site, OLD, &["c1"]);
+    site.baton("catalog rebuild --retry-for 20").ok();
+    assert_eq!(api.volume("disk").attachment.as_deref(), Some("vm"));
+    assert_eq!((first_byte(uri), api.get("volumes/deleted").status), (1, 404));
+
+    finalise_and_rebuild(&site, &etcd);
+    assert_eq!((first_byte(uri), api.get("volumes/deleted").status), (1, 404));
+}
