@@ -11,8 +11,8 @@ use baton_proto::{ReplicaId, ShardId, Time, VolumeId};
 use crate::tuning::AWAY_FOR_GOOD;
 
 /// The time between two demotions or promotions that begin on one shard. Each costs a few small
-/// commits, and five thousand take 20 s.
-const CHANGE_INTERVAL: Duration = Duration::from_millis(4);
+/// commits, and twelve thousand take 24 s.
+const CHANGE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Absences {
     /// How long a voter must have been away to lose its vote.
@@ -105,9 +105,11 @@ mod tests {
     }
 
     #[test]
-    fn the_changes_of_five_thousand_targets_are_spread_over_less_than_half_a_minute() {
+    fn the_changes_for_a_whole_rack_are_spread_over_less_than_half_a_minute() {
         let mut absences = Absences::new(at(0));
-        let booked = Vec::from_iter((0..5000).map(|_| absences.book_change(at(30))));
-        assert!(booked[0] == at(30) && booked.is_sorted_by(|a, b| a < b) && booked[4999] < at(58));
+        let booked = Vec::from_iter((0..12_000).map(|_| absences.book_change(at(30))));
+        assert!(
+            booked[0] == at(30) && booked.is_sorted_by(|a, b| a < b) && booked[11_999] < at(58)
+        );
     }
 }
