@@ -20,6 +20,17 @@ The cause is not known. The machine may simply have lacked the CPU. Three change
 - [Shares](../cpu-shares.md) lower the IOPS of an overloaded shard.
 - Shards [share a thread](../few-full-threads.md) during the glitch, and must spread after it.
 
+The simulator has not told it apart from [T41](T41-half-the-cpu-at-the-peak.md). Ten nodes were starved by turns, with and without a glitch of 3 s, in one run each:
+
+| CPU for a piece of work, µs | The longest wait without the glitch, s | With it, s |
+| --- | --- | --- |
+| 100 | 1.1 | 4.0 |
+| 300, at which they just keep up | 2.4 | 6.2 |
+| 600 | 9.0 | 12.2 |
+| 900 | 14.3 | 13.8 |
+
+The glitch adds about its own length, and only a fleet that is overloaded anyway passes 10 s. No target moved.
+
 ## Decision
 
 None yet. Run it in turns with a1653040, on a quiet machine and then beside the same steady load.

@@ -1,6 +1,7 @@
 //! Changes of members wait for a majority of the nodes, and a node that is removed stays out.
 
-use std::thread;
+use std::process::Command;
+use std::{fs, thread};
 
 use baton_api::{Joined, Node, NodeMode, Rebuild, Status};
 use baton_local::Shape;
@@ -8,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::control_edges::kill;
 use crate::etcd::{Etcd, cluster_on};
-use crate::half_done::{lose_catalog, rebuild};
+use crate::half_done::{lose_catalog, rebuild, rebuild_with};
 use crate::harness::{GIB, Load, TestCluster, wait_until};
 use crate::joining::{invite, join, new_key};
 use crate::replaced_machines::{join_again_in_place, log};
@@ -141,4 +142,40 @@ fn members_can_change_after_three_controllers_have_rebuilt_the_catalog_at_once()
         });
         cluster.baton(&format!("cert revoke host gone{round}")).ok();
     }
+}
+
+/// Only n1 and n2 hear of a revocation, and the rebuild expels n2.
+fn revoke_and_expel_a_witness(other_goes_back: bool) {
+    let cluster = TestCluster::start();
+    cluster.baton("cert revoke host earlier").ok();
+    kill(&cluster, &["h1", "h2", "n1", "n3"]);
+    let data = cluster.process("n1").entry().data;
+    let copy = data.with_extension("old");
+    let copied = Command::new("cp").args(["-a", "--sparse=always"]).args([&data, &copy]).status();
+    assert!(copied.unwrap().success());
+    cluster.revive("n1");
+    cluster.baton("cert revoke host h2").ok();
+
+    kill(&cluster, &["n1", "n2"]);
+    if other_goes_back {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+    }
+    cluster.forget_boot("n1");
+    lose_catalog(&cluster);
+    ["n1", "n3"].iter().for_each(|name| cluster.revive(name));
+    rebuild_with(&cluster, "--expel n2").ok();
+    let revoked = cluster.baton("cert revoked").ok();
+    assert!(revoked.contains("earlier"), "{revoked}");
+    assert!(revoked.contains("h2"), "the revocation is undone: {revoked}");
+}
+
+#[test]
+fn a_revocation_outlasts_a_rebuild_that_expels_a_node() {
+    revoke_and_expel_a_witness(false);
+}
+
+#[test]
+fn a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node() {
+    baton_known_bug::known_bug!("K23" fails with "the revocation is undone");
+    revoke_and_expel_a_witness(true);
 }

@@ -107,3 +107,39 @@ fn clones_by_way_of_a_snapshot_each_share_a_detached_volumes_image_until_that_ch
     }
     wait_until("each node held it and four bases", || used_bytes(api) / IMAGE_BYTES == 3 * 5);
 }
+
+/// Eight clones leave four nodes about half full, and one node is lost.
+fn lose_a_node_of_clones(image_mib: u64, own_mib: u64) {
+    let shape = Shape { nodes: 4, racks: 4, capacity_bytes: Some(512 * MIB), ..Shape::default() };
+    let cluster = TestCluster::with(Shape { repair_grace_s: Some(3), ..shape });
+    let (api, names) = (&cluster.api, Vec::from_iter((0..8).map(|it| format!("c{it}"))));
+    let fill = |volume: &str, mib: u64| {
+        let mut disk = open(api, volume);
+        (0..mib).for_each(|at| disk.write(at * MIB, &[1; MIB as usize]).unwrap());
+    };
+    api.post("volumes", json!({ "name": "image", "size_bytes": GIB })).ok::<Value>();
+    fill("image", image_mib);
+    api.snapshot("base", &["image"]);
+    names.iter().for_each(|name| drop(api.clone_of("base", "image", name)));
+    wait_until("they were full", || names.iter().all(|name| !api.volume(name).filling));
+    for path in ["attachments/image", "snapshots/base", "volumes/image"] {
+        api.delete(path).ok::<Value>();
+    }
+    wait_until("each node held one image", || used_bytes(api) < 5 * image_mib * MIB);
+    names.iter().for_each(|name| fill(name, own_mib));
+    let all_bytes = (4 * image_mib + 3 * 8 * own_mib) * MIB;
+    wait_until("all of it was reported", || used_bytes(api) >= all_bytes - 4 * own_mib * MIB);
+
+    let lost = &api.volume("c0").replicas[0].node;
+    cluster.process(lost).kill().unwrap();
+    wait_until("every clone had left the lost node", || {
+        names.iter().all(|name| api.volume(name).replicas.iter().all(|it| it.node != *lost))
+    });
+    names.iter().for_each(|name| api.wait_healthy(name));
+}
+
+#[test]
+fn clones_of_a_large_image_are_rebuilt_on_half_empty_nodes_that_have_it() {
+    baton_known_bug::known_bug!("H99" fails with "every clone had left the lost node");
+    lose_a_node_of_clones(200, 9);
+}

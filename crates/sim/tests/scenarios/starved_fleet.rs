@@ -166,3 +166,37 @@ fn nodes_that_are_suddenly_820_ms_apart_keep_every_queue_moving() -> Verdict {
     fleet.assert_only_slowed(&[]);
     Ok(())
 }
+
+/// Each node has the same spell, but only two at a time, so most peers have had none lately.
+#[test]
+fn no_target_moves_twice_while_a_shortage_of_cpu_goes_slowly_round_the_racks() -> Verdict {
+    baton_known_bug::known_bug!("T47" fails with "moved again");
+    let mut fleet = Fleet::new(0)?;
+    for rack in 0..RACKS {
+        for node in (rack..NODES).step_by(RACKS) {
+            fleet.world.inflict(Fault::Starve(node, ms(100)), ms(4000));
+        }
+        fleet.write_for(ms(5000))?;
+    }
+    let changes = changes(&fleet.world);
+    let [once, twice] = [1, 2].map(|least| changes.iter().filter(|&&it| it >= least).count());
+    assert!(twice == 0, "{once} targets moved, and {twice} moved again");
+    Ok(())
+}
+
+/// At this cost for each piece of work, the busiest nodes only just keep up.
+const WORK_AT_PEAK: Duration = us(300);
+
+#[test]
+fn nodes_that_lose_half_of_their_cpu_at_their_peak_keep_every_queue_moving() -> Verdict {
+    baton_known_bug::known_bug!("T41" fails with "a write waited for");
+    (0..3).try_for_each(|seed| {
+        let mut fleet = Fleet::new(seed)?;
+        for (work, span) in [(WORK_AT_PEAK, ms(2000)), (2 * WORK_AT_PEAK, ms(32_000))] {
+            (0..NODES).for_each(|node| fleet.world.inflict(Fault::SlowCpu(node, work), FOREVER));
+            fleet.write_for(span)?;
+        }
+        fleet.assert_only_slowed(&[]);
+        Ok(())
+    })
+}

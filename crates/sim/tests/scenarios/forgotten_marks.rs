@@ -1,0 +1,94 @@
+//! An old disk returns after the nodes that could tell it have been emptied.
+
+use baton_core::store::prelude::*;
+use baton_sim::{Fault, Verb};
+
+use super::*;
+
+/// No other write goes there.
+const BLOCK: std::ops::Range<u64> = 800..808;
+const OLD: Pid = 1;
+const LAGGARD: Pid = 2;
+const NEW_HOME: [Pid; 3] = [5, 4, 3];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Catalog {
+    Kept,
+    /// Before the old disk has met any other node.
+    RebuiltFirst,
+    RebuiltLater,
+}
+
+fn move_to(world: &mut World, nodes: [Pid; 3]) -> Verdict {
+    world.place(LEAD, nodes);
+    wait(world, ms(20_000), "it has moved", |it| {
+        it.node_pids().all(|node| it.has_voter_on(LEAD, node) == nodes.contains(&node))
+    })?;
+    world.run_for(ms(2000))
+}
+
+/// The laggard misses a write, and the volume then leaves all of its first three nodes. Node 1 returns
+/// with its disk from before that write, beside the laggard. The new home is cut off as the agent starts.
+fn return_to_the_first_nodes(emptied: &[Pid], catalog: Catalog) {
+    tell_in(&Shape { nodes: 6, racks: 6, vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        let (source, controller) = (world.host_pids().start, world.controller_pid());
+        rest(world)?;
+        world.inflict(Fault::Kill(LAGGARD), FOREVER);
+        let backup = world.back_up(OLD).expect("it has reported");
+        world.request(Verb::Write, LEAD, BLOCK);
+        drain(world, STALL_MAX)?;
+        world.inflict(Fault::Kill(source), FOREVER);
+        move_to(world, [0, OLD, 3])?;
+        world.inflict(Fault::Kill(OLD), FOREVER);
+        move_to(world, [0, 4, 3])?;
+        move_to(world, NEW_HOME)?;
+        for &node in emptied {
+            world.wipe(node, ms(100));
+            world.run_for(ms(5000))?;
+            wait(world, ms(20_000), "it is rebuilt", is_whole)?;
+        }
+
+        world.go_back(&backup, true, ms(1));
+        world.heal()?;
+        world.inflict(Fault::Kill(source), ms(4000));
+        world.inflict(Fault::Kill(controller), ms(600));
+        if catalog == Catalog::RebuiltFirst {
+            let peers = Vec::from_iter(world.node_pids().filter(|&it| it != OLD));
+            world.partition(&[OLD], &peers, ms(600));
+        }
+        world.run_for(ms(500))?;
+        assert!(world.store(LAGGARD).is_some_and(|it| it.state(LEAD).is_some()));
+        if catalog != Catalog::Kept {
+            assert!(world.try_rebuild(&[])?.is_some(), "the rebuild is refused");
+            world.lose_catalog(ms(100))?;
+        }
+        let others =
+            Vec::from_iter(world.everyone().into_iter().filter(|it| !NEW_HOME.contains(it)));
+        world.partition(&NEW_HOME, &others, ms(10_000));
+        world.run_for(ms(6000))?;
+        world.request(Verb::Read, LEAD, BLOCK);
+        drain(world, ms(15_000))
+    });
+}
+
+#[test]
+fn the_catalog_tells_an_old_disk_whose_peers_have_all_been_emptied() {
+    return_to_the_first_nodes(&[0, 3, 4, 5], Catalog::Kept);
+}
+
+#[test]
+fn a_rebuilt_catalog_tells_an_old_disk_by_what_a_later_member_remembers() {
+    return_to_the_first_nodes(&[0], Catalog::RebuiltFirst);
+}
+
+#[test]
+fn a_rebuilt_catalog_tells_an_old_disk_that_has_met_the_laggard() {
+    baton_known_bug::known_bug!("L120" fails with "OneTarget" | "NoAmnesia");
+    return_to_the_first_nodes(&[0], Catalog::RebuiltLater);
+}
+
+#[test]
+fn an_old_disk_that_nobody_remembers_begins_no_second_history() {
+    baton_known_bug::known_bug!("L85" fails with "OneTarget" | "NoAmnesia");
+    return_to_the_first_nodes(&[0, 3, 4, 5], Catalog::RebuiltFirst);
+}
