@@ -1080,7 +1080,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `the_changes_for_a_whole_rack_are_spread…` | It gave one shard a whole rack's 12,000 demotions. The pace has since been halved. | It gives it 5,000, in the same 28 s. | Model-reviewed: **looser.** 12,000 would now take 48 s. |
+| `the_changes_for_a_whole_rack_are_spread…` | It gave one shard a whole rack's 12,000 demotions. The pace has since been halved. | It gives it 5,000, in the same 28 s. | Model-reviewed: **looser.** 12,000 would then take 48 s. [T46](bugs/T46-demotions-fall-behind.md) has since put back both the test and the pace. |
 | `.config/nextest.toml` | Deterministic failures showed late. | Those tests go first, and the two thousand seeds run alone. | Model-reviewed: as strict. No timeout or retry has changed, and only the quick profile leaves tests out. |
 | `a_cluster_comes_back_from_folders…` | It failed once, in 0.7 s. A sample's addresses are fixed, and of two runs at once on one machine, one fails in that way with `SubnetInUse`. | It waits for the addresses. Any other error fails it at once, and no assertion has changed. | Model-reviewed: as strict. Only the layout is tried again, before any process starts, and the wait is bounded. That this caused the one failure is inferred. |
 
