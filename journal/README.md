@@ -98,6 +98,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Whole rebuilds](whole-rebuilds.md): every node answers, and a deletion lives in its volume's log.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Blast radius](blast-radius.md): how many VMs two or three nodes take with them, and why a VM's disks go together.
+- [What a rebuild keeps](what-a-rebuild-keeps.md): every table of the catalog, and what the nodes keep for it.
 - [Full rebuilds](full-rebuilds.md): what they get of the spare bandwidth, and what guests pay.
 - [Ten times the volumes, and a year](ten-times-the-volumes.md): what grows with the fleet, and with time.
 - [Small rebuilds](small-rebuilds.md): copies share a slot by their size.
@@ -107,6 +108,8 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A salvage makes a new volume](salvage-makes-a-new-volume.md): a clone of a frozen copy takes the name. It replaces [histories](salvage.md).
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [A repository of backups](backup-repository.md): packs of changed blocks, pruned with no lock.
+- [Whole backups](whole-backups.md): what a backup checks before it builds on another, and what pruning keeps.
+- [What a job vouches for](what-a-job-vouches-for.md): when a scheduled backup counts as on time.
 - [Who runs backups](backup-schedules.md): workers that alone have the keys; and standbys.
 - [Other hypervisors' images](foreign-images.md): headers are read before qemu-img sees them.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
@@ -150,6 +153,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The benchmark](benchmark.md), and its checker.
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md), and [each promise as the outside check last found it](promises-checked.md).
+- [The 134 promises against a record of 0.2.0](promises-of-0.2.0.md): kept, broken by which bug, or not checked.
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
 - [A starved fleet](starved-fleet.md): the 98-node failure in the simulator, and its three causes.
@@ -187,7 +191,14 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L48](bugs/L48-a-use-under-an-earlier-grant.md), [L49](bugs/L49-zeros-passed-for-blank.md), [L50](bugs/L50-wrong-reads-of-the-log.md),
   [L51](bugs/L51-garbled-reads-cut-a-log.md), [L66](bugs/L66-a-label-that-comes-and-goes.md), [L67](bugs/L67-zeros-and-then-errors.md), [L68](bugs/L68-errors-beside-right-labels.md), [L69](bugs/L69-a-hold-that-came-too-late.md), [L52](bugs/L52-a-page-that-seems-rotten.md), [L70](bugs/L70-a-page-with-the-sums-of-damaged-blocks.md), [L53](bugs/L53-sinking-freed-damaged-homes.md),
   [L54](bugs/L54-a-fill-ended-on-wrong-reads.md), [L55](bugs/L55-a-complete-rebuild-forgets-a-salvage.md), [L56](bugs/L56-one-lender-ended-a-fill.md),
-  [L57](bugs/L57-a-word-waives-a-slow-node.md), [L58](bugs/L58-the-witness-is-away-for-the-rebuild.md), [L59](bugs/L59-two-histories-with-one-number.md), [L71](bugs/L71-hearsay-hid-an-old-disk.md).
+  [L57](bugs/L57-a-word-waives-a-slow-node.md), [L58](bugs/L58-the-witness-is-away-for-the-rebuild.md), [L59](bugs/L59-two-histories-with-one-number.md), [L71](bugs/L71-hearsay-hid-an-old-disk.md),
+  [L75](bugs/L75-the-end-of-a-connection-taken-for-finish.md), [L76](bugs/L76-a-growth-shrinks-a-guests-disk.md), [L77](bugs/L77-a-promoted-standby-follows-again.md),
+  [L78](bugs/L78-pruned-for-a-namesake.md), [L79](bugs/L79-a-backup-built-on-damage.md), [L80](bugs/L80-pruned-for-a-damaged-twin.md),
+  [L81](bugs/L81-a-rebuild-forgets-schedules.md), [L82](bugs/L82-a-revocation-gives-up-last-copies.md), [L83](bugs/L83-a-down-node-is-not-asked.md),
+  [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md), [L85](bugs/L85-an-old-disk-that-nobody-remembers.md), [L90](bugs/L90-a-backup-that-a-listing-hid.md),
+  [L91](bugs/L91-backups-under-the-mount-point.md), [L92](bugs/L92-pruned-by-a-withdrawn-rule.md), [L93](bugs/L93-one-disk-for-the-whole-vm.md),
+  [L94](bugs/L94-a-chain-built-on-damage.md), [L95](bugs/L95-a-lost-answer-deletes-a-standbys-snapshot.md), [L96](bugs/L96-a-standby-reverts-a-vms-writes.md),
+  [L110](bugs/L110-an-expulsion-misses-a-volume-that-is-down.md), [L111](bugs/L111-a-write-slips-past-the-finish-check.md), [L120](bugs/L120-a-rebuild-keeps-the-wrong-mark.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -214,14 +225,24 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W73](bugs/W73-no-doubts-without-a-catalog.md), [W74](bugs/W74-an-import-leaves-an-empty-volume.md), [W75](bugs/W75-a-given-up-call-makes-it-again.md),
   [W76](bugs/W76-a-lone-voter-may-run-on.md), [W77](bugs/W77-a-successor-of-a-node-that-is-left.md), [W78](bugs/W78-a-good-volume-taken-for-a-leftover.md),
   [W79](bugs/W79-deleting-what-a-rebuild-left-out.md), [W80](bugs/W80-a-removal-hides-a-salvage.md), [W117](bugs/W117-a-kept-block-outranked-a-trim.md),
-  [W118](bugs/W118-an-old-answer-vouched-for-a-new-repair.md).
+  [W118](bugs/W118-an-old-answer-vouched-for-a-new-repair.md),
+  [W119](bugs/W119-trims-wedge-full-nodes.md), [W120](bugs/W120-a-backup-of-an-earlier-instant.md), [W121](bugs/W121-a-vhd-loses-its-end.md),
+  [W122](bugs/W122-an-import-keeps-an-old-tail.md), [W123](bugs/W123-a-cut-qcow2-is-imported.md), [W124](bugs/W124-an-export-is-not-its-format.md),
+  [W125](bugs/W125-evacuate-misses-a-migrating-vm.md), [W126](bugs/W126-can-stop-misses-a-cut-link.md), [W127](bugs/W127-clones-refused-before-finalising.md),
+  [W128](bugs/W128-a-deleted-snapshot-returns.md), [W140](bugs/W140-backups-readable-by-all.md), [W145](bugs/W145-a-half-written-standby-can-be-attached.md),
+  [W150](bugs/W150-a-cut-link-in-version-18.md), [W155](bugs/W155-a-fragmented-node-loses-a-drive.md), [W160](bugs/W160-a-closed-connection-keeps-a-dead-owner.md),
+  [W161](bugs/W161-a-slow-detach-takes-the-next-attachment.md), [W162](bugs/W162-two-detaches-leave-a-writer.md), [W163](bugs/W163-a-refused-plug-takes-effect.md),
+  [W164](bugs/W164-two-old-detaches-leave-a-writer.md), [W170](bugs/W170-a-rebuild-forgets-the-migration-before.md), [W171](bugs/W171-status-is-ok-beside-a-frozen-agent.md),
+  [W172](bugs/W172-backups-stop-after-a-clock-was-ahead.md), [W173](bugs/W173-a-new-vm-inherits-a-last-backup.md), [W174](bugs/W174-a-restarted-vm-is-never-overdue.md),
+  [W175](bugs/W175-a-first-status-calls-nodes-down.md), [W176](bugs/W176-a-standby-stops-at-a-backup-from-the-future.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
   [K10](bugs/K10-unbounded-answers-of-hosts.md), [K11](bugs/K11-names-with-one-id.md), [K12](bugs/K12-forged-marker-in-a-rebuild.md),
   [K13](bugs/K13-another-project-joins-a-vm.md), [K14](bugs/K14-invitations-that-come-back.md), [K15](bugs/K15-accusations-of-a-revoked-node.md),
   [K16](bugs/K16-revoking-a-namesake.md), [K17](bugs/K17-rows-without-data.md), [K18](bugs/K18-a-namesake-after-a-rebuild.md),
-  [K19](bugs/K19-a-change-with-no-audit-line.md), [K20](bugs/K20-a-revocation-that-no-node-had.md), [K21](bugs/K21-an-invitation-outlives-its-token.md).
+  [K19](bugs/K19-a-change-with-no-audit-line.md), [K20](bugs/K20-a-revocation-that-no-node-had.md), [K21](bugs/K21-an-invitation-outlives-its-token.md),
+  [K22](bugs/K22-a-destination-takes-a-disk.md), [K23](bugs/K23-a-rebuild-undoes-a-revocation.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
@@ -248,7 +269,18 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H80](bugs/H80-a-frozen-member-never-answered.md), [H87](bugs/H87-a-stale-agreement.md), [H88](bugs/H88-a-rescue-behind-a-flood.md),
   [H91](bugs/H91-an-expulsion-revoked-a-running-node.md), [H92](bugs/H92-a-resignation-missed-a-new-voter.md), [H93](bugs/H93-a-write-off-missed-a-moved-source.md),
   [H94](bugs/H94-a-drain-waits-for-a-dead-copy.md), [H95](bugs/H95-a-killed-grow-leaves-a-guest-paused.md), [H96](bugs/H96-a-deletion-lost-with-two-disks.md),
-  [H97](bugs/H97-a-clone-refused-beside-a-stopped-node.md).
+  [H97](bugs/H97-a-clone-refused-beside-a-stopped-node.md),
+  [H98](bugs/H98-a-kept-copy-renews-the-identity.md), [H99](bugs/H99-clones-are-not-rebuilt.md), [H100](bugs/H100-no-rebuild-before-finalising.md),
+  [H101](bugs/H101-a-word-deposes-the-only-holder.md), [H102](bugs/H102-a-salvage-blocks-drains.md), [H102](bugs/H102-backups-stop-after-a-salvage.md),
+  [H103](bugs/H103-a-full-cluster-cannot-promote.md), [H104](bugs/H104-one-odd-domain-blinds-the-agent.md), [H105](bugs/H105-grow-stops-its-guest.md),
+  [H106](bugs/H106-two-backups-of-one-snapshot.md), [H107](bugs/H107-a-file-name-too-long.md), [H108](bugs/H108-a-removed-socket-stays-gone.md),
+  [H120](bugs/H120-a-hung-worker-kept-its-job.md), [H121](bugs/H121-verify-ended-at-an-error.md), [H122](bugs/H122-a-restore-without-a-hold.md),
+  [H123](bugs/H123-a-failing-worker-took-the-jobs.md), [H124](bugs/H124-a-full-repository-was-never-pruned.md), [H125](bugs/H125-the-end-of-a-job-breaks-a-backup.md),
+  [H126](bugs/H126-a-killed-follower-leaves-things.md), [H130](bugs/H130-one-of-two-voters-written-off.md), [H131](bugs/H131-a-learner-could-not-inherit.md),
+  [H132](bugs/H132-an-expulsion-needs-most-nodes.md), [H140](bugs/H140-an-upload-begins-a-migration.md), [H141](bugs/H141-a-salvaged-volume-never-detaches.md),
+  [H142](bugs/H142-a-leftover-blocks-an-evacuation.md), [H143](bugs/H143-a-source-dies-in-a-migration.md), [H144](bugs/H144-a-failed-hot-plug-pins-a-vm.md),
+  [H145](bugs/H145-a-hold-outlasts-novas-deletion.md), [H146](bugs/H146-an-unfinished-unplug-pins-a-vm.md), [H155](bugs/H155-a-start-deletes-others-sockets.md),
+  [H156](bugs/H156-both-processes-of-a-grow-are-killed.md), [H160](bugs/H160-two-full-followers.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -260,4 +292,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T26](bugs/T26-a-slow-transfer-and-a-second-fault.md), [T27](bugs/T27-a-long-queue-is-still-paced.md), [T28](bugs/T28-an-abandoned-join-stops-renewals.md),
   [T29](bugs/T29-held-writes-need-a-controller.md), [T30](bugs/T30-a-starved-agent-and-long-reads.md), [T31](bugs/T31-a-slow-connection-to-libvirt.md),
   [T32](bugs/T32-patches-push-each-other-out.md),
-  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T39](bugs/T39-a-storm-without-cpu.md), [T40](bugs/T40-an-election-that-cannot-end.md), [T42](bugs/T42-moves-off-a-half-full-node.md), [T43](bugs/T43-a-write-off-on-a-full-node.md).
+  [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T39](bugs/T39-a-storm-without-cpu.md), [T40](bugs/T40-an-election-that-cannot-end.md), [T42](bugs/T42-moves-off-a-half-full-node.md), [T43](bugs/T43-a-write-off-on-a-full-node.md),
+  [T41](bugs/T41-half-the-cpu-at-the-peak.md), [T44](bugs/T44-a-returned-replica-never-votes.md), [T45](bugs/T45-a-restart-leaves-writes-held.md),
+  [T46](bugs/T46-demotions-fall-behind.md), [T47](bugs/T47-a-shortage-that-goes-round.md), [T60](bugs/T60-a-replica-in-a-voters-rack.md),
+  [T61](bugs/T61-slow-drives-hide-a-lossy-node.md), [T62](bugs/T62-very-far-on-a-starved-machine.md), [T65](bugs/T65-a-test-counted-on-even-placement.md).
