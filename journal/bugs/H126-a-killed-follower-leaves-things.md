@@ -1,6 +1,6 @@
 # H126: a follower that is cut short leaves a snapshot or a volume
 
-This is open. A tester of workers found it.
+A tester of workers found it.
 
 ## How it showed
 
@@ -10,10 +10,15 @@ A follower that was killed just after an update left the earlier snapshot for go
 
 The record drops a snapshot's name before that is deleted, and gets a volume's id only after that is made.
 
-## Options
+## Fix
 
-None was tried. `standby delete` could sweep its volumes' `standby-…` snapshots, and tell its own unrecorded volumes by their creator.
+`delete`, `promote`, and a follower that starts or has failed, delete the volumes' `standby-…` snapshots that the record does not name.
+Before an unfinished update is dropped, the volumes that it has made are recorded. Their creator tells them from others.
 
 ## Tests
 
-`a_standbys_deletion_takes_a_snapshot_that_a_killed_follower_has_left` is expected to fail.
+In `standbys.rs`, the two `a_standbys_deletion_takes_…`, and `a_follower_and_a_promotion_take_such_a_snapshot_too_and_no_other`.
+
+## Cost
+
+A search of the snapshots for each volume. A rebuild of the catalog forgets an unrecorded volume's creator, so that empty volume must then be deleted by hand.

@@ -13,7 +13,7 @@ A refused update, or a promotion that was cut short, left a standby's volumes de
 ## Fix
 
 As for [L77](L77-a-promoted-standby-follows-again.md), it first looks at who had each volume last. If that was a VM, `follow` and `promote` refuse and name the way on, and `delete` keeps the volumes.
-Such volumes can still be attached before their promotion, when they may be half written ([W145](W145-a-half-written-standby-can-be-attached.md)).
+Such volumes can no longer be attached before their promotion ([W145](W145-a-half-written-standby-can-be-attached.md)).
 
 ## Tests
 

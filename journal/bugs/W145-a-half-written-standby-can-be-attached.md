@@ -1,6 +1,6 @@
 # W145: a standby's half-written volumes can be attached before its promotion
 
-This is open. Testers of backups and of workers found it, beside H103 and L96.
+Testers of backups and of workers found it, beside H103 and L96.
 
 ## How it showed
 
@@ -10,10 +10,18 @@ A promotion failed after it had detached the volumes, and before it had reverted
 
 Only an update's own attachment keeps VMs away, and a revert needs the volume detached. The controller never looks at a standby's record when it attaches.
 
-## Options
+## Fix
 
-None was tried. `Disks::record_joining` should refuse a volume of a standby that is not promoted. That needs a way from a volume to its standby, which a rebuild must restore.
+`backups/guard.rs` refuses a volume to all but an update, until its standby is promoted. The volume's `creator` points to the standby. Each save sets that, and so do a rebuild and a controller's start.
+An index of its own would have needed version 20, and a scan would have slowed every attach.
+
+A volume is not refused if its history shows that a VM had it last, or its log that a promotion has deleted its snapshot. Only 0.2.0 can have left it so.
 
 ## Tests
 
-`no_vm_gets_a_standbys_volumes_before_its_promotion_has_ended` is expected to fail.
+`no_vm_gets_a_standbys_volumes_before_its_promotion_has_ended`, `a_standby_of_the_last_release_is_guarded_through_each_rebuild`, and `a_record_that_the_last_release_has_brought_back_locks_no_vm_out`.
+Cases that start a VM on a standby which is not promoted, such as L96's, now stop at that step.
+
+## Cost
+
+A drill needs a clone of the standby's snapshot. Before finalising, a lost catalog forgets the standby, and so its guard. A save reads each volume's row.

@@ -156,3 +156,21 @@ pub fn is_scaffolding(attachment: &str) -> bool {
         KINDS.contains(&kind) && random.len() == 16 && u64::from_str_radix(random, 16).is_ok()
     })
 }
+
+pub const STANDBY_PREFIX: &str = "standby-";
+
+/// Whether this names a standby's id, or the attachment and the snapshot of one of its updates.
+pub fn is_standbys(name: &str) -> bool {
+    name.starts_with(STANDBY_PREFIX) && is_scaffolding(name)
+}
+
+/// From the history of a standby's volume: the last generation under which it may have changed, and
+/// whether that was a VM's. An event's reason ends with its attachment's or snapshot's name.
+pub fn last_writer(history: &[crate::Event]) -> Option<(u64, bool)> {
+    let owners = history.iter().filter(|it| it.change == crate::Change::Owner);
+    owners
+        .filter_map(|it| Some((it.number, it.reason.rsplit(' ').next()?)))
+        .filter(|(_, name)| is_standbys(name) || !is_scaffolding(name))
+        .map(|(generation, name)| (generation, !is_standbys(name)))
+        .max()
+}

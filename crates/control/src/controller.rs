@@ -13,6 +13,7 @@ use crate::attachments::exports::Exports;
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
 use crate::backups::deposits::Deposits;
+use crate::backups::guard::StandbyGuard;
 use crate::backups::schedules::Schedules;
 use crate::backups::standbys::Standbys;
 use crate::catalog::Catalog;
@@ -91,6 +92,7 @@ pub struct Controller {
     pub metrics: Arc<Metrics>,
     pub reception: Arc<Reception>,
     pub deposits: Arc<Deposits>,
+    pub standby_guard: Arc<StandbyGuard>,
     pub unheld: Arc<Unheld>,
     pub reconciler: Arc<Reconciler>,
     pub leadership: Arc<Leadership>,
@@ -157,8 +159,18 @@ impl Controller {
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
         let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);
         let holds = Holds::new(&catalog, &deletions);
+        let standby_guard = StandbyGuard::new(&catalog, &targets);
         let clones = Clones::new(
-            &catalog, &targets, &fleet, &versions, &numbers, &room, &remnants, &keepers, &holds,
+            &catalog,
+            &targets,
+            &fleet,
+            &versions,
+            &numbers,
+            &room,
+            &remnants,
+            &keepers,
+            &holds,
+            &standby_guard,
         );
         let snapshot_exports = SnapshotExports::new(
             &catalog, &links, &targets, &fleet, &registrar, &numbers, &hosts, &deletions,
@@ -184,8 +196,16 @@ impl Controller {
             &hosts,
             &snapshot_exports,
         );
-        let disks =
-            Disks::new(&catalog, &targets, &versions, &numbers, &hosts, &deletions, &exports);
+        let disks = Disks::new(
+            &catalog,
+            &targets,
+            &versions,
+            &numbers,
+            &hosts,
+            &deletions,
+            &exports,
+            &standby_guard,
+        );
         let migrations = Migrations::new(
             &catalog, &targets, &registrar, &versions, &numbers, &hosts, &exports, &disks,
         );
@@ -397,7 +417,7 @@ impl Controller {
             schedules,
             snapshot_exports,
             snapshots,
-            standbys: Standbys::new(&catalog, &versions, &deposits),
+            standbys: Standbys::new(&catalog, &versions, &deposits, &standby_guard),
             status,
             usage,
             versions: versions.clone(),
@@ -419,6 +439,7 @@ impl Controller {
             metrics,
             reception,
             deposits,
+            standby_guard,
             unheld,
             reconciler,
             leadership,

@@ -151,6 +151,11 @@ pub enum Failure {
     #[error("the backup of {0} is not due, or another worker has it: take another job")]
     BackupNotDue(String),
     #[error(
+        "volume {volume} is a standby's, and may be half written: run `baton standby promote \
+         {standby}` first"
+    )]
+    Unpromoted { volume: String, standby: String },
+    #[error(
         "volume {0} has been salvaged, and needs a second node before it takes writes: start or add \
          one that has room, in another rack. `baton volume export {0}` works meanwhile"
     )]
@@ -436,6 +441,7 @@ impl Failure {
             NoSecondNode(_) | Dormant(_) => Code::Unavailable,
             SourceSilent(..) => Code::Unavailable,
             BackupsUnfinalised | Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
+            Unpromoted { .. } => Code::Conflict,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,

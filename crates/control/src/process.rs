@@ -141,6 +141,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     parts.spawn(controller.reception.clone().save_marks());
     parts.spawn(controller.unheld.clone().watch());
     parts.spawn(controller.calls.schedules.clone().run());
+    parts.spawn(controller.standby_guard.clone().run());
     parts.spawn(controller.deposits.clone().run());
     parts.spawn(controller.reconciler.clone().run());
     match config.etcd.is_empty() {

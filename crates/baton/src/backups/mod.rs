@@ -1,6 +1,7 @@
 //! `baton backup`: whole VMs in a [repository](baton_backup). Chains of qcow2 files are in [`crate::backup`].
 
 mod create;
+mod leftovers;
 mod restore;
 mod schedule;
 mod serve;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use baton_api::{
     Change, Client, Code, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
-    is_scaffolding,
+    is_scaffolding, is_standbys, last_writer,
 };
 use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm};
 use futures_util::future::try_join_all;
@@ -22,6 +22,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
 use super::create::discard;
+use super::leftovers::sweep;
 use super::{Bar, Place, parse_time};
 use crate::error::Error;
 use crate::image::unique;
@@ -110,8 +111,9 @@ impl Standbys {
 impl Follow {
     async fn run(&self, api: &Client, repository: &Repository, out: Output) -> Result<(), Error> {
         api.host(&self.host).await?;
+        let mut is_tidy = false;
         // A wrong name or a clash is told at once. Later failures are waited out.
-        match self.round(api, repository, out).await {
+        match self.round(api, repository, &mut is_tidy, out).await {
             Err(error) if self.once || !(self.all || error.is_unanswered()) => return Err(error),
             Err(error) => eprintln!("warning: {error}"),
             Ok(any_follows) if self.once || !(self.all || any_follows) => return Ok(()),
@@ -120,7 +122,7 @@ impl Follow {
         let follow = async {
             loop {
                 tokio::time::sleep(self.every).await;
-                match self.round(api, repository, out).await {
+                match self.round(api, repository, &mut is_tidy, out).await {
                     Ok(false) if !self.all => return Ok(()),
                     Ok(_) => {}
                     Err(error) => eprintln!("warning: {error}"),
@@ -138,6 +140,7 @@ impl Follow {
         &self,
         api: &Client,
         repository: &Repository,
+        is_tidy: &mut bool,
         out: Output,
     ) -> Result<bool, Error> {
         let vms = match self.all {
@@ -152,7 +155,18 @@ impl Follow {
                 Err(error) => eprintln!("warning: {}: {error}", vm.name()),
             }
         }
+        // An earlier follower, or a round that failed, may have left snapshots.
+        let tidied = if *is_tidy { Ok(()) } else { self.tidy(api).await };
+        *is_tidy = tidied.inspect_err(|it| eprintln!("warning: {it}")).is_ok() && failure.is_none();
         failure.map_or(Ok(any_follows), Err)
+    }
+
+    async fn tidy(&self, api: &Client) -> Result<(), Error> {
+        let mut outcome = if self.all { sweep(api, None).await } else { Ok(()) };
+        for vm in &self.vms {
+            outcome = outcome.and(sweep(api, Some(vm)).await);
+        }
+        outcome
     }
 
     async fn catch_up(&self, api: &Client, vm: &Vm, out: Output) -> Result<bool, Error> {
@@ -248,6 +262,7 @@ impl<'a> Turn<'a> {
             if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
         }
         self.check_unused().await?;
+        self.record_strays().await?;
         let update = StandbyUpdate {
             backup: manifest.id.to_string(),
             volumes: volumes.clone(),
@@ -321,7 +336,12 @@ impl<'a> Turn<'a> {
                 match self.api.create_new_volume(name, *size_bytes, &self.record.id, beside).await {
                     Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),
                     volume => {
-                        self.record.volumes.insert(name.clone(), volume?.id);
+                        // An earlier follower may have made it, and never recorded it.
+                        let volume = volume?;
+                        if !is_untouched(self.api, &volume).await? {
+                            return Err(not_ours(name));
+                        }
+                        self.record.volumes.insert(name.clone(), volume.id);
                         Ok(true)
                     }
                 }
@@ -329,7 +349,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    async fn promote(mut self) -> Result<Standby, Error> {
+    async fn promote(&mut self) -> Result<Standby, Error> {
         if self.record.applied.is_none() {
             return Err(Error::Conflict(format!(
                 "standby {} has no whole backup yet",
@@ -338,6 +358,7 @@ impl<'a> Turn<'a> {
         }
         if self.record.state != StandbyState::Promoted {
             self.check_unused().await?;
+            self.record_strays().await?;
             self.record.state = StandbyState::Promoting;
             let unfinished = self.record.applying.take();
             self.save().await?;
@@ -347,7 +368,10 @@ impl<'a> Turn<'a> {
             self.save().await?;
         }
         self.discard(self.record.applied.clone()).await?;
-        Ok(self.record)
+        if let Err(error) = sweep(self.api, Some(&self.record.name)).await {
+            eprintln!("warning: an earlier update's snapshot may be left: {error}");
+        }
+        Ok(self.record.clone())
     }
 
     async fn delete(mut self) -> Result<(), Error> {
@@ -358,14 +382,39 @@ impl<'a> Turn<'a> {
             self.detach().await?;
             self.discard(self.record.applied.clone()).await?;
         } else if self.record.state == StandbyState::Following {
-            let updates = [self.record.applying.take(), self.record.applied.take()];
+            self.record_strays().await?;
+            (self.record.applying, self.record.applied) = (None, None);
             self.save().await?;
-            for update in updates {
-                self.discard(update).await?;
-            }
+            sweep(self.api, Some(&self.record.name)).await?;
             self.settle().await?;
+        } else {
+            // The volumes stay, so those that are still there must be whole.
+            for name in Vec::from_iter(self.record.volumes.keys().cloned()) {
+                if self.volume(&name).await?.is_none() {
+                    self.record.volumes.remove(&name);
+                }
+            }
+            self.promote().await?;
         }
         Ok(self.api.delete_standby(&self.record.name).await?)
+    }
+
+    /// Adds the volumes that the unfinished update has made, and has not lived to record.
+    async fn record_strays(&mut self) -> Result<(), Error> {
+        let Standby { id, volumes, applying, .. } = &mut self.record;
+        for name in applying.iter().flat_map(|it| &it.volumes) {
+            let found = if_found(self.api.volume(name).await)?;
+            let Some(stray) = found else { continue };
+            if volumes.get(name) == Some(&stray.id) || !is_untouched(self.api, &stray).await? {
+                continue;
+            }
+            // Only its creator's call can be repeated.
+            match self.api.create_new_volume(name, stray.size_bytes, id, None).await {
+                Err(error) if error.code() == Some(Code::Exists) => {}
+                volume => drop(volumes.insert(name.clone(), volume?.id)),
+            }
+        }
+        Ok(())
     }
 
     async fn check_unused(&mut self) -> Result<(), Error> {
@@ -391,19 +440,21 @@ impl<'a> Turn<'a> {
     }
 
     async fn may_be_used(&self, volume: &Volume) -> Result<bool, Error> {
-        if let Some(attachment) = &volume.attachment {
-            return Ok(!is_scaffolding(attachment));
+        match volume.attachment.as_deref() {
+            Some(update) if is_standbys(update) => return Ok(false),
+            Some(vm) if !is_scaffolding(vm) => return Ok(true),
+            _ => {}
         }
-        let mut owners = self.api.history(&volume.name).await?.events;
-        owners.retain(|it| it.change == Change::Owner);
-        let last = owners.last();
-        // The reason for a change of owner ends with the attachment's name.
-        if last.is_some_and(|it| !it.reason.rsplit(' ').next().is_some_and(is_scaffolding)) {
+        let history = self.api.history(&volume.name).await?.events;
+        let (generation, is_vm) = last_writer(&history).unwrap_or_default();
+        if is_vm || generation == volume.generation {
+            return Ok(is_vm);
+        }
+        // A rebuild of the catalog has forgotten an owner. Only unfinished work calls for a revert.
+        let Standby { state, applying, .. } = &self.record;
+        if *state == StandbyState::Following && applying.is_none() {
             return Ok(true);
-        } else if last.map_or(0, |it| it.number) == volume.generation {
-            return Ok(false);
         }
-        // A revert has taken a generation, or else a rebuild of the catalog has forgotten an owner.
         // A promotion would have deleted the snapshot.
         match &self.record.applied {
             Some(applied) => Ok(if_found(self.api.snapshot(&applied.name).await)?.is_none()),
@@ -492,6 +543,12 @@ async fn overtaking<T>(command: impl AsyncFn() -> Result<T, Error>) -> Result<T,
 
 fn is_overtaken<T>(outcome: &Result<T, Error>) -> bool {
     matches!(outcome, Err(Error::Api(error)) if error.code() == Some(Code::Changed))
+}
+
+/// Whether it has never been attached.
+async fn is_untouched(api: &Client, volume: &Volume) -> Result<bool, Error> {
+    let events = api.history(&volume.name).await?.events;
+    Ok(volume.attachment.is_none() && events.iter().all(|it| it.change != Change::Owner))
 }
 
 fn not_ours(volume: &str) -> Error {

@@ -58,11 +58,12 @@ fn a_follower_keeps_the_snapshot_of_a_save_whose_answer_was_lost() {
 /// L96.
 #[test]
 fn a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes() {
-    let pair = Pair::new();
+    let pair = Pair::at_version_19();
     pair.update(1);
-    let attachment = pair.second.api.volume("disk").attachment.unwrap();
-    pair.run(&format!("attachment delete {attachment}")).ok();
+    pair.detach();
     pair.boot(1, 2);
+    pair.upgrade();
+    pair.boot(2, 2);
     pair.back_up(3);
     pair.run(FOLLOW).failed(4, "has been in use");
     save_next(&pair.second.api, pair.record(), "state", json!("promoting"));
@@ -115,26 +116,97 @@ fn a_standby_whose_update_has_filled_its_cluster_is_promoted() {
     assert!((1..SIZE / MIB).all(|at| disk.read(at * MIB, MIB as _).unwrap() == whole));
 }
 
+/// W145.
 #[test]
 fn no_vm_gets_a_standbys_volumes_before_its_promotion_has_ended() {
-    known_bug!("W145" fails with "a VM has got it");
     let pair = Pair::new();
     let api = &pair.second.api;
     pair.update(1);
     save_next(api, pair.record(), "state", json!("promoting"));
-    pair.run(&format!("attachment delete {}", api.volume("disk").attachment.unwrap())).ok();
-    let vm = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
-    assert_eq!(api.post("attachments", vm).status, 409, "a VM has got it");
+    pair.detach();
+    pair.check_guarded();
+    api.vm("other", "h2", &["other"], MIB);
+    pair.run("attachment add-disk other disk").failed(4, "baton standby promote vm");
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
 }
 
+/// W190.
+#[test]
+fn deleting_a_standby_that_is_half_promoted_leaves_its_volumes_whole() {
+    let pair = Pair::new();
+    pair.update(1);
+    pair.detach();
+    let update = json!({ "name": "standby-0123456789abcdef", "host": "h1", "volumes": ["disk"] });
+    let update: baton_api::Attachment = pair.second.api.post("attachments", update).ok();
+    Client::connect(&update.exports["disk"]).unwrap().write(0, &[2; 4096]).unwrap();
+    save_next(&pair.second.api, pair.record(), "state", json!("promoting"));
+    pair.detach();
+    pair.run("standby delete vm").ok();
+    pair.boot(1, 3);
+    assert_eq!(pair.items("snapshots"), json!([]));
+}
+
+/// H126.
 #[test]
 fn a_standbys_deletion_takes_a_snapshot_that_a_killed_follower_has_left() {
-    known_bug!("H126" fails with "a snapshot is left");
     let pair = Pair::new();
     pair.update(1);
     pair.second.api.snapshot("standby-0123456789abcdef", &["disk"]);
     pair.run("standby delete vm").ok();
     assert_eq!(pair.items("snapshots"), json!([]), "a snapshot is left");
+}
+
+/// H126.
+#[test]
+fn a_follower_and_a_promotion_take_such_a_snapshot_too_and_no_other() {
+    let pair = Pair::new();
+    pair.update(1);
+    pair.second.api.snapshot("mine", &["disk"]);
+    for (command, left) in
+        [(FOLLOW, 2), ("standby follow --all --host h1 --once", 2), ("standby promote vm", 1)]
+    {
+        pair.second.api.snapshot("standby-0123456789abcdef", &["disk"]);
+        pair.run(command).ok();
+        assert_eq!(pair.items("snapshots").as_array().unwrap().len(), left, "{command}");
+    }
+    pair.boot(1, 2);
+}
+
+/// As a follower leaves it that is killed once it has made its first volume.
+fn with_unrecorded_volume(pair: &Pair, creator: &str) {
+    let update = json!({ "backup": "", "volumes": ["disk"], "name": "standby-0123456789abcdef" });
+    let record = json!({
+        "name": "vm", "id": "ours", "revision": 1, "state": "following", "volumes": {},
+        "repository": pair.folder.path().join("repository"), "applied": null, "applying": update,
+    });
+    pair.second.api.post("standbys", record).ok::<Value>();
+    let volume = json!({ "name": "disk", "size_bytes": 16 * MIB, "creator": creator });
+    pair.second.api.post("volumes", volume).ok::<Value>();
+}
+
+/// H126.
+#[test]
+fn a_standbys_deletion_takes_a_volume_that_a_killed_follower_has_left_and_no_other() {
+    let pair = Pair::new();
+    for (creator, left) in [("ours", 0), ("other", 1)] {
+        with_unrecorded_volume(&pair, creator);
+        pair.run("standby delete vm").ok();
+        assert_eq!(pair.items("volumes").as_array().unwrap().len(), left);
+    }
+}
+
+/// L125.
+#[test]
+fn a_follower_spares_such_a_volume_once_a_vm_has_had_it() {
+    let pair = Pair::new();
+    pair.back_up(1);
+    with_unrecorded_volume(&pair, "ours");
+    pair.boot(0, 2);
+    let followed = pair.run(FOLLOW);
+    followed.failed(4, "of its own");
+    pair.run("standby delete vm").ok();
+    pair.boot(2, 2);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use baton_proto::{
 use futures_util::future::{join_all, try_join_all};
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
+use crate::backups::guard::StandbyGuard;
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
 };
@@ -34,6 +35,7 @@ part! {
         hosts: Arc<Hosts>,
         deletions: Arc<Deletions>,
         exports: Arc<Exports>,
+        standby_guard: Arc<StandbyGuard>,
     }
 }
 
@@ -88,8 +90,9 @@ impl Disks {
                     return Err(Failure::Attached { volume: volume.name, attachment });
                 }
                 None if volume.founders.is_some() => return Err(volume.unfounded()),
-                None => volumes.push(volume),
+                None => self.standby_guard.check_joining(&volume, &attachment.name).await?,
             }
+            volumes.push(volume);
         }
         self.hosts.ready(&attachment.host).await?;
         let floor = volumes.iter().map(|volume| volume.highest).fold(attachment.highest, Ord::max);

@@ -3,6 +3,7 @@
 //! No data passes through a controller, and no key of a repository. Workers have those, and ask for work.
 
 pub mod deposits;
+pub mod guard;
 pub mod job;
 pub mod schedules;
 pub mod standbys;

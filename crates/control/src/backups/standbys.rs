@@ -6,6 +6,7 @@ use std::sync::Arc;
 use baton_api::{Page, Paging, Standby, StandbyState};
 
 use super::deposits::Deposits;
+use super::guard::StandbyGuard;
 use super::{check_finalised, check_repository};
 use crate::catalog::Catalog;
 use crate::failure::{Failure, Result, check_name};
@@ -18,6 +19,7 @@ part! {
         catalog: Catalog,
         versions: Arc<Versions>,
         deposits: Arc<Deposits>,
+        guard: Arc<StandbyGuard>,
     }
 }
 
@@ -37,6 +39,7 @@ impl Standbys {
         if !follows {
             return Err(Failure::Changed("standby", new.name.clone()));
         }
+        self.guard.mark(new).await?;
         Caller::check_current()?;
         self.deposits.commit(transaction, &new.name, Some(new)).await?;
         Ok(new.clone())

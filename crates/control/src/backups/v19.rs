@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_api::{BackupSchedule, Problem, Standby, StandbyState, StandbyUpdate};
+use baton_api::{
+    BackupSchedule, Problem, STANDBY_PREFIX, Standby, StandbyState, StandbyUpdate, is_standbys,
+};
 use baton_plan::rebuild::{self as plan, Contents, ERA_BUMP};
 use baton_proto::VolumeId;
 
@@ -57,10 +59,10 @@ struct Traces<'a> {
 impl<'a> Traces<'a> {
     fn new(contents: &'a Contents) -> Self {
         let (mut attachments, mut snapshots) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for attachment in contents.attachments.iter().filter(|it| is_update(&it.name)) {
+        for attachment in contents.attachments.iter().filter(|it| is_standbys(&it.name)) {
             attachments.extend(attachment.disks.iter().map(|disk| (disk.volume, attachment)));
         }
-        for snapshot in contents.snapshots.taken.iter().filter(|it| is_update(&it.name)) {
+        for snapshot in contents.snapshots.taken.iter().filter(|it| is_standbys(&it.name)) {
             snapshot.disks.iter().for_each(|it| snapshots.entry(it.0).or_default().push(snapshot));
         }
         Self { volumes: &contents.volumes, attachments, snapshots }
@@ -92,12 +94,12 @@ impl<'a> Traces<'a> {
             return Some(Standby { state, applied, applying: None, ..old.clone() });
         };
         // A promotion detaches the volumes. A follower that it has overtaken may attach them once more,
-        // but writes nothing.
+        // but writes nothing, and takes no snapshot.
+        let own = snapshots.get(&attachment.name);
         let owners = attached.iter().map(|id| &self.volumes[id].state.ownership.owner);
-        if !owners.flatten().any(|owner| owner.has_written()) {
+        if own.is_none() && !owners.flatten().any(|owner| owner.has_written()) {
             return None;
         }
-        let own = snapshots.get(&attachment.name);
         if own.is_none() && snapshots.len() > 1 {
             return None;
         }
@@ -118,12 +120,6 @@ impl<'a> Traces<'a> {
     }
 }
 
-const UPDATE_PREFIX: &str = "standby-";
-
-fn is_update(name: &str) -> bool {
-    name.starts_with(UPDATE_PREFIX) && baton_api::is_scaffolding(name)
-}
-
 /// What the last rebuild may have forgotten.
 pub async fn problems(catalog: &Catalog) -> Result<Vec<Problem>> {
     let mut problems = Vec::new();
@@ -135,10 +131,11 @@ pub async fn problems(catalog: &Catalog) -> Result<Vec<Problem>> {
              unschedule --all` ends this warning.",
         ));
     }
-    let mut strays = catalog.all::<Attachment>(UPDATE_PREFIX).await?;
+    let mut strays = catalog.all::<Attachment>(STANDBY_PREFIX).await?;
     let standbys = catalog.all::<Standby>("").await?;
     let owned = BTreeSet::from_iter(standbys.iter().flat_map(|it| it.volumes.values()));
-    strays.retain(|it| is_update(&it.name) && !it.disks.iter().any(|it| owned.contains(&it.id.0)));
+    strays
+        .retain(|it| is_standbys(&it.name) && !it.disks.iter().any(|it| owned.contains(&it.id.0)));
     let strays = Vec::from_iter(strays.into_iter().map(|it| it.name));
     if !strays.is_empty() {
         problems.push(warning(

@@ -137,7 +137,8 @@ pub struct Volume {
     pub from_id: Option<SnapshotId>,
     /// Kept until the clone is full.
     pub source: Option<Source>,
-    /// As its creation gave it. A rebuild of the catalog forgets it.
+    /// As its creation gave it. A rebuild of the catalog forgets it. A standby's volume has a pointer
+    /// to [its record](crate::backups::guard) instead, which a rebuild restores.
     pub creator: Option<String>,
     pub created_ms: u64,
     #[serde(default)]

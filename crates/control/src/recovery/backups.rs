@@ -19,7 +19,7 @@ use crate::members::Links;
 pub(super) struct Backups {
     slots: Slots,
     schedules: Vec<BackupSchedule>,
-    standbys: Vec<Standby>,
+    pub standbys: Vec<Standby>,
     /// What is not as it was.
     pub notes: Vec<String>,
 }

@@ -156,8 +156,9 @@ impl Parts {
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
         surveyed.mustered.promise(&self.links).await?;
+        let creators = crate::backups::guard::creators(&backups.standbys);
         backups.write(&mut rewrite).await?;
-        rows::write(&mut rewrite, links, targets, &surveyed, &report).await?;
+        rows::write(&mut rewrite, links, targets, &surveyed, creators, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");
         self.last_rebuild(&options.expel).await

@@ -44,6 +44,7 @@ pub(super) async fn write(
     links: &Links,
     targets: &Targets,
     surveyed: &Surveyed,
+    mut creators: HashMap<VolumeId, String>,
     report: &api::Rebuild,
 ) -> Result<()> {
     let (contents, mut tables) = (&surveyed.contents, Tables::default());
@@ -56,6 +57,7 @@ pub(super) async fn write(
     }
     tables.add_snapshots(contents);
     tables.add_volumes(surveyed);
+    tables.volumes.iter_mut().for_each(|it| it.creator = creators.remove(&it.id));
 
     rewrite.replace(&tables.salvaged).await?;
     write_members(rewrite, links, surveyed).await?;

@@ -16,7 +16,8 @@ use baton_proto::{
 };
 use futures_util::future::join_all;
 
-use crate::catalog::rows::{Deed, Source, Volume, Work};
+use crate::backups::guard::StandbyGuard;
+use crate::catalog::rows::{Deed, Happening, Source, Volume, Work, event};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
@@ -43,6 +44,7 @@ part! {
         remnants: Arc<Remnants>,
         keepers: Arc<Keepers>,
         holds: Arc<Holds>,
+        standby_guard: Arc<StandbyGuard>,
     }
 }
 
@@ -255,9 +257,8 @@ impl Clones {
     }
 
     async fn is_being_promoted(&self, volume: &Volume) -> Result<bool> {
-        let standbys = self.catalog.all::<api::Standby>("").await?;
-        let mut promoting = standbys.iter().filter(|it| it.state == api::StandbyState::Promoting);
-        Ok(promoting.any(|it| it.volumes.get(&volume.name) == Some(&volume.id.0)))
+        let standby = self.standby_guard.standby_of(volume).await?;
+        Ok(standby.is_some_and(|it| it.state == api::StandbyState::Promoting))
     }
 
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
@@ -301,6 +302,8 @@ impl Clones {
         let generation = Generation(self.numbers.above(floor.0).await?);
         volume.highest = generation;
         volume.revise(deed);
+        let is_standbys = api::is_standbys(&snapshot.name);
+        volume.owner_changes += u64::from(is_standbys);
         transaction.put(&volume);
         transaction.commit().await?;
         // A node may have missed its reservation, or refused it.
@@ -313,6 +316,14 @@ impl Clones {
             reservation.release().await;
         }
         match outcome {
+            // A standby goes by the history to tell whether the volume has a VM's writes.
+            Outcome::Applied | Outcome::Repeated if is_standbys => {
+                let reason = format!("reverted to {}", snapshot.name);
+                let event = event(api::Change::Owner, None, generation.0, reason);
+                let mut transaction = self.catalog.transaction();
+                transaction.put(&Happening::new(volume.id, volume.owner_changes, event));
+                Ok(transaction.commit().await?)
+            }
             Outcome::Applied | Outcome::Repeated => Ok(()),
             Outcome::Busy => Err(Failure::Filling(volume.name)),
             Outcome::NoSnapshot => {

@@ -99,6 +99,22 @@ impl Pair {
         self.second.api.delete("attachments/vm").ok::<Value>();
     }
 
+    /// Ends the last update's attachment.
+    pub fn detach(&self) {
+        let attachment = self.second.api.volume("disk").attachment.unwrap();
+        self.run(&format!("attachment delete {attachment}")).ok();
+    }
+
+    #[track_caller]
+    pub fn check_guarded(&self) {
+        self.run("attachment create vm --host h2 disk").failed(4, "baton standby promote vm");
+    }
+
+    fn revert(&self) {
+        let to = json!({ "snapshot": self.record()["applied"]["name"] });
+        self.second.api.post("volumes/disk/revert", to).ok::<Value>();
+    }
+
     pub fn record(&self) -> Value {
         self.second.api.get("standbys/vm").ok()
     }
@@ -162,6 +178,17 @@ fn unfinalised() -> Pair {
     pair
 }
 
+fn with_record_brought_back(back_up_catalog: fn(&Pair)) -> Pair {
+    let pair = Pair::at_version_19();
+    pair.update(1);
+    back_up_catalog(&pair);
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
+    pair.restore_catalog();
+    pair.upgrade();
+    pair
+}
+
 fn promoted_standby_keeps_its_writes(pair: &Pair, back_up_catalog: fn(&Pair)) {
     pair.update(1);
     back_up_catalog(pair);
@@ -196,17 +223,21 @@ fn a_promotion_outlasts_an_old_catalog_before_finalising() {
 #[test]
 fn a_record_that_the_last_release_has_brought_back_destroys_nothing() {
     for back_up_catalog in [Pair::back_up_catalog, Pair::back_up_catalog_early] {
-        let pair = Pair::at_version_19();
-        pair.update(1);
-        back_up_catalog(&pair);
-        pair.run("standby promote vm").ok();
-        pair.boot(1, 2);
-        pair.restore_catalog();
-        pair.upgrade();
+        let pair = with_record_brought_back(back_up_catalog);
         pair.back_up(3);
         pair.run(FOLLOW).failed(4, "has been in use");
         pair.run("standby delete vm").ok();
         pair.boot(2, 2);
+    }
+}
+
+/// W145.
+#[test]
+fn a_record_that_the_last_release_has_brought_back_locks_no_vm_out() {
+    for back_up_catalog in [Pair::back_up_catalog, Pair::back_up_catalog_early] {
+        let pair = with_record_brought_back(back_up_catalog);
+        pair.boot(2, 3);
+        pair.boot(3, 4);
     }
 }
 
@@ -225,6 +256,65 @@ fn a_standby_goes_on_from_its_last_update_after_an_old_catalog() {
         pair.boot(4, 4);
         assert_eq!(pair.items("snapshots"), json!([]));
     }
+}
+
+/// W145.
+#[test]
+fn a_standby_of_the_last_release_is_guarded_through_each_rebuild() {
+    let pair = Pair::at_version_19();
+    pair.update(1);
+    pair.back_up_catalog();
+    pair.run("volume create later --size 1M").ok();
+    pair.restore_catalog();
+    pair.detach();
+    pair.upgrade();
+    pair.check_guarded();
+    pair.run("upgrade finalise").ok();
+    pair.wait_for_deposits("n1", 2);
+    pair.lose_catalog();
+    pair.check_guarded();
+    pair.revert();
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
+}
+
+/// L126 and H170.
+#[test]
+fn a_vms_writes_to_a_standby_outlast_its_history_and_go_only_with_a_revert() {
+    for loses_catalog in [false, true] {
+        let pair = Pair::at_version_19();
+        pair.update(1);
+        pair.detach();
+        pair.boot(1, 2);
+        pair.upgrade();
+        if loses_catalog {
+            pair.run("upgrade finalise").ok();
+            pair.wait_for_deposits("n1", 2);
+            pair.lose_catalog();
+        } else {
+            pair.run("attachment create unfinished-export-0123456789abcdef --host h1 disk").ok();
+            pair.detach();
+        }
+        pair.run("standby promote vm").failed(4, "has been in use");
+        pair.revert();
+        pair.check_guarded();
+        pair.run("standby promote vm").ok();
+        pair.boot(1, 3);
+    }
+}
+
+/// H171.
+#[test]
+fn an_idle_vms_standby_outlasts_an_old_catalog_before_finalising() {
+    let pair = unfinalised();
+    pair.update(1);
+    Ran::from(&mut pair.command(&pair.first, "backup create vm --host h2")).ok();
+    pair.run(FOLLOW).ok();
+    pair.back_up_catalog();
+    pair.run("volume create later --size 1M").ok();
+    pair.restore_catalog();
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
 }
 
 /// L81.

@@ -1,0 +1,116 @@
+//! Keeps VMs off a standby's volumes, which may be half written until it has been promoted.
+//!
+//! A volume's `creator` names its standby, so an attach reads one record at most. That is only a
+//! pointer: the record says whether the volume is still the standby's.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use baton_api::{Change, Standby, StandbyState, is_standbys, last_writer};
+use baton_proto::VolumeId;
+
+use super::PAUSE_MIN;
+use crate::catalog::rows::{Happening, Volume};
+use crate::catalog::{Catalog, Row, path};
+use crate::failure::{Failure, Result};
+use crate::members::Targets;
+use crate::part::part;
+use crate::repeat::repeat;
+
+part! {
+    pub struct StandbyGuard {
+        catalog: Catalog,
+        targets: Arc<Targets>,
+    }
+    owns {
+        has_marked_all: AtomicBool,
+    }
+}
+
+impl StandbyGuard {
+    pub async fn check_joining(&self, volume: &Volume, attachment: &str) -> Result<()> {
+        if !is_standbys(attachment)
+            && let Some(standby) = self.standby_of(volume).await?
+            && standby.state != StandbyState::Promoted
+            && !self.is_outdated(&standby, volume).await?
+        {
+            return Err(Failure::Unpromoted { volume: volume.name.clone(), standby: standby.name });
+        }
+        Ok(())
+    }
+
+    pub async fn standby_of(&self, volume: &Volume) -> Result<Option<Standby>> {
+        let creator = volume.creator.as_deref();
+        let may_lack_mark = !self.has_marked_all.load(Ordering::Relaxed)
+            && creator.map_or(volume.id.0 <= self.catalog.era().await?, is_standbys);
+        let candidates = match creator.and_then(|it| it.strip_prefix(&path::<Standby>(""))) {
+            Some(name) => Vec::from_iter(self.catalog.get(name).await?),
+            None if may_lack_mark => self.catalog.all::<Standby>("").await?,
+            None => Vec::new(),
+        };
+        Ok(candidates.into_iter().find(|it| it.volumes.get(&volume.name) == Some(&volume.id.0)))
+    }
+
+    /// Whether the volume has passed to a VM, whatever the record says. Release 0.2.0 attached it to
+    /// any, and its rebuild could bring back the record from before a promotion.
+    async fn is_outdated(&self, standby: &Standby, volume: &Volume) -> Result<bool> {
+        let owners = format!("{}/{}/", volume.id, Change::Owner);
+        let owners = self.catalog.all::<Happening>(&owners).await?;
+        let last = last_writer(&Vec::from_iter(owners.into_iter().map(|it| it.event)));
+        if let Some((_, true)) = last {
+            return Ok(true);
+        }
+        let state = self.targets.describe(volume).await?.description.state;
+        let is_whole = standby.applied.is_some() && standby.applying.is_none();
+        if !is_whole && last == Some((state.ownership.highest.0, false)) {
+            return Ok(false);
+        }
+        // A promotion ends by deleting the last update's snapshot.
+        let mut labels = state.snapshots.live().filter_map(|it| state.labels.snapshot(it.id));
+        Ok(state.snapshots.highest_number() > 0 && !labels.any(|it| is_standbys(&it.name)))
+    }
+
+    /// Points the record's volumes to it. This comes before the record is stored.
+    pub async fn mark(&self, standby: &Standby) -> Result<()> {
+        let creator = Some(creator(standby));
+        for (name, &id) in &standby.volumes {
+            let mut transaction = self.catalog.transaction();
+            let volume = transaction.get::<Volume>(name).await?;
+            if let Some(volume) = volume.filter(|it| it.id.0 == id && it.creator != creator) {
+                transaction.put(&Volume { creator: creator.clone(), ..volume });
+                transaction.commit().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks the volumes of the records that release 0.2.0 has stored, and then idles.
+    pub async fn run(self: Arc<Self>) {
+        while let Err(failure) = self.mark_all().await {
+            tracing::debug!(%failure, "the standbys' volumes could not be marked");
+            tokio::time::sleep(PAUSE_MIN).await;
+        }
+        self.has_marked_all.store(true, Ordering::Relaxed);
+        std::future::pending().await
+    }
+
+    async fn mark_all(&self) -> Result<()> {
+        self.catalog.opened().await;
+        for standby in self.catalog.all::<Standby>("").await? {
+            repeat(|| self.mark(&standby)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// For a rebuild of the catalog.
+pub fn creators(standbys: &[Standby]) -> HashMap<VolumeId, String> {
+    let pairs = standbys.iter().flat_map(|it| it.volumes.values().map(move |&id| (id, it)));
+    pairs.map(|(id, standby)| (VolumeId(id), creator(standby))).collect()
+}
+
+/// It has a slash, so no call can give it.
+fn creator(standby: &Standby) -> String {
+    path::<Standby>(&standby.key())
+}
