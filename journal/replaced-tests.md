@@ -1181,7 +1181,6 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `a_target_that_has_lost_its_vote_and_its_majority_gives_way…` | Its set-up wanted a whole replica to have no vote, 5 s after a voter had died. That was [T44](bugs/T44-a-returned-replica-never-votes.md). | It makes the same cut before, during and after the vote's return, with the same limit. | Not yet reviewed. |
 | `one_of_two_voters_speaks_for_the_other…` | It wanted one of two voters to be written off unasked, which was [H130](bugs/H130-one-of-two-voters-written-off.md). | It wants that allowed if an operator asks, and refused otherwise. | Not yet reviewed. |
-| `judge_deletions` in the simulator | It meant to excuse a deletion that is lost with both disks that had it, but looked for the harmed one only among the last copy's members ([H96](bugs/H96-a-deletion-lost-with-two-disks.md)). | It also excuses a volume with no majority, of whose placed nodes one is harmed and another expelled. | Not yet reviewed. |
 
 ## Drives, drains and trims
 

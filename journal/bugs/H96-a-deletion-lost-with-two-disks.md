@@ -1,6 +1,6 @@
 # H96: a rebuild lists a deleted volume, after both disks with its deletion are lost
 
-It was an error of the simulator's judge, and not of Baton.
+This is open, and counts as a wrong answer.
 
 ## How it showed
 
@@ -17,11 +17,12 @@ A probe showed that only node 0 still had a tombstone, and that the same rebuild
 
 `judge_deletions` means to excuse that: a deletion can be lost with a disk that had it, and one more fault. But it looks for the harmed node among the copy's latest members, from which step 2 took node 2.
 
-## Fix
+## Options
 
-No rebuild could know better: the catalog and both disks with the deletion are gone. It lists the volume as one with no majority, and serves nothing from it.
+We had the judge also excuse a harmed node of the copy's placement, and undid that. A tester of the change showed that it could hide a deletion confirmed on too few disks.
+No rebuild can know better from those disks, but another design could: with four nodes or more, a tombstone on a majority of them outlasts any two losses.
 
-The judge now also excuses a volume that has no majority, if one of the nodes of its placement is harmed and another is expelled.
+For the judge, it would be stricter to note which disks logged the deletion, and excuse only the loss of them all.
 
 ## Tests
 

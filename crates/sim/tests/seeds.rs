@@ -222,5 +222,6 @@ fn a_drain_ends_despite_an_unreadable_block_in_quarantine() {
 
 #[test]
 fn a_deletion_may_be_lost_with_both_disks_that_had_it() {
+    baton_known_bug::known_bug!("H96" may fail with "is back: Stranded");
     assert_all_hold(Clusters::Any, [5_024_534].into_par_iter());
 }

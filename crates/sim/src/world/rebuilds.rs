@@ -24,13 +24,12 @@ impl World {
                 self.judge_rebuilt_volume(id, &contents, faulty.is_empty())?;
             }
         }
-        self.judge_deletions(&contents, expelled).map(|()| Some(contents))
+        self.judge_deletions(&contents).map(|()| Some(contents))
     }
 
     /// Called just as a deletion is confirmed, when no copy has yet been erased.
     pub(super) fn judge_new_deletion(&self) -> Verdict {
-        let down = self.nodes_down();
-        self.survey_nodes(&down).map_or(Ok(()), |it| self.judge_deletions(&it, &down))
+        self.survey_nodes(&self.nodes_down()).map_or(Ok(()), |it| self.judge_deletions(&it))
     }
 
     pub fn nodes_down(&self) -> Vec<Pid> {
@@ -38,24 +37,13 @@ impl World {
     }
 
     /// A deletion can be lost as a write can: with a disk that had it, and one more fault.
-    fn judge_deletions(&self, contents: &Contents, expelled: &[Pid]) -> Verdict {
+    fn judge_deletions(&self, contents: &Contents) -> Verdict {
         for id in &self.controller.catalog().deleted {
             let Some(found) = contents.volumes.get(id) else { continue };
             let is_back = !found.state.labels.is_deleted && found.standing != Standing::Ended;
             let mut nodes = found.state.members.iter().map(|member| member.shard.node.0 as Pid);
             let is_excused = nodes.any(|node| self.harmed_nodes().any(|harmed| harmed == node));
-            // The one copy that missed the deletion may have logged that the harmed node is no member.
-            let placed = found.state.placement.shards.map(|shard| shard.node.0 as Pid);
-            let has_lost_both = !found.standing.is_sure()
-                && self.harmed_nodes().filter(|it| placed.contains(it)).any(|harmed| {
-                    expelled.iter().any(|other| *other != harmed && placed.contains(other))
-                });
-            require!(
-                WholeRebuilds,
-                !is_back || is_excused || has_lost_both,
-                "{id} is back: {:?}",
-                found.standing
-            );
+            require!(WholeRebuilds, !is_back || is_excused, "{id} is back: {:?}", found.standing);
         }
         Ok(())
     }
