@@ -54,7 +54,7 @@ enum Verb {
     /// Refuse a member from now on; its name can't be used again
     ///
     /// A node's copies are given up, so this is refused if one may be the last of some write, or if a
-    /// volume could not go on without it. `baton node remove` moves them away first.
+    /// volume could never go on without it. `baton node remove` moves them away first.
     Revoke {
         /// node, host or control
         role: Role,

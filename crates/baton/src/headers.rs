@@ -107,8 +107,13 @@ impl Image<'_> {
         require(self.little(0x40, 4)? == 0xbeda_107f, UNREADABLE)?;
         require(DYNAMIC_OR_STATIC.contains(&self.little(0x4c, 4)?), NOT_ALONE)?;
         let (data_at, size) = (self.little(0x158, 4)?, self.little(0x170, 8)?);
-        let allocated = self.little(0x178, 4)? * self.little(0x184, 4)?;
-        require(self.length >= data_at + allocated.min(size), CUT_SHORT)
+        let (block_bytes, allocated) = (self.little(0x178, 4)?, self.little(0x184, 4)?);
+        require(block_bytes > 0, UNREADABLE)?;
+        // Only the disk's last block can be short, and it need not be the last in the file.
+        let last_at = self.little(0x154, 4)? + 4 * u64::from((size / block_bytes) as u32);
+        let is_short = size % block_bytes > 0 && self.little(last_at, 4)? + 1 == allocated;
+        let unused = if is_short { block_bytes - size % block_bytes } else { 0 };
+        require(self.length >= data_at + block_bytes * allocated - unused, CUT_SHORT)
     }
 
     fn bytes(&self, at: u64, length: u64) -> Result<Vec<u8>, &'static str> {

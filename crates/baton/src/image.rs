@@ -221,7 +221,7 @@ impl Export {
                     let name = image.file_name().unwrap_or_default().to_string_lossy();
                     headers::name_extent(&vmdk, &name).map_err(Error::file(&image))?;
                 }
-                if format == Format::Raw { Ok(()) } else { compare(uri, &target, format).await }
+                if format == Format::Qcow2 { compare(uri, &target).await } else { Ok(()) }
             };
             interruptions.cut_short(copy_and_check).await
         };
@@ -308,9 +308,9 @@ async fn convert(
     Ok(())
 }
 
-/// qemu-img writes an image's tables as it closes it, and ignores any failure of that.
-async fn compare(uri: &str, image: &Path, format: Format) -> Result<(), Error> {
-    let compare = ["compare", "-q", "-f", "raw", "-F", format.name(), uri];
+/// qemu-img writes a qcow2 image's tables as it closes it, and ignores any failure of that.
+async fn compare(uri: &str, image: &Path) -> Result<(), Error> {
+    let compare = ["compare", "-q", "-f", "raw", "-F", "qcow2", uri];
     QEMU_IMG.run(|it| it.args(compare).arg(image)).await.map(drop).map_err(|error| {
         QEMU_IMG.failed(format!("the image does not read back; is its folder full? {error}"))
     })

@@ -121,6 +121,12 @@ impl Others {
         source.map(|(volume, placement)| (volume, placement.shards.into()))
     }
 
+    /// Members that run on two nodes can go on, if need be once one has inherited a vote.
+    pub fn can_go_on(&self) -> bool {
+        let members = self.lineage.first().into_iter().flatten().filter(|it| it.1.is_member);
+        BTreeSet::from_iter(members.map(|it| it.0.node)).len() >= REPLICAS - 1
+    }
+
     pub fn add_served(&mut self, state: &State) {
         self.served = Some(Bar { salvages: state.salvages(), entry: state.applied });
     }

@@ -456,8 +456,10 @@ fn the_end_of_a_written_sources_last_connection_lets_no_stale_copy_write() {
     let write = |byte| Client::connect(&old).unwrap().write(0, &[byte; 4096]).unwrap();
     write(1);
     let held = held_write(&cluster, &stale, 2);
-    write(3);
-    ["b", "c"].into_iter().for_each(|disk| source.disconnect(disk));
+    for disk in ["b", "c"] {
+        source.disconnect(disk);
+        write(3);
+    }
     for way_on in ["migration switch", "migration finish", "migration abort", "hold_writes"] {
         api.delete(&source.path("a")).refused(409, way_on);
     }

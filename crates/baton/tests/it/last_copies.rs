@@ -75,7 +75,7 @@ fn an_expulsion_names_a_volume_whose_nodes_are_all_down() {
     cluster.baton(&format!("node expel {first} --revoke")).failed(4, "1 volumes: db");
 }
 
-/// L83.
+/// L83, L145.
 #[test]
 fn a_node_that_is_down_is_not_removed_expelled_or_revoked_with_what_a_salvage_lacks() {
     let (cluster, _, [first, second, third]) = written_beside_an_absent_node();
@@ -102,6 +102,8 @@ fn a_node_that_is_down_is_not_removed_expelled_or_revoked_with_what_a_salvage_la
     assert_eq!(node().mode, NodeMode::Removing);
     cluster.baton(&format!("node expel {first} --revoke")).failed(4, FLAG);
     cluster.baton(&format!("cert revoke node {first}")).failed(4, FLAG);
+    let rebuilt = cluster.baton(&format!("catalog rebuild --force --expel {first}"));
+    assert!(rebuilt.code != Some(0) && rebuilt.stderr.contains(FLAG), "{rebuilt:?}");
     cluster.baton(&format!("cert revoke node {first} {FLAG}")).ok();
     cluster.baton(&format!("node remove {first} --timeout 60")).ok();
 }

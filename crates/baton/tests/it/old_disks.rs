@@ -130,7 +130,7 @@ fn a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits() {
     let ran = cluster.baton("node trust-disks --accept-data-loss");
     assert!(ran.code != Some(0) && ran.stderr.contains("rebuild"), "{ran:?}");
 
-    cluster.baton("catalog rebuild --expel n3").ok();
+    cluster.baton("catalog rebuild --expel n3 --accept-data-loss").ok();
     wait_until("the doubt was seen", || !cluster.api.get("doubts").ok::<Doubts>().boots.is_empty());
     cluster.baton("node trust-disks --accept-data-loss").ok();
     assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(1)));

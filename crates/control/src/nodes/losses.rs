@@ -66,7 +66,9 @@ impl Losses {
             let is_elsewhere = is_replaceable(copy, &others)
                 .err()
                 .is_none_or(|wait| is_vouched_for(wait, stake, node.id(), &waiting, &sound));
-            Ok(is_elsewhere && !self.deletions.would_end_without(&volume, node.id()).await)
+            Ok(is_elsewhere
+                && (others.can_go_on()
+                    || !self.deletions.would_end_without(&volume, node.id()).await))
         };
         for some in self.stakes.of(node).await?.chunks(ASKED_AT_ONCE) {
             let verdicts = join_all(some.iter().map(can_do_without).collect::<Vec<_>>()).await;

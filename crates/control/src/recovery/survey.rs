@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Attendance, Contents, Obstacle, Standing, Survey};
+use baton_plan::release::{AtStake, Others, is_replaceable};
 use baton_plan::roster::Muster;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::Roster;
@@ -92,6 +93,11 @@ impl Surveyed {
         let old_era = catalog.get::<Era>("").await?.unwrap_or_default().number;
         let survey = survey.into_inner();
         let contents = survey.conclude(eras.into_iter().fold(old_era, Ord::max));
+        let expelled = BTreeSet::from_iter(options.expel.iter().map(|name| NodeId::named(name)));
+        let is_refused = obstacle.is_none()
+            && !options.accept_data_loss
+            && !can_do_without(links, &contents, &expelled).await;
+        let obstacle = check(obstacle.or(is_refused.then_some(Obstacle::LastCopies(expelled))))?;
         let (silent, mut silent_hosts) = (survey.attendance().silent(), contents.hosts());
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
         Ok(Self { mustered, contents, silent, growing, obstacle, silent_hosts })
@@ -128,6 +134,44 @@ impl Surveyed {
             notes: shorten([notes, contents.notes.clone()].concat()),
         }
     }
+}
+
+/// Whether each volume that has a member on one of these nodes can get all of its data elsewhere.
+async fn can_do_without(links: &Links, contents: &Contents, nodes: &BTreeSet<NodeId>) -> bool {
+    let shards_of = |id: VolumeId| {
+        let volume = contents.volumes.get(&id).into_iter();
+        BTreeSet::from_iter(
+            volume.flat_map(|it| it.leaving.iter().copied().chain(it.state.placement.shards)),
+        )
+    };
+    let can_spare = async |id: VolumeId, node: NodeId| {
+        let (mut others, mut next) = (Others::default(), Some((id, BTreeSet::new())));
+        while let Some((volume, shards)) = next {
+            let mut found = Vec::new();
+            for shard in
+                (&shards | &shards_of(volume)).into_iter().filter(|it| !nodes.contains(&it.node))
+            {
+                if let Some(Done::Copies(copies)) =
+                    ask(links, Party::Shard(shard), Command::Copies { volume }).await
+                {
+                    found.extend(copies.into_iter().map(|copy| (shard, copy)));
+                }
+            }
+            next = others.add(found);
+        }
+        let volume = &contents.volumes[&id];
+        if volume.standing == Standing::Served {
+            others.add_served(&volume.state);
+        }
+        volume.standing != Standing::Ended
+            && is_replaceable(AtStake::new(node, id, None, None), &others).is_ok()
+    };
+    let mut checks = Vec::new();
+    for (&id, _) in contents.volumes.iter().filter(|it| it.1.standing != Standing::Unfounded) {
+        let holders = shards_of(id).into_iter().filter(|it| nodes.contains(&it.node));
+        checks.extend(holders.map(|it| can_spare(id, it.node)));
+    }
+    !in_turn(checks).await.contains(&false)
 }
 
 fn attendance(roster: &Roster) -> Attendance {

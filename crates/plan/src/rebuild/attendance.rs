@@ -44,7 +44,7 @@ impl Attendance {
         }
     }
 
-    /// Without a catalog, nothing says which volumes an expelled node had. One such node hides no write.
+    /// Without a catalog, nothing says which volumes an expelled node had. One such node hides no volume.
     pub fn obstacle_to_expelling(&self) -> Option<Obstacle> {
         Some(self.unaccounted()).filter(|it| it.len() > 1).map(Obstacle::LastCopies)
     }

@@ -82,6 +82,19 @@ fn an_image_that_ends_with_its_last_compressed_byte_is_whole() {
     }
 }
 
+/// W205. The disk's short last block is written first.
+#[test]
+fn a_vdi_is_refused_if_it_is_cut_in_whichever_block_ends_the_file() {
+    let uploads = Uploads::new();
+    uploads.shell(
+        "qemu-img create -f vdi d.vdi 1028k; qemu-io -c 'write -P 7 1M 4k' -c 'write -P 7 0 1M' d.vdi",
+    );
+    uploads.import("d.vdi").ok();
+    assert!(uploads.take_volume() == [7; 1028 << 10]);
+    uploads.shell("truncate -s -4k d.vdi");
+    uploads.import("d.vdi").failed(2, "cut short");
+}
+
 /// W121. Each footer gets the geometry that the specification gives 8 MiB, which rounds down.
 #[test]
 fn a_vhd_keeps_its_end_whoever_made_it() {
