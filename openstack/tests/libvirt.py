@@ -38,9 +38,10 @@ class Libvirt(socketserver.ThreadingUnixStreamServer):
     def end(self, exports: list[str], how: tuple[int, int]) -> None:
         """The guest that had these disks has ended on their host."""
         disks = "".join(f"<disk><host socket='{it.partition('socket=')[2]}'/></disk>" for it in exports)
+        xml = f"<domain><devices>{disks}</devices></domain>"
         domain, (detail, reason) = _string("") + uuid.uuid4().bytes + _words(0), how
         with self._lock:
-            self._domains[domain] = {GET_XML: _string(f"<domain>{disks}</domain>"), GET_STATE: _words(STOPPED, reason)}
+            self._domains[domain] = {GET_XML: _string(xml), GET_STATE: _words(STOPPED, reason)}
             for agent in self._agents:
                 _send(agent, LIFECYCLE_EVENT, MESSAGE, _words(0) + domain + _words(STOPPED, detail))
 
