@@ -22,6 +22,7 @@ const QEMU_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a paused guest's QEMU has to connect anew.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
+const PROBE_NODE: &str = "baton-probe";
 
 #[derive(clap::Args)]
 #[group(id = "guest", multiple = false)]
@@ -39,11 +40,22 @@ enum Monitor {
     Qmp(BufReader<UnixStream>),
 }
 
+/// QEMU's names for the two ends of a disk's stack of nodes.
+#[derive(clap::Args)]
+struct Nodes {
+    /// QEMU's name for the disk
+    #[arg(long = "node")]
+    top: String,
+    /// QEMU's name for the NBD client beneath it
+    #[arg(long = "nbd-node")]
+    nbd: Option<String>,
+}
+
 /// A volume, as one running QEMU has it.
 pub struct GuestDisk {
     guest: Options,
     vm: String,
-    node: String,
+    nodes: Nodes,
     /// As QEMU spells it. A block device has none.
     socket: Option<String>,
     /// What a LUKS header keeps from the guest.
@@ -57,9 +69,8 @@ pub struct GuestDisk {
 pub struct Redial {
     #[command(flatten)]
     guest: Options,
-    /// QEMU's name for the disk
-    #[arg(long)]
-    node: String,
+    #[command(flatten)]
+    nodes: Nodes,
     /// The size that the guest is to see
     #[arg(long)]
     size_bytes: u64,
@@ -109,11 +120,19 @@ impl Options {
                     )));
                 }
                 let header = &disk["image"]["format-specific"]["data"]["payload-offset"];
-                let (node, header_bytes) = (node.into(), header.as_u64().unwrap_or(0));
+                let header_bytes = header.as_u64().unwrap_or(0);
+                let all = monitor.ask("query-named-block-nodes", json!({})).await?;
+                let clients =
+                    all.as_array().into_iter().flatten().filter(|it| {
+                        it["drv"] == "nbd" && it["file"].as_str().is_some_and(is_export)
+                    });
+                let nbd =
+                    clients.filter_map(|it| it["node-name"].as_str()).find(|it| *it != PROBE_NODE);
+                let nodes = Nodes { top: node.into(), nbd: nbd.map(Into::into) };
                 let mut words = file.split('"').flat_map(|it| it.split("?socket="));
                 let socket = words.find(|it| it.ends_with(&format!("/{socket}"))).map(Into::into);
                 let (guest, vm) = (self, vm.name.clone());
-                return Ok(Some(GuestDisk { guest, vm, node, socket, header_bytes }));
+                return Ok(Some(GuestDisk { guest, vm, nodes, socket, header_bytes }));
             }
         }
         Err(Error::Usage(format!(
@@ -147,12 +166,12 @@ impl GuestDisk {
         // QEMU can't be told only to grow a disk, so no other growth may come between a look and an order.
         // Nor may that of another disk end this one's pause.
         let turn = take_turn(("grow", &self.vm), || ()).await?;
-        let (node, size) = (&self.node, volume.size_bytes - self.header_bytes);
+        let (nodes, size) = (&self.nodes, volume.size_bytes - self.header_bytes);
         let mut monitor = self.guest.connect().await?;
         let Some(socket) = &self.socket else {
-            return monitor.resize(node, size, QEMU_PATIENCE).await;
+            return monitor.resize(nodes, size, QEMU_PATIENCE).await;
         };
-        if monitor.resize(node, size, AGENT_PATIENCE).await.is_ok() {
+        if monitor.resize(nodes, size, AGENT_PATIENCE).await.is_ok() {
             return Ok(());
         }
         let mut interruptions = Interruptions::catch()?;
@@ -162,7 +181,14 @@ impl GuestDisk {
         drop(monitor);
 
         let mut redial = Command::new("/proc/self/exe");
-        redial.arg0("baton").args(["redial", "--node", node, "--size-bytes", &size.to_string()]);
+        redial.arg0("baton").args([
+            "redial",
+            "--node",
+            &nodes.top,
+            "--size-bytes",
+            &size.to_string(),
+        ]);
+        redial.args(nodes.nbd.iter().map(|it| format!("--nbd-node={it}")));
         redial.args(self.guest.domain.iter().map(|it| format!("--domain={it}")));
         redial.args(self.guest.qmp.iter().flat_map(|it| [Path::new("--qmp"), it]));
         // With the turn as its input, that lasts as long as either process.
@@ -192,9 +218,9 @@ impl Redial {
                     monitor.order("stop", "suspend").await?;
                 }
                 for length in KNOCK_BYTES {
-                    monitor.read(&self.node, length).await?;
+                    monitor.read(&self.nodes, length).await?;
                 }
-                monitor.resize(&self.node, self.size_bytes, PAUSE_MAX).await.map_err(|error| {
+                monitor.resize(&self.nodes, self.size_bytes, PAUSE_MAX).await.map_err(|error| {
                     Error::Conflict(format!("{error}; if its host's agent is older than this command, upgrade that first"))
                 })
             };
@@ -227,14 +253,15 @@ impl Monitor {
         Ok(())
     }
 
-    /// Whether it worked is not told.
-    async fn read(&mut self, node: &str, length: u32) -> Result<(), Error> {
+    /// Whether it worked is not told. It goes straight to the NBD client, since a filter may split it, or add requests.
+    async fn read(&mut self, nodes: &Nodes, length: u32) -> Result<(), Error> {
+        let node = nodes.nbd.as_ref().unwrap_or(&nodes.top);
         let read = json!({ "command-line": format!("qemu-io {node} \"read -q 0 {length}\"") });
         self.ask("human-monitor-command", read).await.map(drop)
     }
 
-    async fn resize(&mut self, node: &str, size: u64, patience: Duration) -> Result<(), Error> {
-        let began = Instant::now();
+    async fn resize(&mut self, nodes: &Nodes, size: u64, patience: Duration) -> Result<(), Error> {
+        let (began, node) = (Instant::now(), nodes.top.as_str());
         loop {
             let disks = self.ask("query-block", json!({})).await?;
             let disk = inserted(&disks).find(|it| it["node-name"] == node);
@@ -244,7 +271,7 @@ impl Monitor {
                 return Ok(());
             }
             // QEMU connects anew only when it has a request to send.
-            self.read(node, 4096).await?;
+            self.read(nodes, 4096).await?;
             match self.ask("block_resize", json!({ "node-name": node, "size": size })).await {
                 Err(_) if began.elapsed() < patience => sleep(RETRY).await,
                 answer => return answer.map(drop),
@@ -254,7 +281,7 @@ impl Monitor {
 
     /// A QEMU that has changed its user or root may be unable to connect again. So it tries that first.
     async fn check_reach(&mut self, socket: &str, export: &str) -> Result<(), Error> {
-        let name = json!({ "node-name": "baton-probe" });
+        let name = json!({ "node-name": PROBE_NODE });
         let probe = json!({
             "node-name": name["node-name"], "driver": "nbd", "read-only": true,
             "server": { "type": "unix", "path": socket }, "export": export,

@@ -74,6 +74,28 @@ fn growth_resizes_only_a_guests_disk_that_is_the_whole_volume() {
     }
 }
 
+/// H180. This QEMU has no `reconnect-delay`, so the agent hangs up only when it is asked.
+#[test]
+fn growth_reaches_a_guest_whose_disk_copies_on_read() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"];
+    Client::connect(uri).unwrap().write(0, &[1; 512]).unwrap();
+    let socket = baton_api::socket_of(uri).unwrap();
+    let monitor = folder.path().join("qmp").display().to_string();
+    let qemu = format!(
+        "qemu-system-x86_64 -accel tcg -m 32 -nodefaults -display none -S \
+         -qmp unix:{monitor},server=on,wait=off \
+         -blockdev driver=nbd,node-name=disk,server.type=unix,server.path={socket},export=disk \
+         -blockdev node-name=top,driver=copy-on-read,file.driver=raw,file.file=disk \
+         -device virtio-blk,drive=top"
+    );
+    let _qemu = Background::start(&qemu, &[]);
+    wait_until("QEMU listened", || UnixStream::connect(&monitor).is_ok());
+    assert_eq!(size_in_guest(&monitor), 64 * MIB);
+    cluster.baton(&format!("volume grow disk --size 128M --qmp {monitor}")).ok();
+    assert_eq!(size_in_guest(&monitor), 128 * MIB);
+}
+
 /// W125. An idle guest runs at the destination before the switch, and one in post-copy needs its source after it.
 #[test]
 fn neither_end_of_an_unsettled_migration_is_called_empty() {
