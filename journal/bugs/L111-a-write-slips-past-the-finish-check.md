@@ -12,8 +12,8 @@ got 204, and the destination's older copy overwrote the block (P9). With no faul
 ## Fix
 
 The call checks, closes the source's connections in the catalog, commits a `Release` of the source on every disk, and checks again. The destination is still held, and the logs can no
-longer change. If a write has slipped in and libvirt does not say that the guest has left, the migration is aborted. The source is fenced by then, so an abort of a held migration
-with no open connection left detaches the disks. A source that has yielded needs none of this.
+longer change. If a write has slipped in and libvirt does not say that the guest has left, the migration is aborted. The source is fenced by then, so its next
+connection gives the disks new generations (W195). A source that has yielded needs none of this.
 
 | Option | Why not |
 | --- | --- |

@@ -339,7 +339,7 @@ impl Controller {
             &snapshots,
             &exports,
             &disks,
-            &migrations,
+            &connections,
             &old_deletions,
             &volume_deletions,
             &creations,

@@ -8,7 +8,7 @@
 //! | A volume's first connection | It joins the attachment. |
 //! | The VM's first on another host | A migration begins, of **all** of its disks. |
 //! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
-//! | The last on the source ends | The migration is finished, unless the destination may be stale. If it turns stale during the call, the migration is aborted and the disks leave. |
+//! | The last on the source ends | The migration is finished, unless the destination may be stale. If it turns stale during the call, the migration is aborted, and the source stays fenced until its next connection. |
 //! | One on another host, while all others are closed | The disks move there at once. |
 //! | A volume's second device on a held destination | It is another attempt, so the migration is aborted and another begins. |
 //! | Any begins or ends after the switch | The migration is finished. |
@@ -36,7 +36,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::attachments::disks::{Disks, is_settled, record_unsettled, split_off};
 use crate::attachments::exports::{grant, volumes_of};
-use crate::attachments::holds::MigrationHolds;
+use crate::attachments::holds::{MigrationHolds, Unyielded};
 use crate::attachments::migrations::Migrations;
 use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, DiskStage, Migration, Volume};
 use crate::catalog::{Catalog, Transaction};
@@ -146,6 +146,26 @@ impl Connections {
         self.disks.let_go(transaction, attachment).await.map(drop)
     }
 
+    /// Completes what was left half-done of a migration, such as the end of its source's last connection.
+    /// A source that is fenced can't yield, so nothing else would lift the hold.
+    pub async fn tend_migration(&self, id: &str) -> Result<()> {
+        self.migrations.tend(id).await?;
+        let migration: Migration = self.catalog.known("migration", id).await?;
+        let attachment = self.catalog.get::<Attachment>(&migration.attachment).await?;
+        let connections = attachment.map(|it| it.connections).unwrap_or_default();
+        if migration.state != MigrationState::Open
+            || !migration.is_hold_logged.0
+            || connections.is_empty()
+            || is_open_on(&connections, &migration.from)
+            || self.migrations.fenced(&migration.disks).await?.is_empty()
+        {
+            return Ok(());
+        }
+        // What the call saw before its fence is lost, so only the hypervisor's word may abort.
+        let wish = self.migration_holds.fence_source(&migration, Unyielded::Written).await?;
+        self.migrations.wish(id, wish).await.map(drop)
+    }
+
     async fn is_source_writing(&self, migration: &Migration) -> Result<bool> {
         let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
         let look = || try_join_all(volumes.iter().map(|it| self.targets.describe(it)));
@@ -190,9 +210,19 @@ impl Connections {
         }
         let (is_disk, is_in_use) =
             (siblings > 0, is_open_on(&attachment.connections, &attachment.host));
+        if !is_in_use && attachment.migration.is_none() && new.host == attachment.host {
+            self.migrations.renew_fenced(&mut transaction, &mut attachment).await?;
+        }
         if let Some(id) = attachment.migration.clone() {
             let migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
             if !is_in_use {
+                // The connection that it was begun for has failed, so its destination may be dead.
+                if new.host != migration.to
+                    && migration.socket.is_none()
+                    && !is_open_on(&attachment.connections, &migration.to)
+                {
+                    return self.stay_open(&migration, Wish::Abort).await.and(Err(CONTENDED));
+                }
                 return self.leave_source(transaction, attachment, &migration).await;
             }
             let open = self.stay_open(&migration, Wish::Look).await?;
@@ -339,16 +369,26 @@ fn position(attachment: &Attachment, volume: &str, name: &str) -> Option<usize> 
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::{Answer, Blocks, Outcome, Record, SessionId, VolumeId, Writer};
+    use baton_proto::{Answer, Blocks, HostId, Outcome, Record, SessionId, VolumeId, Writer};
 
     use super::*;
+    use crate::http::Calls;
     use crate::repeat::repeat;
     use crate::rig::Rig;
 
     async fn connect(rig: &Rig, volume: &str, host: &str) {
-        let (name, attachment, host) = (host.into(), "vm".into(), host.into());
+        try_connect(rig, volume, host, host).await.unwrap();
+    }
+
+    async fn try_connect(
+        rig: &Rig,
+        volume: &str,
+        host: &str,
+        name: &str,
+    ) -> Result<api::Connected> {
+        let (name, attachment, host) = (name.into(), "vm".into(), host.into());
         let new = api::NewConnection { name, attachment, host, device: false, hold_writes: None };
-        repeat(|| rig.calls.connections.connect(volume, &new)).await.unwrap();
+        repeat(|| rig.calls.connections.connect(volume, &new)).await
     }
 
     fn write_as_owner(rig: &Rig, volume: VolumeId) {
@@ -398,8 +438,61 @@ mod tests {
             }
             assert_eq!(rig.calls.migrations.get(&id).await.unwrap().state, MigrationState::Aborted);
             // The guest can start again, even where it was fenced.
-            connect(&rig, "a", "h1").await;
+            for (volume, id) in [("a", 1), ("b", 2)] {
+                let stale = try_connect(&rig, volume, "h2", "h2").await;
+                assert!(matches!(stale, Err(Failure::Closed(_))), "W195: {stale:?}");
+                try_connect(&rig, volume, "h1", "again").await.unwrap();
+                write_as_owner(&rig, VolumeId(id));
+            }
+        }
+    }
+
+    /// Returns the id of a held migration of `a` from `h1` to `h2`.
+    async fn migrating() -> (Rig, String) {
+        let rig = Rig::new().await;
+        rig.add_volume("a").await;
+        connect(&rig, "a", "h1").await;
+        connect(&rig, "a", "h2").await;
+        let id = rig.calls.attachments.get("vm").await.unwrap().migration.unwrap();
+        (rig, id)
+    }
+
+    /// H181
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_reconciler_finishes_a_migration_whose_source_was_fenced_before_it_wrote() {
+        for (is_written, end) in [(false, MigrationState::Finished), (true, MigrationState::Open)] {
+            let (rig, id) = migrating().await;
+            let Calls { connections, migrations, .. } = &*rig.calls;
+            connections.tend_migration(&id).await.unwrap();
+            assert!(migrations.get(&id).await.unwrap().held);
+            rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
+            tokio::select! {
+                ended = connections.disconnect("a", "h1") => panic!("{ended:?}"),
+                () = rig.until_a_record_is_delayed() => {}
+            }
+            if is_written {
+                write_as_owner(&rig, VolumeId(1));
+            }
+            rig.members.lock().deliver_delayed();
+            assert_eq!(connections.tend_migration(&id).await.is_err(), is_written);
+            assert_eq!(migrations.get(&id).await.unwrap().state, end);
+            if is_written {
+                migrations.wish(&id, Wish::Abort).await.unwrap();
+                try_connect(&rig, "a", "h2", "again").await.unwrap();
+            }
             write_as_owner(&rig, VolumeId(1));
         }
+    }
+
+    /// H182
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_connection_that_fails_on_one_host_does_not_keep_its_vm_off_another() {
+        let (rig, id) = migrating().await;
+        rig.calls.migrations.wish(&id, Wish::Finish).await.unwrap();
+        repeat(|| rig.calls.connections.disconnect("a", "h2")).await.unwrap();
+        rig.members.lock().refusing_hosts.insert(HostId::named("h1"));
+        try_connect(&rig, "a", "h1", "failed").await.unwrap_err();
+        try_connect(&rig, "a", "h2", "again").await.unwrap();
+        write_as_owner(&rig, VolumeId(1));
     }
 }

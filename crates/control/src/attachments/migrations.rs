@@ -31,10 +31,10 @@ use baton_proto::{
 };
 use futures_util::future::{join_all, try_join_all};
 
-use crate::attachments::disks::{Disks, check_meant, is_settled, record_owner};
+use crate::attachments::disks::{Disks, check_meant, is_settled, record_owner, record_unsettled};
 use crate::attachments::exports::{Exports, generations, grant, uris, volumes_of};
 use crate::catalog::rows::{
-    Attachment, DiskStage, Ended, Exported, Migration, Unfinished, Volume, Work, now_ms,
+    Attachment, Disk, DiskStage, Ended, Exported, Migration, Unfinished, Volume, Work, now_ms,
 };
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
@@ -259,6 +259,46 @@ impl Migrations {
         under_way.carry_out(wish).await?;
         let held = under_way.is_held && under_way.migration.state == State::Open;
         Ok(api::Migration { held, ..shown(under_way.migration) })
+    }
+
+    /// Gives new generations to the disks that an aborted migration has left fenced. If there are any,
+    /// the call starts again.
+    pub async fn renew_fenced(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &mut Attachment,
+    ) -> Result<()> {
+        let fenced = self.fenced(&attachment.disks).await?;
+        if fenced.is_empty() {
+            return Ok(());
+        }
+        attachment.check_whole()?;
+        let Attachment { name, host, disks, highest, .. } = attachment;
+        self.hosts.ready(host).await?;
+        let exported = |it| Exported { grant: grant(host, it), attachment: name.clone() };
+        let before = generations(&*disks);
+        // Each has its own, as a joining disk with a connection must.
+        for index in fenced {
+            *highest = self.numbers.generation(*highest).await?;
+            (disks[index].generation, disks[index].stage) = (*highest, DiskStage::Joining);
+            transaction.put(&exported(*highest));
+        }
+        let over = Vec::from_iter((&before - &generations(&*disks)).into_iter().map(exported));
+        over.iter().for_each(|it| transaction.delete(it));
+        record_unsettled(transaction, attachment).await?;
+        join_all(Vec::from_iter(over.iter().map(|it| self.hosts.unexport(it.grant)))).await;
+        Err(CONTENDED)
+    }
+
+    /// The positions of the disks that have been released, and that nobody has claimed since.
+    pub async fn fenced(&self, disks: &[Disk]) -> Result<Vec<usize>> {
+        let volumes = volumes_of(&mut self.catalog.transaction(), disks).await?;
+        let described = try_join_all(volumes.iter().map(|it| self.targets.describe(it))).await?;
+        let is_fenced = |&index: &usize| {
+            let ownership = &described[index].description.state.ownership;
+            ownership.owner.is_none() && ownership.has_owned(disks[index].generation)
+        };
+        Ok((0..disks.len()).filter(is_fenced).collect())
     }
 
     /// An abort that stopped half-way is completed here, and so holds nothing up.
@@ -498,6 +538,17 @@ impl UnderWay<'_> {
                 record_owner(&mut self.transaction, disk, None, &reason);
             }
         }
+        // A fence that has been begun must not land later, under a guest that has connected anew.
+        let Migration { from, to, is_hold_logged, .. } = &self.migration;
+        let has = |host: &String, is_closed| {
+            self.attachment
+                .connections
+                .iter()
+                .any(|it| it.host == *host && it.is_closed == is_closed)
+        };
+        if is_hold_logged.0 && has(from, true) && !has(from, false) && has(to, false) {
+            release_source(targets, &self.migration, &self.volumes).await?;
+        }
         self.record_end(end, &[self.destination()]);
         Ok(())
     }
@@ -526,13 +577,6 @@ impl UnderWay<'_> {
         // A disk whose last connection has ended meanwhile can leave now.
         let Attachment { name, disks, connections, .. } = &mut self.attachment;
         let is_connected = !connections.is_empty();
-        // A held migration's source is fenced once its connections are closed, and so can't go on.
-        if state != State::Finished
-            && self.migration.is_hold_logged.0
-            && connections.iter().all(|it| it.is_closed)
-        {
-            connections.clear();
-        }
         for disk in disks.iter_mut().filter(|_| is_connected) {
             if connections.iter().all(|it| it.volume != disk.name) {
                 disk.stage = DiskStage::Leaving;

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 
+use crate::attachments::connections::Connections;
 use crate::attachments::disks::Disks;
 use crate::attachments::exports::Exports;
-use crate::attachments::migrations::Migrations;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Unfinished, Work};
 use crate::deletions::Deletions;
@@ -59,7 +59,7 @@ part! {
         snapshots: Arc<Snapshots>,
         exports: Arc<Exports>,
         disks: Arc<Disks>,
-        migrations: Arc<Migrations>,
+        connections: Arc<Connections>,
         old_deletions: Arc<OldDeletions>,
         volume_deletions: Arc<VolumeDeletions>,
         creations: Arc<Creations>,
@@ -118,7 +118,7 @@ impl Reconciler {
             Work::Creation => self.creations.finish(name).await,
             Work::Attachment => self.disks.finish(name).await,
             Work::Update => self.exports.update(name).await,
-            Work::Migration => self.migrations.tend(name).await,
+            Work::Migration => self.connections.tend_migration(name).await,
             Work::Snapshot => self.snapshots.finish(name).await,
             Work::Fill => self.clones.tend(name).await,
             Work::Release => self.holds.release(name).await,
