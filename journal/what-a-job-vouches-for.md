@@ -21,7 +21,8 @@ A job was "on time" by a bare timestamp under a VM's name. Nothing tied that to 
 
 A job compares its volumes with the attachment's at each survey, claim, report and listing. One that 0.2.0 stored takes them from the snapshot that its last backup left.
 
-The two new fields are set before finalising too. That is safe, since 0.2.0 ignores them, and drops them whenever it writes the row: the volumes are then found out afresh. It deletes a resting job, so W174 is fixed only once every controller is upgraded.
+The two new fields are set only from version 20. Before that, the volumes are taken from that snapshot at each reading, and a detach deletes the job. So W174 is fixed only once the cluster is finalised.
+At first they were set before finalising too, since 0.2.0 ignores them. That broke the rule that a cluster writes only its own version.
 
 ## What went wrong
 

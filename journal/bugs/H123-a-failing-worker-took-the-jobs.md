@@ -9,7 +9,8 @@ A tester of workers made one of two workers' mounts read-only. It claimed and fa
 ## Decision
 
 After a failure, a worker claims nothing until it has seen that it can write to the repository, and that its agent is up.
+One that can't open its agent's sockets has none to try without a job. It rests for 15 s, and twice as long each time.
 
-**Tests:** `repositories::workers::a_worker_whose_storage_fails_leaves_the_other_jobs_alone`.
+**Tests:** `repositories::workers::a_worker_whose_storage_fails_leaves_the_other_jobs_alone`, and `a_worker_that_cannot_open_its_agents_sockets_leaves_the_other_jobs_alone`.
 
-**Cost:** One empty object is written and deleted after each failure. A worker that may not open its agent's sockets passes that check.
+**Cost:** One empty object is written and deleted after each failure. A worker whose sockets are mended may rest for 15 minutes more, unless it is restarted.

@@ -1,6 +1,6 @@
 # W174: a VM that is stopped now and then is never overdue
 
-**Status:** fixed.
+**Status:** fixed from version 20. Until a cluster is finalised, a detach still deletes the job.
 
 ## Problem
 

@@ -8,6 +8,8 @@ use std::process::ExitCode;
 pub enum Error {
     #[error("{0}")]
     Usage(String),
+    #[error("can't reach {uri}; run this on {host}, as a user who may")]
+    OutOfReach { uri: String, host: String },
     #[error(transparent)]
     Api(#[from] baton_api::Error),
     #[error(
@@ -85,6 +87,7 @@ impl Error {
         match self {
             Self::Usage(_) | Self::Bench(baton_bench::Error::Workload { .. }) => USAGE,
             Self::Incomplete | Self::Bench(_) => INCOMPLETE,
+            Self::OutOfReach { .. } => USAGE,
             Self::Conflict(_) => CONFLICT,
             Self::Unreachable { .. } | Self::Unfinished(_) => TRY_AGAIN,
             Self::Api(error) => match error.code().map(baton_api::Code::status) {

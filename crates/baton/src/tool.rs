@@ -14,6 +14,7 @@ use std::time::Duration;
 use baton_api::socket_of;
 use baton_backup::Bulk;
 use futures_util::FutureExt;
+use rustix::fs::{Access, AtFlags, CWD, accessat};
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -119,11 +120,10 @@ pub fn path_of(file: &File) -> io::Result<PathBuf> {
 
 /// An export is a socket on its host's own machine.
 pub fn check_in_reach(uri: &str, host: &str) -> Result<(), Error> {
-    match socket_of(uri).is_some_and(|socket| Path::new(socket).exists()) {
-        true => Ok(()),
-        false => {
-            Err(Error::Usage(format!("can't reach {uri}; run this on {host}, as a user who may")))
-        }
+    let may_open = |socket| accessat(CWD, Path::new(socket), Access::WRITE_OK, AtFlags::EACCESS);
+    match socket_of(uri).map(may_open) {
+        Some(Ok(())) => Ok(()),
+        _ => Err(Error::OutOfReach { uri: uri.into(), host: host.into() }),
     }
 }
 

@@ -20,6 +20,8 @@ use crate::logging::Logging;
 use crate::tool::Interruptions;
 
 const POLL: Duration = Duration::from_secs(1);
+/// A worker that can't open its agent's sockets rests for `RENEWAL`, and twice as long each time, up to this.
+const REST_MAX: Duration = Duration::from_secs(15 * 60);
 const RENEWAL: Duration = Duration::from_secs(BACKUP_CLAIM_S / 4);
 
 #[derive(clap::Args)]
@@ -40,6 +42,8 @@ struct Worker<'a> {
     host: String,
     /// After a failure it takes no job until it has seen that the fault is not its own.
     is_in_doubt: Cell<bool>,
+    /// Since when, and for how long. There is no socket to try without taking a job.
+    rest: Cell<Option<(Instant, Duration)>>,
 }
 
 /// Keeps the first damage that a backup meets, for the cluster's status.
@@ -58,7 +62,13 @@ impl Serve {
         self.logging.install();
         api.host(&self.host).await?;
         tracing::info!(repository = %repository.location(), "waiting for backups to fall due");
-        let worker = Worker { api, repository, host: self.host, is_in_doubt: Cell::new(false) };
+        let worker = Worker {
+            api,
+            repository,
+            host: self.host,
+            is_in_doubt: Cell::new(false),
+            rest: Cell::new(None),
+        };
         try_join_all((0..self.jobs.get()).map(|_| worker.run())).await.map(drop)
     }
 }
@@ -92,6 +102,9 @@ impl Worker<'_> {
             lost = self.keep_claim(&vm, &worker) => Err(lost),
         };
         self.is_in_doubt.set(outcome.is_err());
+        let rest = self.rest.get().map_or(RENEWAL, |(_, last)| REST_MAX.min(2 * last));
+        let is_shut_out = matches!(outcome, Err(Error::OutOfReach { .. }));
+        self.rest.set(is_shut_out.then(|| (Instant::now(), rest)));
         let error = outcome.as_ref().err().map(ToString::to_string);
         if let Some(error) = &error {
             tracing::warn!(
@@ -130,6 +143,9 @@ impl Worker<'_> {
 
     /// A worker that fails at once would take most jobs from those that are well.
     async fn check_own_health(&self) -> Result<(), Error> {
+        if self.rest.get().is_some_and(|(since, length)| since.elapsed() < length) {
+            return Err(Error::Conflict(format!("the sockets of {} were out of reach", self.host)));
+        }
         self.repository.check_writable().await?;
         match self.api.host(&self.host).await?.up {
             true => Ok(()),

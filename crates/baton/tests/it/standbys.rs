@@ -4,12 +4,13 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 
-use baton_known_bug::known_bug;
 use baton_local::Shape;
 use baton_nbd_client::Client;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, MIB, TestCluster, noise, temporary_folder, wait_until};
+use crate::control_edges::{kill, revive};
+use crate::harness::{Api, Background, MIB, TestCluster, noise, temporary_folder, wait_until};
 use crate::upgrade::standbys::{FOLLOW, Pair};
 
 fn save_next(api: &Api, mut record: Value, key: &str, value: Value) {
@@ -209,9 +210,9 @@ fn a_follower_spares_such_a_volume_once_a_vm_has_had_it() {
     pair.boot(2, 2);
 }
 
+/// H125.
 #[test]
 fn the_end_of_a_schedule_spares_the_snapshot_that_a_backup_is_reading() {
-    known_bug!("H125" fails with "its export is closed");
     let cluster = TestCluster::start();
     let api = &cluster.api;
     let jobs = || api.get("backup-jobs").body["items"].as_array().unwrap().len();
@@ -224,4 +225,49 @@ fn the_end_of_a_schedule_spares_the_snapshot_that_a_backup_is_reading() {
     cluster.baton("backup unschedule vm").ok();
     wait_until("its job had ended", || jobs() == 0);
     export.read(0, 4096).expect("its export is closed");
+    cluster.baton(&format!("snapshot unexport {name} --host h1")).ok();
+    wait_until("it was deleted", || api.get(&format!("snapshots/{name}")).status == 404);
+}
+
+/// H173.
+#[test]
+fn a_job_ends_though_its_snapshots_are_out_of_reach_and_they_go_later() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let count = |collection| api.get(collection).body["items"].as_array().map(Vec::len);
+    api.vm("vm", "h1", &["disk"], MIB);
+    cluster.baton("backup schedule vm --every 1d --repository /backups").ok();
+    wait_until("it had a job", || count("backup-jobs") == Some(1));
+    for name in baton_api::backup_snapshots("vm", "/backups") {
+        api.snapshot(&name, &["disk"]);
+    }
+    kill(&cluster, &["n1", "n2"]);
+    cluster.baton("backup unschedule vm --retry-for 1").failed(7, "no majority");
+    wait_until("its job had ended", || count("backup-jobs") == Some(0));
+    revive(&cluster, &["n1", "n2"]);
+    wait_until("they were deleted", || count("snapshots") == Some(0));
+}
+
+/// W173, for a cluster whose jobs can't store their volumes.
+#[test]
+fn before_finalising_a_job_follows_its_volumes_and_stores_nothing_new() {
+    let pair = Pair::at_version_19();
+    pair.upgrade();
+    let (api, job) = (&pair.second.api, || pair.items("backup-jobs")[0].clone());
+    api.vm("own", "h1", &["own"], MIB);
+    pair.run("backup schedule --all --every 1w").ok();
+    for volume in ["second", "third"] {
+        let worker = Background::spawn(&mut pair.command(&pair.second, "backup serve --host h2"));
+        wait_until("it had a backup", || job()["last"].is_string());
+        worker.end_with(Signal::TERM);
+        pair.run(&format!("volume create {volume} --size 1M")).ok();
+        pair.run(&format!("attachment add-disk own {volume}")).ok();
+        assert_eq!(job()["last"], Value::Null);
+    }
+    pair.run("attachment delete own").ok();
+    wait_until("its job had ended", || job().is_null());
+    let file = std::fs::read(pair.second.process("c1").entry().data.join("catalog.redb")).unwrap();
+    let text = String::from_utf8_lossy(&file);
+    let [all, empty] = [r#""rests_since_ms":"#, r#""volumes":[],"rests_since_ms":null"#];
+    assert_eq!(text.matches(all).count(), text.matches(empty).count());
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use baton_api::{self as api, BACKUP_CLAIM_S, BackupReport, BackupSchedule};
-use baton_proto::{Since, VolumeId};
+use baton_proto::{Since, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::TEXT_CHARS_MAX;
@@ -31,7 +31,7 @@ pub struct Job {
     claim: Option<Claim>,
     /// When the last try failed, and why.
     failure: Option<(u64, String)>,
-    /// The VM's, as last seen. An older controller drops them, and they are then found out afresh.
+    /// The VM's, as last seen. In version 19 they are found out afresh at each reading.
     #[serde(default)]
     volumes: Since<20, BTreeSet<VolumeId>>,
     /// When the default schedule let go of the VM, for being detached.
@@ -60,6 +60,25 @@ impl Job {
             volumes: Since::default(),
             rests_since_ms: Since::default(),
         }
+    }
+
+    /// As a cluster of that version stores it.
+    pub fn into_version(mut self, version: Version) -> Self {
+        if version < Version::JOB_HISTORY {
+            self.volumes.0.clear();
+        }
+        self
+    }
+
+    pub fn last_ms(&self) -> Option<u64> {
+        self.last_ms
+    }
+
+    /// Whether a worker on that host has claimed it, and never reported. A worker's name is the start
+    /// of its host's, and a random part.
+    pub fn was_claimed_on(&self, host: &str) -> bool {
+        let worker = self.claim.as_ref().and_then(|it| it.worker.rsplit_once('-'));
+        worker.is_some_and(|(start, _)| start == format!("{host:.100}"))
     }
 
     /// Empty if they are not known.

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use baton_api::{BackupJob, BackupReport, BackupSchedule, Meant, Page, Paging, Problem};
-use baton_proto::VolumeId;
+use baton_proto::{Version, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,11 +22,13 @@ use crate::members::Versions;
 use crate::metrics::Metrics;
 use crate::part::part;
 use crate::problems::{LISTED_MAX, list, warning};
-use crate::repeat::repeat;
+use crate::repeat::{CALL_TIMEOUT, repeat};
 use crate::snapshots::Snapshots;
 use crate::snapshots::exports::SnapshotExports;
 
 const CHANGES_AT_ONCE: usize = 16;
+/// An export that lasts this long after its job's end is taken for that of a backup which was killed.
+const READING_MAX: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 part! {
     pub struct Schedules {
@@ -40,6 +42,7 @@ part! {
     owns {
         seen: Mutex<Seen>,
         changed: Notify,
+        leftovers: Mutex<Vec<(Vec<Snapshot>, Instant)>>,
     }
 }
 
@@ -133,10 +136,12 @@ impl Schedules {
         let mut job = before.clone();
         self.follow_volumes(&mut job).await?;
         let outcome = change(&mut job);
+        let mut job = job.into_version(self.versions.in_force());
         if job != before {
             transaction.put(&job);
             transaction.commit().await?;
         }
+        self.follow_volumes(&mut job).await?;
         let shown = job.shown(now_ms());
         self.seen.lock().jobs.insert(vm.to_owned(), job);
         Ok((shown, outcome))
@@ -191,7 +196,9 @@ impl Schedules {
             let overdue =
                 self.seen.lock().jobs.values().filter(|it| it.is_overdue(now_ms())).count();
             self.metrics.backups_overdue.set(overdue as i64);
-            let _ = timeout(pause_after(began), self.changed.notified()).await;
+            let pause = pause_after(began);
+            self.delete_leftovers().await;
+            let _ = timeout(pause, self.changed.notified()).await;
         }
     }
 
@@ -204,11 +211,18 @@ impl Schedules {
             true => BTreeMap::new(),
             false => by_key(self.catalog.all::<Attachment>("").await?),
         };
+        let version = self.versions.in_force();
+        if version < Version::JOB_HISTORY {
+            // The rows have no volumes, so look again only at VMs whose volumes have changed.
+            for (vm, seen) in &self.seen.lock().jobs {
+                jobs.entry(vm.clone()).and_modify(|job| job.set_volumes(seen.volumes().clone()));
+            }
+        }
         let is_stale = |vm: &&String| {
             let (job, attachment) = (jobs.get(*vm), attachments.get(*vm));
             let [own, default] = [Some(vm.as_str()), None].map(|it| schedules.get(key(it)));
             let volumes = attachment.and_then(volumes_of);
-            wanted(vm, job, own, default, attachment.is_some()).as_ref() != job
+            wanted(vm, job, own, default, attachment.is_some(), version).as_ref() != job
                 || job.zip(volumes).is_some_and(|(job, volumes)| *job.volumes() != volumes)
         };
         let named = schedules.values().filter_map(|it| it.attachment.as_ref());
@@ -235,7 +249,9 @@ impl Schedules {
         let default = transaction.get::<BackupSchedule>(key(None)).await?;
         let is_attached = self.catalog.get::<Attachment>(vm).await?.is_some();
         let old = transaction.get::<Job>(vm).await?;
-        let mut new = wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached);
+        let (version, mut left) = (self.versions.in_force(), None);
+        let mut new =
+            wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached, version);
         if let Some(old) = &old
             && new.as_ref().is_none_or(|new| {
                 new.is_resting() || new.schedule.repository != old.schedule.repository
@@ -244,14 +260,19 @@ impl Schedules {
             if old.worker(now_ms()).is_some() {
                 return Ok(());
             }
-            self.delete_snapshots(old).await?;
+            let snapshots = self.snapshots_of(old).await?;
+            let deletion = self.delete_snapshots(&snapshots, |host| old.was_claimed_on(host));
+            if !matches!(timeout(CALL_TIMEOUT / 2, deletion).await, Ok(Ok(()))) {
+                left = Some((snapshots, Instant::now()));
+            }
             transaction.delete(old);
         }
         if let Some(job) = &mut new {
             self.follow_volumes(job).await?;
-            transaction.put(job);
+            transaction.put(&job.clone().into_version(version));
         }
         transaction.commit().await?;
+        self.leftovers.lock().extend(left);
         match new.filter(|job| !job.is_resting()) {
             Some(job) => self.seen.lock().jobs.insert(vm.to_owned(), job),
             None => self.seen.lock().jobs.remove(vm),
@@ -259,13 +280,15 @@ impl Schedules {
         Ok(())
     }
 
-    /// Tells the job which volumes its VM has now. For one that an older controller has stored, the
-    /// snapshot that its last backup has left says which it had then.
+    /// Tells the job which volumes its VM has now. For a row of version 19, the snapshot that its
+    /// last backup has left says which it had then.
     async fn follow_volumes(&self, job: &mut Job) -> Result<()> {
         if job.volumes().is_empty()
-            && let Some(oldest) = self.snapshots_of(job).await?.iter().min_by_key(|it| it.id)
+            && let Some(last_ms) = job.last_ms()
+            && let snapshots = self.snapshots_of(job).await?
+            && let Some(its) = snapshots.iter().min_by_key(|it| it.created_ms.abs_diff(last_ms))
         {
-            job.set_volumes(oldest.disks.iter().map(|disk| disk.id).collect());
+            job.set_volumes(its.volume_ids().collect());
         }
         let attachment = self.catalog.get::<Attachment>(&job.attachment).await?;
         if let Some(volumes) = attachment.as_ref().and_then(volumes_of) {
@@ -279,16 +302,47 @@ impl Schedules {
         Ok(self.catalog.transaction().get_each(&names).await?.into_iter().flatten().collect())
     }
 
-    /// Or they would keep a deleted VM's volumes for ever.
-    async fn delete_snapshots(&self, job: &Job) -> Result<()> {
-        for snapshot in self.snapshots_of(job).await? {
-            let intent = Intent::new(Meant::id(snapshot.id.0), Caller::new(|| true));
-            for export in &snapshot.exports {
-                self.snapshot_exports.close(&snapshot.name, &export.host, &intent).await?;
+    /// Or they would keep a deleted VM's volumes for ever. All stay while a backup may be reading one,
+    /// since it compares that with another.
+    async fn delete_snapshots(
+        &self,
+        meant: &[Snapshot],
+        is_dead: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let names = Vec::from_iter(meant.iter().map(|it| it.name.clone()));
+        let found = self.catalog.transaction().get_each::<Snapshot>(&names).await?;
+        let mut snapshots = Vec::from_iter(found.into_iter().flatten());
+        snapshots.retain(|it| meant.iter().any(|meant| meant.id == it.id));
+        for Snapshot { name, exports, .. } in &snapshots {
+            if let Some(export) = exports.iter().find(|it| !is_dead(&it.host)) {
+                return Err(Failure::Exported {
+                    snapshot: name.clone(),
+                    host: export.host.clone(),
+                });
             }
-            self.snapshots.delete(&snapshot.name, &intent).await?;
         }
-        Ok(())
+        let deletions = Vec::from_iter(snapshots.iter().map(|it| repeat(move || self.discard(it))));
+        join_all(deletions).await.into_iter().collect()
+    }
+
+    async fn discard(&self, snapshot: &Snapshot) -> Result<()> {
+        let intent = Intent::new(Meant::id(snapshot.id.0), Caller::new(|| true));
+        for export in &snapshot.exports {
+            self.snapshot_exports.close(&snapshot.name, &export.host, &intent).await?;
+        }
+        self.snapshots.delete(&snapshot.name, &intent).await
+    }
+
+    /// Tries again for the jobs that have ended while their snapshots were in use, or out of reach.
+    async fn delete_leftovers(&self) {
+        let leftovers = std::mem::take(&mut *self.leftovers.lock());
+        let tries = leftovers.into_iter().map(|(snapshots, since)| async move {
+            let is_dead = since.elapsed() > READING_MAX;
+            if self.delete_snapshots(&snapshots, |_| is_dead).await.is_err() {
+                self.leftovers.lock().push((snapshots, since));
+            }
+        });
+        join_all(Vec::from_iter(tries)).await;
     }
 }
 
@@ -299,12 +353,13 @@ fn wanted(
     own: Option<&BackupSchedule>,
     default: Option<&BackupSchedule>,
     is_attached: bool,
+    version: Version,
 ) -> Option<Job> {
     let default = default.filter(|_| !baton_api::is_scaffolding(vm));
     let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
     let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
     if own.is_none() && !is_attached {
-        let mut job = old.filter(|job| !job.has_expired(now))?;
+        let mut job = old.filter(|job| version >= Version::JOB_HISTORY && !job.has_expired(now))?;
         job.rest(now);
         return Some(job);
     }

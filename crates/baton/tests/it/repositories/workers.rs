@@ -93,6 +93,23 @@ fn a_worker_whose_storage_fails_leaves_the_other_jobs_alone() {
     assert_eq!(jobs.as_array().unwrap().iter().filter(|it| it["error"].is_string()).count(), 1);
 }
 
+/// H123.
+#[test]
+fn a_worker_that_cannot_open_its_agents_sockets_leaves_the_other_jobs_alone() {
+    let (cluster, site, _) = start();
+    ["a", "b", "c"].iter().for_each(|vm| drop(cluster.api.vm(vm, "h1", &[vm], GIB)));
+    site.run(&cluster, "backup schedule --all --every 1d").ok();
+    fs::write(site.path("log"), "").unwrap();
+    let script = format!(
+        "mount -t tmpfs none {} && exec {BATON} backup serve --host h2 --jobs 1 2>>log",
+        cluster.process("h2").entry().data.join("sockets").display()
+    );
+    let _worker =
+        Background::spawn(&mut site.unshared(&cluster, "--map-root-user --mount", &script));
+    wait_until("it had failed often", || site.count_in_log(" reach") >= 4);
+    assert_eq!(site.count_in_log("can't reach"), 1);
+}
+
 /// H124.
 #[test]
 fn a_worker_prunes_a_repository_that_is_too_full_for_a_backup() {
