@@ -13,7 +13,7 @@ The check looked only at the last owner, and took a forgotten one for an update.
 ## Fix
 
 No VM gets such a volume any more (W145). For those that 0.2.0 has let through, exports are skipped, and a forgotten owner counts as a VM unless an update or a promotion is unfinished.
-If one is unfinished and the history is lost too, nothing tells that VM from the update, and its writes are still reverted.
+If one is unfinished and the history is lost too, nothing tells that VM from the update, and its writes are still reverted ([L127](L127-a-forgotten-vm-on-a-half-promoted-standby.md)).
 
 ## Tests
 

@@ -4,12 +4,14 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 
+use baton_known_bug::known_bug;
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::control_edges::{kill, revive};
+use crate::half_done::{lose_catalog, rebuild};
 use crate::harness::{Api, Background, MIB, TestCluster, noise, temporary_folder, wait_until};
 use crate::upgrade::standbys::{FOLLOW, Pair};
 
@@ -270,4 +272,19 @@ fn before_finalising_a_job_follows_its_volumes_and_stores_nothing_new() {
     let text = String::from_utf8_lossy(&file);
     let [all, empty] = [r#""rests_since_ms":"#, r#""volumes":[],"rests_since_ms":null"#];
     assert_eq!(text.matches(all).count(), text.matches(empty).count());
+}
+
+#[test]
+fn a_vms_writes_to_a_half_promoted_standby_of_the_last_release_outlast_the_catalog() {
+    known_bug!("L127" fails with "its writes are reverted");
+    let pair = Pair::at_version_19();
+    pair.update(1);
+    pair.detach();
+    pair.boot(1, 2);
+    pair.upgrade();
+    pair.run("upgrade finalise").ok();
+    save_next(&pair.second.api, pair.record(), "state", json!("promoting"));
+    lose_catalog(&pair.second);
+    rebuild(&pair.second);
+    assert_ne!(pair.run("standby promote vm").code, Some(0), "its writes are reverted");
 }
