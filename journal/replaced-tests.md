@@ -1189,3 +1189,9 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `an_emptied_drive_with_a_log_costs…` | It assumed that the shard had two of six volumes ([T65](bugs/T65-a-test-counted-on-even-placement.md)). | It counts them. With two, the limit is as before. | Not yet reviewed. |
 | `a_block_in_the_log_that_stays_damaged_holds_up_no_drain`, `a_page_that_seems_rotten_holds_up_no_drain` | They demanded the loss that is [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md). | The two `a_drain_ends_once…` have the same faults. The drain must end after a repair, with every block right. | Not yet reviewed. |
 | `layers_merge_down_past_a_rotten_block_in_an_extent_that_lacks_room_to_catch_up` | It marked H89 by seed 364, which W119's fix re-rolled. None of 900 seeds showed it then. | `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` builds the case, and has the mark. | Not yet reviewed. |
+
+## Standbys
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes` | Its set-up needed [W145](bugs/W145-a-half-written-standby-can-be-attached.md). | The VM runs under 0.2.0, which is then upgraded. The checks are the same. | Not yet reviewed. |

@@ -12,7 +12,7 @@ A revert left no trace in the history.
 
 ## Fix
 
-A revert to a standby's snapshot is recorded there.
+A revert to a standby's snapshot is recorded there. The tester's case now stops in its set-up, where W145 refuses the VM.
 
 ## Tests
 
