@@ -1,10 +1,12 @@
 //! Where the exports' sockets are, and who may open them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use baton_proto::Generation;
 use mio::net::{UnixListener, UnixStream};
@@ -24,6 +26,8 @@ pub struct Sockets {
     folder: PathBuf,
     cluster: u32,
     group: Option<u32>,
+    /// Shared by all clones.
+    bound: Arc<Mutex<BTreeSet<Generation>>>,
 }
 
 impl Sockets {
@@ -31,7 +35,13 @@ impl Sockets {
     pub fn prepare(folder: &Path, cluster: &str, group: Option<u32>) -> io::Result<Self> {
         let short = make_folder(folder, group)?;
         let cluster = baton_proto::checksum(cluster.as_bytes());
-        let this = Self { home: folder.canonicalize()?, folder: short, cluster, group };
+        let this = Self {
+            home: folder.canonicalize()?,
+            folder: short,
+            cluster,
+            group,
+            bound: Arc::default(),
+        };
         let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
@@ -66,8 +76,11 @@ impl Sockets {
         let (number, volume) = name.strip_prefix('g')?.split_once('.')?;
         let generation = Generation(number.parse().ok()?);
         let folder = |path: &Path| path.parent()?.canonicalize().ok();
-        let theirs = folder(path)?;
-        let is_it = |ours: &PathBuf| ours.ends_with(name) && folder(ours).as_ref() == Some(&theirs);
+        let theirs = folder(path);
+        // The folder may have been removed, and not yet made again.
+        let is_it = |ours: &PathBuf| {
+            ours == path || ours.ends_with(name) && theirs.is_some() && folder(ours) == theirs
+        };
         [self.path(generation), self.link(generation, volume)]
             .iter()
             .any(is_it)
@@ -78,10 +91,16 @@ impl Sockets {
         if !self.folder.exists() {
             make_folder(&self.home, self.group)?;
         }
-        self.unlink(generation);
+        fs::remove_file(self.path(generation)).ok();
         let listener = UnixListener::bind(self.path(generation))?;
         restrict(&self.path(generation), self.group, 0o660)?;
+        self.bound.lock().expect("no holder panics").insert(generation);
         Ok(listener)
+    }
+
+    /// It stays so if another program removes its file.
+    pub fn is_bound(&self, generation: Generation) -> bool {
+        self.bound.lock().expect("no holder panics").contains(&generation)
     }
 
     /// What a client would find at the generation's path.
@@ -91,6 +110,7 @@ impl Sockets {
 
     /// A socket that stays behind refuses connections, and goes at the next start.
     pub fn unlink(&self, generation: Generation) {
+        self.bound.lock().expect("no holder panics").remove(&generation);
         fs::remove_file(self.path(generation)).ok();
     }
 }

@@ -143,7 +143,7 @@ impl Domains {
         while let Some((uuid, state)) = self.connection.poll_event() {
             self.note(uuid, state)?;
         }
-        let is_exported = |generation: &Generation| self.sockets.path(*generation).exists();
+        let is_exported = |generation: &Generation| self.sockets.is_bound(*generation);
         self.domains.retain(|uuid, it| {
             it.sighting == Sighting::Here
                 || self.surveyed.contains(uuid)

@@ -285,6 +285,20 @@ fn a_domain_that_only_mentions_a_disk_does_not_speak_for_it() {
     assert_eq!(scene.ask(), Whereabouts::Unknown);
 }
 
+/// H183.
+#[test]
+fn a_departure_is_heard_while_the_guests_socket_is_missing() {
+    for is_folder_gone in [false, true] {
+        let mut scene = Scene::start();
+        std::fs::remove_dir_all(&scene.folder).unwrap();
+        if !is_folder_gone {
+            std::fs::create_dir(&scene.folder).unwrap();
+        }
+        scene.change(Some(IN_POST_COPY), &[POST_COPY_BEGAN]);
+        assert_eq!(scene.ask(), Whereabouts::Left);
+    }
+}
+
 /// T45.
 #[test]
 fn a_departure_is_found_by_an_agent_that_asks_libvirt_before_it_has_its_exports() {
