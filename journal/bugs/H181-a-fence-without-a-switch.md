@@ -18,4 +18,4 @@ The reconciler goes on from a fence that it finds in any disk's log. It never be
 
 ## Cost
 
-The writes wait until some controller has run for about 4 s. While none runs they stay held, which is a gap in C9 that L111's fence has opened. To close it, the destination would have to read every disk's log and lift its own hold.
+The writes wait until some controller has run for about 4 s. While none runs they stay held (H184).

@@ -457,6 +457,15 @@ mod tests {
         (rig, id)
     }
 
+    /// The call dies with its fence on the way.
+    async fn end_source_until_its_fence(rig: &Rig) {
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
+        tokio::select! {
+            ended = rig.calls.connections.disconnect("a", "h1") => panic!("{ended:?}"),
+            () = rig.until_a_record_is_delayed() => {}
+        }
+    }
+
     /// H181
     #[tokio::test(flavor = "multi_thread")]
     async fn the_reconciler_finishes_a_migration_whose_source_was_fenced_before_it_wrote() {
@@ -465,11 +474,7 @@ mod tests {
             let Calls { connections, migrations, .. } = &*rig.calls;
             connections.tend_migration(&id).await.unwrap();
             assert!(migrations.get(&id).await.unwrap().held);
-            rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
-            tokio::select! {
-                ended = connections.disconnect("a", "h1") => panic!("{ended:?}"),
-                () = rig.until_a_record_is_delayed() => {}
-            }
+            end_source_until_its_fence(&rig).await;
             if is_written {
                 write_as_owner(&rig, VolumeId(1));
             }
@@ -482,6 +487,21 @@ mod tests {
             }
             write_as_owner(&rig, VolumeId(1));
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_destination_needs_no_controller_once_its_idle_source_is_fenced() {
+        baton_known_bug::known_bug!("H184" fails with "neither host can write");
+        let (rig, _) = migrating().await;
+        end_source_until_its_fence(&rig).await;
+        let mut members = rig.members.lock();
+        members.deliver_delayed();
+        let grant = members.volumes[&VolumeId(1)].ownership.offered.as_ref().unwrap().grant;
+        let claim = members.commit(VolumeId(1), Record::Claim(grant));
+        assert!(
+            matches!(claim, Answer::Committed { outcome: Outcome::Applied, .. }),
+            "neither host can write"
+        );
     }
 
     /// H182
