@@ -25,6 +25,7 @@ struct Daemon {
     client: Option<UnixStream>,
     state: Option<[u32; 2]>,
     disk: String,
+    is_unlisted: bool,
     /// Events that follow the next answer.
     late: Vec<[u32; 2]>,
     /// Its XML, or the error that comes in its place.
@@ -61,6 +62,7 @@ impl Daemon {
                 Ok(xml) => (0, string(xml)),
                 Err(why) => (1, [words(&[1, 10, 1]), string(why)].concat()),
             },
+            (273, _) if self.is_unlisted => (0, words(&[0])),
             (273, _) => (0, [words(&[1]), Self::domain()].concat()),
             (14 | 212, None) => (1, words(&[42, 10, 0])),
             (14, _) => (0, string(&xml("", &format!("<disk>{}</disk>", self.disk)))),
@@ -290,6 +292,14 @@ fn a_domain_that_only_mentions_a_disk_does_not_speak_for_it() {
 fn a_departure_is_heard_while_the_guests_socket_is_missing() {
     for is_folder_gone in [false, true] {
         let mut scene = Scene::start();
+        // A domain that was there at first is never forgotten, so this one must start later.
+        scene.daemon.lock().unwrap().is_unlisted = true;
+        scene.hang_up();
+        while scene.daemon.lock().unwrap().client.is_none() {
+            scene.ask();
+        }
+        assert_eq!(scene.ask(), Whereabouts::Unknown);
+        scene.change(Some(RUNNING), &[STARTED]);
         std::fs::remove_dir_all(&scene.folder).unwrap();
         if !is_folder_gone {
             std::fs::create_dir(&scene.folder).unwrap();
