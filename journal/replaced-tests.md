@@ -1195,3 +1195,10 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes` | Its set-up needed [W145](bugs/W145-a-half-written-standby-can-be-attached.md). | The VM runs under 0.2.0, which is then upgraded. The checks are the same. | Not yet reviewed. |
+
+## Two more tests of old disks
+
+| Test | What was wrong | What it does now |
+| --- | --- | --- |
+| `reboots_beside_a_lost_drive_need_no_operator_while_its_replica_is_being_moved` | It delayed `fsync` to keep a move from ending, but commits are `RWF_DSYNC` writes. So the move ended in 200 to 400 ms, in 0.2.0 too, and at a load of 90 the test missed it in 51 of 120 runs. | It delays the drives' flushes by the same 3 s. Its demands are unchanged, and 32 of 32 runs passed. |
+| `a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits` | It expelled a node beside a rebooted one, which [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md)'s fix refuses. | It passes `--accept-data-loss`, as it already did to `trust-disks`. |

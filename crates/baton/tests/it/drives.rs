@@ -382,7 +382,7 @@ fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_what_else_it_held(
     wait_until("it was refilled", || repaired_bytes(&cluster) >= 16 * MIB);
     tenants.wait_healthy();
     // `held` has a third of the shard's volumes. The rest is for the busy volume's 8 MiB, and for pages.
-    let most = held + (2 * own * 16 * MIB + 32 * MIB) / 3;
+    let most = held + (2 * own.min(4) * 16 * MIB + 32 * MIB) / 3;
     assert!(repaired_bytes(&cluster) <= most, "{} with {own} volumes", repaired_bytes(&cluster));
     tenants.assert_all_on_n1();
 }

@@ -13,6 +13,7 @@ use baton_proto::limits::REPORT_INTERVAL;
 use serde_json::json;
 
 use crate::control_edges::nodes_of;
+use crate::failure_domains::delay_disk;
 use crate::harness::{BATON, GIB, MIB, PATIENCE, TestCluster, noise, post, wait_until};
 
 /// P4's bound.
@@ -258,18 +259,18 @@ fn reboots_beside_a_lost_drive_need_no_operator_while_its_replica_is_being_moved
     let cluster = TestCluster::on_volatile_disks(&shape, &Program::at(BATON));
     let uri = attach(&cluster);
     let is_on_n1 = nodes_of(&cluster.api, "disk").contains(&"n1".into());
-    let lost = if is_on_n1 { "n1" } else { "n4" };
+    let [lost, spare] = if is_on_n1 { ["n1", "n4"] } else { ["n4", "n1"] };
     kill(&cluster, &[lost]);
     let drive = &cluster.process(lost).entry().drives[0];
     fs::rename(drive, drive.with_extension("gone")).unwrap();
     write(&uri, 2);
 
     // This keeps the move from ending.
-    cluster.disks.iter().for_each(|disk| disk.delay_syncs(Duration::from_secs(3)));
+    [spare, "n2", "n3"].into_iter().for_each(|node| delay_disk(&cluster, node, 3000));
     cluster.api.post(&format!("nodes/{lost}/remove"), json!({})).ok::<serde_json::Value>();
     wait_until("the move began", || cluster.api.get("status").ok::<Status>().rebuilding.count == 1);
     kill(&cluster, &["n2", "n3"]);
-    cluster.disks.iter().for_each(|disk| disk.delay_syncs(Duration::ZERO));
+    delay_disk(&cluster, spare, 0);
     for node in [lost, "n2", "n3"] {
         cluster.forget_boot(node);
         cluster.process(node).start().unwrap();
