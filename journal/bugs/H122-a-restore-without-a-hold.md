@@ -8,8 +8,8 @@ A tester of workers pruned a full repository during a restore, which then failed
 
 ## Decision
 
-It then stores an empty hold, which keeps all of that VM's objects.
+It then stores an empty hold, which keeps that backup ([H175](H175-a-blank-hold-kept-everything.md)).
 
 **Tests:** `a_restore_is_held_though_the_repository_has_no_room_for_its_hold`.
 
-**Cost:** Nothing of that VM is freed meanwhile. Storage that refuses even an empty object counts as read-only, since a restore must still run.
+**Cost:** Storage that refuses even an empty object counts as read-only, since a restore must still run.

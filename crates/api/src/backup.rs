@@ -59,6 +59,22 @@ pub struct DueBackups {
     pub repository: String,
 }
 
+/// A place where this cluster has made backups. If it is found empty, it may be unmounted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupPlace {
+    pub repository: String,
+    /// The first VM that was backed up there.
+    pub vm: String,
+}
+
+impl BackupPlace {
+    /// Short, however long the repository's path is.
+    pub fn digest(&self) -> String {
+        blake3::hash(self.repository.as_bytes()).to_string()
+    }
+}
+
 /// A worker that has not repeated its claim for this long is taken to be dead.
 pub const BACKUP_CLAIM_S: u64 = 60;
 

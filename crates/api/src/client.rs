@@ -391,6 +391,10 @@ impl Client {
         Ok(self.answer::<Page<_>>(Method::GET, "due-backups", &|it| it.query(&filter)).await?.items)
     }
 
+    pub async fn note_backup_place(&self, place: &BackupPlace) -> Result<BackupPlace, Error> {
+        self.post("backup-places", place).await
+    }
+
     pub async fn claim_backup(&self, vm: &str, worker: &str) -> Result<BackupJob, Error> {
         self.post(&path!("backup-jobs/{}/claim", vm), &BackupClaim { worker: worker.into() }).await
     }
@@ -691,5 +695,5 @@ listed! {
     Volume = "volumes", Attachment = "attachments", Migration = "migrations",
     Snapshot = "snapshots", Node = "nodes", Host = "hosts", Revocation = "revocations",
     Certificate = "certificates", BackupSchedule = "backup-schedules", BackupJob = "backup-jobs",
-    Standby = "standbys"
+    BackupPlace = "backup-places", Standby = "standbys"
 }

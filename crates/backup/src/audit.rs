@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::page::{ObjectId, Pack};
 use crate::repository::Stored;
-use crate::{Manifest, Result, Vm};
+use crate::{Error, Manifest, Result, Vm};
 
 /// Any this many backups in a row read all that they share. It is a power of two.
 const REREAD_WITHIN: u64 = 16;
@@ -41,7 +41,10 @@ impl Audit {
             vm: vm.clone(),
             before: vm.objects().await?,
             sent: Mutex::default(),
-            depth: parent.map_or(0, |it| it.depth + 1),
+            depth: match parent {
+                Some(parent) => last_turn(vm, parent).await? + 1,
+                None => 0,
+            },
             period: bytes.div_ceil(SHARE_BYTES).next_power_of_two().min(REREAD_WITHIN),
         })
     }
@@ -94,6 +97,19 @@ impl Closing<'_> {
             None => after.is_some() && after == before,
         }
     }
+}
+
+/// Backups that have one parent share the same packs, so each goes on where the last has stopped.
+async fn last_turn(vm: &Vm, parent: &Manifest) -> Result<u64> {
+    let mut depth = parent.depth;
+    for id in vm.backups().await?.into_iter().filter(|id| *id > parent.id) {
+        match vm.manifest(id).await {
+            Ok(sibling) if sibling.parent == Some(parent.id) => depth = depth.max(sibling.depth),
+            Ok(_) | Err(Error::NotFound(_) | Error::Damaged { .. } | Error::Unreadable { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(depth)
 }
 
 fn fingerprint(objects: &HashMap<ObjectId, Stored>, packs: &[Pack]) -> Option<String> {

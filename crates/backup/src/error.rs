@@ -31,6 +31,8 @@ pub enum Error {
 
 pub(crate) const MISSING: &str = "is missing";
 pub(crate) const CHANGED: &str = "is damaged, or has been changed";
+/// The library gives a server's status and code only as text.
+const BUCKET_IS_FULL: [&str; 2] = ["507 Insufficient Storage", "QuotaExceeded</Code>"];
 
 impl Error {
     pub(crate) fn damaged(object: impl ToString, sign: impl ToString) -> Self {
@@ -52,6 +54,7 @@ impl From<object_store::Error> for Error {
             text = format!("{text}: {cause}");
         }
         match (&error, kind) {
+            _ if BUCKET_IS_FULL.iter().any(|it| text.contains(it)) => Self::NoRoom(text),
             (Store::PermissionDenied { .. } | Store::Unauthenticated { .. }, _)
             | (_, Some(PermissionDenied | ReadOnlyFilesystem)) => Self::Denied(text),
             (_, Some(StorageFull | QuotaExceeded)) => Self::NoRoom(text),

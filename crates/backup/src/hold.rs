@@ -18,8 +18,14 @@ use crate::repository::HOLD;
 use crate::seal::random;
 use crate::{BackupId, Error, Manifest, Result, Vm};
 
-/// Ends the name of a hold that is empty for want of room. It keeps all of its VM's objects.
-pub(crate) const BLANK: &str = ".blank.hold";
+/// Ends the name of a hold that is empty for want of room. Its backup does not expire. If that is
+/// deleted all the same, nothing tells what it needs, and so all of the VM's objects are kept.
+const BLANK: &str = ".blank";
+
+/// The backup that a blank hold is for. `None` for any other name.
+pub(crate) fn held_by_blank(name: &str) -> Option<BackupId> {
+    name.strip_suffix(BLANK)?.rsplit_once('_')?.1.parse().ok()
+}
 
 /// What a hold keeps. Stored as JSON.
 #[derive(Default, Serialize, Deserialize)]
@@ -97,7 +103,7 @@ impl Vm {
         let hold = match Hold::take_over(self, holder, &kept, &[id.to_string()]).await {
             Ok(hold) => hold,
             Err(_) => {
-                let name = format!("{holder}.{}{BLANK}", hex::encode(random::<8>()));
+                let name = format!("{holder}.{}_{id}{BLANK}", hex::encode(random::<8>()));
                 let name = self.put_empty_root(&name).await.ok().map(|()| name);
                 Hold { vm: self.clone(), name }.if_in_time(&[id.to_string()]).await?
             }

@@ -31,7 +31,13 @@ pub struct Manifest {
     pub read_bytes: u64,
     /// What was sent to the repository, by the attempt that finished it.
     pub sent_bytes: u64,
-    /// How many backups lead up to it, each built on the one before.
+    /// Volumes that earlier backups had and the VM still had, but that its snapshot lacks.
+    #[serde(default)]
+    pub left_out: Vec<String>,
+    /// The backup that it was built on.
+    #[serde(default)]
+    pub(crate) parent: Option<BackupId>,
+    /// One more than its parent's, and than that of any earlier backup with that parent.
     #[serde(default)]
     pub(crate) depth: u64,
 }

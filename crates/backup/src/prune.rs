@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use crate::hold::{BLANK, Kept};
+use crate::hold::{Kept, held_by_blank};
 use crate::page::{ObjectId, RunId};
 use crate::read::damage_apart;
 use crate::repository::Roots;
@@ -77,8 +77,8 @@ impl Vm {
         }
         reached.objects.extend(&listed);
         for name in roots.holds.keys() {
-            if name.ends_with(BLANK) {
-                reached.is_all = true;
+            if let Some(id) = held_by_blank(name) {
+                reached.is_all |= !roots.backups.contains(&id);
                 continue;
             }
             let Kept { backup, run, .. } = match damage_apart(self.get_root(name).await)? {

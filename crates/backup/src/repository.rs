@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::{CHANGED, MISSING};
+use crate::hold::held_by_blank;
 use crate::listing::{self, Entry, Stamp};
 use crate::page::{ObjectId, Pack, Page};
 use crate::read::damage_apart;
@@ -217,6 +218,20 @@ impl Vm {
         self.backups().await?.pop().ok_or_else(none)
     }
 
+    /// The newest that is not known to [leave out](Manifest::left_out) a disk, and whether a later one does.
+    pub async fn newest_of_all_disks(&self) -> Result<(BackupId, bool)> {
+        let (newest, mut has_skipped) = (self.newest().await?, false);
+        let earlier = self.backups().await?.into_iter().filter(|id| *id < newest);
+        for id in earlier.chain([newest]).rev() {
+            match self.manifest(id).await {
+                Ok(manifest) if !manifest.left_out.is_empty() => has_skipped = true,
+                Ok(_) | Err(Error::NotFound(_)) => return Ok((id, has_skipped)),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::Usage(format!("each backup of {} has only some of its disks", self.name)))
+    }
+
     pub async fn manifest(&self, id: BackupId) -> Result<Manifest> {
         match self.get_root(&id.to_string()).await? {
             Some(manifest) => Ok(manifest),
@@ -261,7 +276,7 @@ impl Vm {
         for Entry { name, modified, .. } in
             self.shared.list(&self.root_path(""), self.steps.clone()).await?
         {
-            if name.ends_with(HOLD) {
+            if name.ends_with(HOLD) || held_by_blank(&name).is_some() {
                 roots.holds.insert(name, modified);
             } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
                 roots.backups.insert(id);

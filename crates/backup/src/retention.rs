@@ -3,6 +3,7 @@
 //! A name may pass to another VM, and a VM may lose a disk. So the rules count each volume's backups
 //! apart. One that no rule keeps expires only if a later one stays that has all of its volumes, and
 //! restores whenever it does. To know that takes reading what the later one has and it lacks.
+//! Only a scratch disk, which a VM that lives on replaces again and again, does not count.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use baton_api::Retention;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 
+use crate::hold::held_by_blank;
 use crate::page::{ObjectId, Pack};
 use crate::{BackupId, Disk, Error, Manifest, Result, Vm};
 
-/// One volume's backups.
-type Series = BTreeSet<BackupId>;
+/// One volume's backups, with its place among the disks of each.
+type Series = BTreeMap<BackupId, usize>;
 
 #[derive(Debug, Default)]
 pub struct Expiry {
@@ -38,19 +40,21 @@ impl Vm {
                 manifest => manifests.push(manifest?),
             }
         }
-        let all = self.series(&manifests).await?;
+        let all = without_scratch(self.series(&manifests).await?, &manifests);
         for series in &all {
-            kept.extend(kept_by_rules(&Vec::from_iter(series.iter().copied()), keep));
+            let into = if is_dropped(series, &all, &manifests) { &mut spared } else { &mut kept };
+            into.extend(kept_by_rules(&Vec::from_iter(series.keys().copied()), keep));
         }
+        spared.retain(|id| !kept.contains(id));
         let mut is_whole = BTreeMap::new();
         'backups: for (rank, backup) in manifests.iter().enumerate().rev() {
-            if kept.contains(&backup.id) {
+            if kept.contains(&backup.id) || spared.contains(&backup.id) {
                 continue;
             }
-            let volumes = Vec::from_iter(all.iter().filter(|it| it.contains(&backup.id)));
+            let volumes = Vec::from_iter(all.iter().filter(|it| it.contains_key(&backup.id)));
             for later in &manifests[rank + 1..] {
                 if (kept.contains(&later.id) || spared.contains(&later.id))
-                    && volumes.iter().all(|it| it.contains(&later.id))
+                    && volumes.iter().all(|it| it.contains_key(&later.id))
                     && self.can_replace(later, backup, &mut is_whole).await?
                 {
                     continue 'backups;
@@ -58,6 +62,7 @@ impl Vm {
             }
             spared.insert(backup.id);
         }
+        kept.extend(self.roots().await?.holds.keys().filter_map(|it| held_by_blank(it)));
         ids.retain(|id| !kept.contains(id) && !spared.contains(id));
         Ok(Expiry { expired: ids, spared })
     }
@@ -66,7 +71,7 @@ impl Vm {
         let (mut all, mut by_identity) = (Vec::<Series>::new(), HashMap::new());
         let mut next_by_name = HashMap::<&str, (usize, &Disk)>::new();
         for Manifest { id, disks, .. } in manifests.iter().rev() {
-            for disk in disks {
+            for (place, disk) in disks.iter().enumerate() {
                 let number = match (&disk.identity, next_by_name.get(&*disk.volume)) {
                     (Some(identity), _) => *by_identity.entry(identity).or_insert(all.len()),
                     (None, Some(&(number, next))) if self.continues(next, *id, disk).await? => {
@@ -75,7 +80,7 @@ impl Vm {
                     (None, _) => all.len(),
                 };
                 all.resize_with(all.len().max(number + 1), Series::new);
-                all[number].insert(*id);
+                all[number].insert(*id, place);
                 next_by_name.insert(&disk.volume, (number, disk));
             }
         }
@@ -114,6 +119,46 @@ impl Vm {
         let listed: Result<Vec<_>, _> = listed.into_iter().collect();
         Ok(listed.ok().map(|it| it.into_iter().flatten().collect()))
     }
+}
+
+/// A scratch disk has been replaced, and so has its replacement.
+fn without_scratch(all: Vec<Series>, manifests: &[Manifest]) -> Vec<Series> {
+    let next = |series| replacement(series, &all, manifests);
+    all.iter().filter(|it| next(it).and_then(next).is_none()).cloned().collect()
+}
+
+/// The new volume that has this one's name in the next backup, or its place and size. It is the same
+/// VM only while it has the same first disk.
+fn replacement<'a>(
+    series: &Series,
+    all: &'a [Series],
+    manifests: &[Manifest],
+) -> Option<&'a Series> {
+    let (id, &place) = series.last_key_value()?;
+    let [last, next, ..] = &manifests[manifests.partition_point(|it| it.id < *id)..] else {
+        return None;
+    };
+    let at = |backup: &Manifest, place| all.iter().find(|it| it.get(&backup.id) == Some(&place));
+    let old = &last.disks[place];
+    if series.values().any(|it| *it == 0)
+        || !at(last, 0)?.contains_key(&next.id)
+        || next.left_out.contains(&old.volume)
+    {
+        return None;
+    }
+    let by_name = next.disks.iter().position(|it| it.volume == old.volume);
+    let is_alike = next.disks.get(place).is_some_and(|it| it.size_bytes == old.size_bytes);
+    at(next, by_name.or(is_alike.then_some(place))?).filter(|it| it.keys().next() == Some(&next.id))
+}
+
+/// Whether the VM lives on without this volume.
+fn is_dropped(series: &Series, all: &[Series], manifests: &[Manifest]) -> bool {
+    series.last_key_value().zip(manifests.last()).is_some_and(|((id, &place), newest)| {
+        let last = &manifests[manifests.partition_point(|it| it.id < *id)];
+        *id != newest.id
+            && !newest.left_out.contains(&last.disks[place].volume)
+            && all.iter().any(|it| it.contains_key(id) && it.contains_key(&newest.id))
+    })
 }
 
 /// `backups` has the oldest first.

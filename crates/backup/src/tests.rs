@@ -65,6 +65,7 @@ impl Model {
         NewBackup {
             origin: Origin { snapshot: "s".into(), id: self.snapshots, created },
             parent: parent.cloned(),
+            left_out: Vec::new(),
             disks: vec![NewDisk {
                 volume: "disk".into(),
                 identity: Some("1".into()),

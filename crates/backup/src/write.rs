@@ -26,6 +26,8 @@ pub struct NewBackup {
     /// The backup of the snapshot since which the sources tell their changes.
     pub parent: Option<Manifest>,
     pub disks: Vec<NewDisk>,
+    /// See [`Manifest::left_out`].
+    pub left_out: Vec<String>,
 }
 
 pub struct NewDisk {
@@ -59,7 +61,7 @@ impl Vm {
     pub async fn back_up(&self, new: NewBackup, progress: Arc<dyn Progress>) -> Result<Manifest> {
         const OVERTAKEN: Error =
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
-        let NewBackup { origin, mut parent, disks } = new;
+        let NewBackup { origin, mut parent, disks, left_out } = new;
         let id = BackupId::new(&origin.created)?;
         self.make_private().await?;
         let (hold, run, is_resumed, unfinished) = loop {
@@ -103,6 +105,8 @@ impl Vm {
             origin,
             read_bytes: writer.read_bytes.load(Relaxed),
             sent_bytes: writer.sent_bytes.load(Relaxed),
+            left_out,
+            parent: parent.map(|it| it.id),
             depth: writer.audit.depth(),
         };
 

@@ -167,3 +167,78 @@ async fn a_backup_whose_objects_vanish_as_it_runs_is_not_listed() {
     assert!(matches!(made, Err(Error::Damaged { .. })));
     assert_eq!(vm.backups().await.unwrap(), []);
 }
+
+/// L130.
+#[tokio::test]
+async fn rot_is_gone_after_sixteen_backups_that_have_one_parent() {
+    let (folder, mut disk) = (Folder::new().await, Model::default());
+    disk.write(0..8 * 1024);
+    let (vm, mut last) = (&folder.vm, None);
+    let parent = as_if_large(disk.back_up(vm, None).await.unwrap());
+    for pack in 0..8 {
+        folder.spoil(&parent, pack, true).await;
+    }
+    for _ in 0..16 {
+        if let Some(earlier) = last.replace(disk.back_up(vm, Some(&parent)).await.unwrap().id) {
+            vm.delete(earlier).await.unwrap();
+        }
+    }
+    assert!(restore(vm, last.unwrap()).await.unwrap() == disk.data());
+}
+
+/// H175.
+#[tokio::test]
+async fn a_blank_hold_keeps_its_own_backup_and_no_other() {
+    let (store, mut disk) = (Arc::new(InMemory::new()), Model::default());
+    let (vm, mut ids) = (open(store.clone(), None).await.unwrap(), Vec::new());
+    for _ in 0..3 {
+        disk.write(0..10);
+        ids.push(disk.back_up(&vm, None).await.unwrap().id);
+    }
+    let full = Link { is_full: true, ..Link::new(&store, false) }.open(i64::MAX).await;
+    let _killed = full.hold(ids[0], "restore").await.unwrap();
+    vm.delete(ids[1]).await.unwrap();
+    assert!(vm.sweep(ABANDON_AFTER).await.unwrap().freed_bytes > 0);
+    assert_eq!(vm.expiry(LAST).await.unwrap().expired, []);
+    vm.sweep(Duration::ZERO).await.unwrap();
+    assert_eq!(vm.expiry(LAST).await.unwrap().expired, ids[..1]);
+}
+
+/// H176. Each volume is a name and an identity, in which `#` stands for the number of the boot.
+#[tokio::test]
+async fn a_disk_that_is_new_at_each_boot_keeps_no_backups_but_a_deleted_vm_does() {
+    for (volumes, expired, spared) in [
+        ([("root", "r"), ("swap", "s#")], 3, 1),
+        ([("root", "r"), ("swap#", "s#")], 3, 1),
+        ([("root", "r#"), ("swap", "s#")], 0, 0),
+        ([("root", "r#"), ("data", "d")], 0, 4),
+    ] {
+        let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+        let (mut disk, mut ids) = (Model::default(), Vec::new());
+        for boot in ["1", "2", "3", "4", "5"] {
+            let mut new = disk.snapshot(None);
+            new.disks.extend(disk.snapshot(None).disks);
+            for (disk, (name, identity)) in new.disks.iter_mut().zip(volumes) {
+                disk.volume = name.replace('#', boot);
+                disk.identity = Some(identity.replace('#', boot));
+            }
+            ids.push(vm.back_up(new, Arc::new(())).await.unwrap().id);
+        }
+        let expiry = vm.expiry(LAST).await.unwrap();
+        assert_eq!((&expiry.expired[..], expiry.spared.len()), (&ids[..expired], spared));
+    }
+}
+
+/// H177.
+#[test]
+fn a_bucket_that_is_full_is_told_from_one_that_fails() {
+    for (answer, is_full) in [
+        ("507 Insufficient Storage: <Code>XMinioStorageFull</Code>", true),
+        ("403 Forbidden: <Code>QuotaExceeded</Code>", true),
+        ("400 Bad Request: <Code>XMinioAdminBucketQuotaExceeded</Code>", true),
+        ("500 Internal Server Error: <Key>vms/QuotaExceeded/507</Key>", false),
+    ] {
+        let error = Error::from(os::Error::Generic { store: "S3", source: answer.into() });
+        assert_eq!(matches!(error, Error::NoRoom(_)), is_full, "{answer}");
+    }
+}

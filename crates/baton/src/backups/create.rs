@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_api::{Client, Code, Snapshot, SnapshotDisk, SnapshotExport, backup_snapshots};
+use baton_api::{
+    BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, backup_snapshots,
+    is_scaffolding,
+};
 use baton_backup::{Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm};
 use jiff::Timestamp;
 
@@ -98,16 +101,39 @@ impl Create {
             return Ok(volumes);
         }
         let name = &self.vm;
-        let last = find_newest(vm, async |it| Ok(Some(it.disks))).await?.unwrap_or_default();
-        for other in last.iter().map(|it| &it.volume).filter(|it| *it != name) {
+        for other in known_volumes(vm).await?.iter().filter(|it| *it != name) {
             if if_found(api.volume(other).await)?.is_some() {
                 return Err(Error::Conflict(format!(
-                    "{name} is not attached, and the volume {name} is not all of it: its last backup \
+                    "{name} is not attached, and the volume {name} is not all of it: a backup of it \
                      has {other}. Attach it first, or give --snapshot to back up just that"
                 )));
             }
         }
         Ok(vec![name.clone()])
+    }
+
+    /// The volumes that the VM's backups have had and that are still its own, but that the snapshot lacks.
+    async fn left_out(
+        &self,
+        api: &Client,
+        vm: &Vm,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<String>, Error> {
+        let mut left_out = Vec::new();
+        if self.snapshot.is_none() {
+            return Ok(left_out);
+        }
+        let attachment = if_found(api.attachment(&self.vm).await)?;
+        for name in known_volumes(vm).await? {
+            let is_left_out = match &attachment {
+                _ if snapshot.disks.iter().any(|it| it.volume == name) => false,
+                Some(attachment) => attachment.volumes.contains(&name),
+                None => if_found(api.volume(&name).await)?
+                    .is_some_and(|it| it.attachment.as_deref().is_none_or(is_scaffolding)),
+            };
+            left_out.extend(is_left_out.then_some(name));
+        }
+        Ok(left_out)
     }
 
     async fn copy(
@@ -130,6 +156,9 @@ impl Create {
                 snapshot.created
             )));
         }
+        let place = BackupPlace { repository: vm.location().to_string(), vm: vm.name().into() };
+        // A controller of release 0.2.0 has no such call.
+        if_found(api.note_backup_place(&place).await)?;
         let authority = api.authority().await?.pem;
         let (mut since, parent) = base.clone().filter(|_| !self.full).unzip();
         let export = loop {
@@ -155,7 +184,8 @@ impl Create {
                 parent.filter(|_| since.is_some()),
                 disks(snapshot, &export, base.as_ref(), &authority)?,
             );
-            Ok(vm.back_up(NewBackup { origin: snapshot.into(), parent, disks }, progress).await?)
+            let (origin, left_out) = (snapshot.into(), self.left_out(api, vm, snapshot).await?);
+            Ok(vm.back_up(NewBackup { origin, parent, disks, left_out }, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;
         // An export that was there before is somebody else's.
@@ -203,6 +233,14 @@ async fn find_base(api: &Client, vm: &Vm) -> Result<Option<(Snapshot, Manifest)>
         Ok(snapshot.filter(|it| Origin::from(it) == manifest.origin).map(|it| (it, manifest)))
     })
     .await
+}
+
+/// Those that the VM had at its last backup.
+async fn known_volumes(vm: &Vm) -> Result<Vec<String>, Error> {
+    let all = async |it: Manifest| {
+        Ok(Some(it.disks.into_iter().map(|disk| disk.volume).chain(it.left_out).collect()))
+    };
+    Ok(find_newest(vm, all).await?.unwrap_or_default())
 }
 
 async fn find_newest<T>(

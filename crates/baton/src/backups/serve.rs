@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Retention};
+use baton_backup::Error::{Denied, NoRoom, Storage};
 use baton_backup::{ABANDON_AFTER, Manifest, Progress, Repository, Vm};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
@@ -190,7 +191,8 @@ impl Worker<'_> {
         // A volume that only has the name of a VM that is gone must not pass for all of it.
         let volumes = async { Ok(self.api.attachment(&job.attachment).await?.volumes) };
         let backup = create.back_up(self.api, vm, volumes, damage, interruptions).await;
-        if let Err(Error::Backup(baton_backup::Error::NoRoom(_))) = backup {
+        // Each kind of bucket has its own way to say that it is full.
+        if let Err(Error::Backup(NoRoom(_) | Denied(_) | Storage(_))) = backup {
             interruptions.cut_short(self.prune(job, vm)).await?;
         }
         let Manifest { id, read_bytes, sent_bytes, .. } = backup?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_api::{BackupJob, Client, Snapshot, backup_snapshots};
+use baton_api::{BackupJob, BackupPlace, Client, Snapshot, backup_snapshots};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
@@ -75,6 +75,11 @@ fn is_out_of_reach(snapshot: &Snapshot) -> bool {
 
 /// A VM that this cluster has backed up to that repository, if it can tell of one.
 pub async fn backed_up_to(api: &Client, repository: &str) -> Result<Option<String>, Error> {
+    let mut places = if_found(api.all::<BackupPlace>().await)?.into_iter().flatten();
+    if let Some(place) = places.find(|it| it.repository == repository) {
+        return Ok(Some(place.vm));
+    }
+    // Version 19 noted none, and a rebuilt catalog has none.
     for Snapshot { name, .. } in api.matching::<Snapshot>(Some("backup.".into())).await? {
         let vm = name.strip_prefix("backup.").and_then(|it| it.rsplitn(3, '.').last());
         if let Some(vm) = vm.filter(|vm| backup_snapshots(vm, repository).contains(&name)) {

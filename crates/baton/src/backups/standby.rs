@@ -193,10 +193,16 @@ impl Follow {
                 record.name, record.repository
             )));
         }
-        let newest = match vm.newest().await {
+        let (newest, has_skipped) = match vm.newest_of_all_disks().await {
             Err(baton_backup::Error::NotFound(_)) if self.all => return Ok(true),
             newest => newest?,
         };
+        if has_skipped {
+            eprintln!(
+                "warning: {}'s backups after {newest} have only some of its disks, and are not applied",
+                vm.name()
+            );
+        }
         let applied = backup_of(&record.applied);
         if applied == Some(newest)
             || applied > Some(newest) && !is_after_update(api, &record, newest).await?

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_api::{BackupJob, BackupReport, BackupSchedule, Meant, Page, Paging, Problem};
+use baton_api::{
+    BackupJob, BackupPlace, BackupReport, BackupSchedule, Meant, Page, Paging, Problem,
+};
 use baton_proto::{Version, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -29,6 +31,7 @@ use crate::snapshots::exports::SnapshotExports;
 const CHANGES_AT_ONCE: usize = 16;
 /// An export that lasts this long after its job's end is taken for that of a backup which was killed.
 const READING_MAX: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+const PATH_BYTES_MAX: usize = 4096;
 
 part! {
     pub struct Schedules {
@@ -88,6 +91,25 @@ impl Schedules {
     }
 
     pub async fn page(&self, paging: &Paging) -> Result<Page<BackupSchedule>> {
+        crate::paging::page(&self.catalog, paging).await
+    }
+
+    /// Remembers where a backup is made, with or without a schedule. Version 19 has no such rows.
+    pub async fn note_place(&self, place: &BackupPlace) -> Result<BackupPlace> {
+        check_name(&place.vm)?;
+        if place.repository.len() > PATH_BYTES_MAX {
+            return Err(Failure::Malformed("`repository` is longer than any path".into()));
+        }
+        let mut transaction = self.catalog.transaction();
+        let noted = transaction.get::<BackupPlace>(&place.key()).await?;
+        if noted.is_none() && self.versions.in_force() >= Version::DEPOSITS {
+            transaction.put(place);
+            transaction.commit().await?;
+        }
+        Ok(noted.unwrap_or_else(|| place.clone()))
+    }
+
+    pub async fn places(&self, paging: &Paging) -> Result<Page<BackupPlace>> {
         crate::paging::page(&self.catalog, paging).await
     }
 

@@ -90,6 +90,7 @@ tables! {
     Unconfirmed: "unconfirmed", |row| format!("{}{}", Unconfirmed::prefix(row.up_to.is_some()), row.id);
     Rebuilt: "rebuilt", |_| String::new();
     baton_api::BackupSchedule: "backup-schedules", |row| schedules::key(row.attachment.as_deref()).into();
+    baton_api::BackupPlace: "backup-places", |place| place.digest();
     Job: "backup-jobs", long = true, |job| job.attachment.clone();
     baton_api::Standby: "standbys", long = true, |standby| standby.name.clone();
     Deposited: "deposits", |row| row.deposit.slot.to_string();

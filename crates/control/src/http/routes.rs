@@ -54,6 +54,7 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(schedule_backups, backup_schedules))
             .routes(routes!(unschedule_backups))
             .routes(routes!(unschedule_default))
+            .routes(routes!(note_backup_place, backup_places))
             .routes(routes!(backup_jobs))
             .routes(routes!(due_backups))
             .routes(routes!(claim_backup))
@@ -907,6 +908,26 @@ async fn unschedule_backups(
 async fn unschedule_default(State(control): Control, intent: Intent) -> Result<StatusCode> {
     intent.taking(&[])?;
     repeat(|| control.schedules.delete(None)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// For `baton backup`: has a cluster of version 20 or later remember that it makes backups in a place.
+#[utoipa::path(post, path = "/v1/backup-places", request_body = BackupPlace,
+    responses((status = OK, body = BackupPlace)))]
+async fn note_backup_place(
+    State(control): Control,
+    Body(body): Body<BackupPlace>,
+) -> Result<Json<BackupPlace>> {
+    repeat(|| control.schedules.note_place(&body)).await.map(Json)
+}
+
+/// Lists the places where this cluster has made backups.
+#[utoipa::path(get, path = "/v1/backup-places", params(Paging),
+    responses((status = OK, body = Page<BackupPlace>)))]
+async fn backup_places(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<BackupPlace>>> {
+    repeat(|| control.schedules.places(&paging)).await.map(Json)
 }
 
 /// Lists each VM that a schedule covers, with its last and next backup.

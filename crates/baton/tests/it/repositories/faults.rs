@@ -272,3 +272,35 @@ fn one_disk_of_a_stopped_vm_does_not_pass_for_all_of_it() {
     site.run(&cluster, "backup prune --keep-last 1").ok();
     assert_eq!(site.ids(&cluster), [whole, part]);
 }
+
+/// L131.
+#[test]
+fn a_backup_of_one_disk_neither_ends_that_guard_nor_costs_a_standby_the_others() {
+    let (cluster, standby, site) = (TestCluster::start(), TestCluster::start(), Site::new(None));
+    cluster.api.vm("db", "h1", &["db", "data"], GIB);
+    site.back_up(&cluster, "");
+    site.run(&standby, "standby follow db --host h1 --once").ok();
+    cluster.api.snapshot("running", &["db"]);
+    site.back_up(&cluster, "--snapshot running");
+    cluster.api.delete("attachments/db").ok::<Value>();
+    cluster.api.snapshot("stopped", &["db"]);
+    site.back_up(&cluster, "--snapshot stopped");
+    site.run(&cluster, "backup create db --host h2").failed(4, "has data");
+    let followed = site.run(&standby, "standby follow db --host h1 --once");
+    assert!(followed.stderr.contains("only some"), "{}", followed.stderr);
+    standby.baton("standby promote db").ok();
+    attach(&standby, "db", &["db", "data"]);
+}
+
+/// L132.
+#[test]
+fn an_unmounted_repository_is_missed_though_its_backups_have_left_no_snapshot() {
+    let (cluster, site, _) = start();
+    cluster.api.snapshot("monday", &["db"]);
+    site.back_up(&cluster, "--snapshot monday");
+    fs::rename(site.path("folder"), site.path("away")).unwrap();
+    for verb in ["create db --snapshot monday", "serve"] {
+        site.run(&cluster, &format!("backup {verb} --host h1")).failed(4, "mounted?");
+    }
+    assert!(!site.path("folder").exists());
+}
