@@ -3,8 +3,10 @@
 use std::thread;
 use std::time::Duration;
 
-use baton_api::{Node, NodeMode};
+use baton_api::{CanStop, Node, NodeMode};
+use baton_known_bug::known_bug;
 use baton_local::Shape;
+use baton_nbd_client::Client;
 use serde_json::Value;
 
 use crate::control_edges::{kill, status};
@@ -82,6 +84,57 @@ fn a_cut_between_two_followers_is_reported_and_their_target_may_not_stop() {
     run("nft flush chain ip cut in").ok();
     wait_until("the link was mended", || !is_named());
     cluster.baton(&format!("node can-stop {target}")).ok();
+}
+
+/// Gives reports 10 s to show a broken link.
+fn assert_needed(cluster: &TestCluster, node: &str) {
+    thread::sleep(Duration::from_secs(10));
+    // A busy machine can cause a few refusals.
+    for _ in 0..10 {
+        let answer: CanStop = cluster.api.get(&format!("nodes/{node}/can-stop")).ok();
+        assert!(!answer.can_stop, "it was allowed to stop");
+    }
+}
+
+/// Returns the nodes of its target and of its followers.
+fn attach_disk(cluster: &TestCluster) -> (Client, String, Vec<String>) {
+    let disk = Client::connect(&cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"]);
+    cluster.api.wait_healthy("disk");
+    let target = cluster.api.volume("disk").target.unwrap();
+    let rest = Vec::from_iter(nodes_of_disk(cluster).into_iter().filter(|it| *it != target));
+    (disk.unwrap(), target, rest)
+}
+
+#[test]
+fn the_only_node_that_a_host_reaches_may_not_stop() {
+    known_bug!("W215" fails with "it was allowed to stop");
+    if has_run_isolated("racks::the_only_node_that_a_host_reaches_may_not_stop") {
+        return;
+    }
+    let cluster = cluster_that_can_be_cut();
+    let (mut disk, target, rest) = attach_disk(&cluster);
+    rest.iter().for_each(|node| cut(&cluster, "h1", node));
+    disk.write(0, &[1; 4096]).unwrap();
+    assert_needed(&cluster, &target);
+}
+
+#[test]
+fn a_target_may_not_stop_while_no_large_packet_passes_between_its_followers() {
+    known_bug!("W215" fails with "it was allowed to stop");
+    if has_run_isolated(
+        "racks::a_target_may_not_stop_while_no_large_packet_passes_between_its_followers",
+    ) {
+        return;
+    }
+    let cluster = cluster_that_can_be_cut();
+    let (mut disk, target, rest) = attach_disk(&cluster);
+    let [a, b] = [0, 1].map(|it| cluster.process(&rest[it]).entry().address);
+    for (from, to) in [(a, b), (b, a)] {
+        let rule = format!("ip saddr {from} ip daddr {to} meta length gt 1500 drop");
+        run(&format!("nft add rule ip cut in {rule}")).ok();
+    }
+    disk.write(0, &[1; 4096]).unwrap();
+    assert_needed(&cluster, &target);
 }
 
 #[test]

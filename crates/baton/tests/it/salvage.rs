@@ -340,6 +340,42 @@ fn a_vm_that_was_detached_while_the_old_volume_was_away_is_fenced_when_that_retu
     });
 }
 
+#[test]
+fn a_remnant_that_is_read_holds_up_a_drain_though_the_old_volume_has_a_majority_again() {
+    baton_known_bug::known_bug!("W216" fails with "the remnant's node was allowed to stop");
+    let cluster = TestCluster::with(Shape { nodes: 5, racks: 5, ..Shape::default() });
+    fill(&cluster, "disk");
+    wait_until_level(&cluster.api, "disk");
+    let (old, replicas) =
+        (name_once_replaced(&cluster, "disk"), cluster.api.volume("disk").replicas);
+    let nodes = Vec::from_iter(replicas.iter().map(|it| it.node.as_str()));
+    let (kept, away) = nodes.split_first().unwrap();
+    // The new volume takes minutes to fill on these.
+    for node in ["n1", "n2", "n3", "n4", "n5"].into_iter().filter(|it| !nodes.contains(it)) {
+        kill(&cluster, &[node]);
+        let limit = toml::from_str("mib_s = 1").unwrap();
+        crate::drives::configure(&cluster, node, |it| it.emulate = Some(limit));
+        cluster.revive(node);
+    }
+    kill(&cluster, away);
+    wait_until("they were down", || {
+        away.iter().all(|node| cluster.api.get(&format!("nodes/{node}")).body["up"] == false)
+    });
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    let can_stop = || cluster.api.get(&format!("nodes/{kept}/can-stop")).body;
+    wait_until("the remnant was needed", || can_stop().to_string().contains("has a remnant"));
+
+    away.iter().for_each(|node| cluster.revive(node));
+    wait_until("the old volume had a target", || cluster.api.volume(&old).target.is_some());
+    // Its replicas may need a while to be current, which is another reason to refuse.
+    for _ in 0..20 {
+        let answer = can_stop();
+        assert!(cluster.api.volume("disk").filling, "it was filled too soon");
+        assert_ne!(answer["can_stop"], true, "the remnant's node was allowed to stop");
+        thread::sleep(std::time::Duration::from_millis(500));
+    }
+}
+
 /// H102.
 #[test]
 fn the_old_volume_holds_up_a_drain_only_while_its_remnant_is_read() {

@@ -3,11 +3,14 @@
 use std::ops::Range;
 
 use baton_core::store::prelude::*;
+use baton_known_bug::known_bug;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, Outcome, Record, ReplicaId, SnapshotId, Take, VolumeId};
+use baton_store::Config;
 
 use crate::bases::add_clone_with;
-use crate::rig::{Rig, entry, payload, writer};
+use crate::memory_disk::{MemoryDisk, MemoryQueue};
+use crate::rig::{Rig, Setup, entry, payload, writer};
 use crate::starved_logs::{block_device, fill, flushes, node};
 
 /// It fills the node.
@@ -30,7 +33,8 @@ fn apply(rig: &mut Rig, volume: VolumeId, record: Record) {
 }
 
 fn take_snapshot(rig: &mut Rig, volume: VolumeId) {
-    apply(rig, volume, Record::Snapshot(Take { id: SnapshotId(7), cut: 0 }));
+    let id = SnapshotId(7 + rig.store.state(volume).unwrap().snapshots.kept().len() as u64);
+    apply(rig, volume, Record::Snapshot(Take { id, cut: 0 }));
 }
 
 /// The same blocks of each extent.
@@ -121,4 +125,43 @@ fn trims_under_a_snapshot_leave_a_node_no_fuller() {
     rig.rest(10);
     assert_eq!(rig.pool.status().space, Space::Low);
     assert!(rig.store.usage().headroom_bytes <= before + (1 << 20));
+}
+
+#[test]
+fn clones_that_trim_around_two_snapshots_do_not_fill_a_node_that_has_no_data() {
+    known_bug!("W217" fails with "trims alone have filled it");
+    let mut rig = small_node();
+    for clone in add_clones(&mut rig, 10) {
+        trim(&mut rig, clone, EXTENTS, 64..128);
+        for blocks in [128..192, 192..256] {
+            take_snapshot(&mut rig, clone);
+            trim(&mut rig, clone, EXTENTS, blocks);
+        }
+    }
+    rig.rest(10);
+    assert_eq!(rig.pool.status().space, Space::Ample, "trims alone have filled it");
+}
+
+#[test]
+fn a_full_node_keeps_to_its_capacity_when_it_restarts_after_many_trims() {
+    known_bug!("H197" fails with "after the restart");
+    const CAPACITY: u64 = 256 << 20;
+    let disk = MemoryDisk::new(1);
+    disk.drive().size_bytes = 16 * CAPACITY;
+    let setup =
+        Setup { config: Config::default(), capacity_bytes: Some(CAPACITY), ..Setup::default() };
+    let mut rig = Rig::open_with(vec![disk], MemoryQueue::default, setup).unwrap();
+    rig.create(OTHER);
+    let clones = add_clones(&mut rig, 12);
+    fill(&mut rig, 16, Space::Low);
+    for block in (16..).step_by(3).take(66) {
+        clones.iter().for_each(|clone| trim(&mut rig, *clone, EXTENTS, block..block + 1));
+    }
+    let assert_fits = |rig: &mut Rig, when| {
+        rig.rest(20);
+        let used_bytes = rig.pool.status().drives[0].used_bytes;
+        assert!(used_bytes <= CAPACITY, "it stores {} MiB {when}", used_bytes >> 20);
+    };
+    assert_fits(&mut rig, "before the restart");
+    assert_fits(&mut rig.restart(|_| ()).unwrap(), "after the restart");
 }
