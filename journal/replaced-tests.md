@@ -1188,7 +1188,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | --- | --- | --- | --- |
 | `an_emptied_drive_with_a_log_costs…` | It assumed that the shard had two of six volumes ([T65](bugs/T65-a-test-counted-on-even-placement.md)). | It counts them. With two, the limit is as before. | Not yet reviewed. |
 | `a_block_in_the_log_that_stays_damaged_holds_up_no_drain`, `a_page_that_seems_rotten_holds_up_no_drain` | They demanded the loss that is [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md). | The two `a_drain_ends_once…` have the same faults. The drain must end after a repair, with every block right. | Not yet reviewed. |
-| `layers_merge_down_past_a_rotten_block_in_an_extent_that_lacks_room_to_catch_up` | It marked H89 by seed 364, which W119's fix re-rolled. None of 900 seeds showed it then. | `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` builds the case, and has the mark. | Not yet reviewed. |
+| `layers_merge_down_past_a_rotten_block_in_an_extent_that_lacks_room_to_catch_up` | It marked H89 by seed 364, which W119's fix re-rolled. None of 900 seeds showed it then. | `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` builds the case, and has the mark. | Model-reviewed: **was weaker,** since it demanded only the repair. It now also demands that a deleted snapshot's layer merges, within the same 10 s. |
 
 ## Standbys
 

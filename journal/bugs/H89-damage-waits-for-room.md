@@ -25,4 +25,4 @@ A replica that waits for room goes on to the extents that are only damaged. The 
 
 None.
 
-Still open: damage waits in an extent that also lacks a write that needs room (seed 364, whose test is expected to fail), and on a node with no room at all. Such a replica is full and behind, and so is moved or [dropped](../letting-a-copy-go.md).
+Still open: damage waits in an extent that also lacks a write that needs room (`damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` is expected to fail), and on a node with no room at all. Such a replica is full and behind, and so is moved or [dropped](../letting-a-copy-go.md).

@@ -485,7 +485,7 @@ fn a_replica_that_waits_for_room_still_repairs_its_damage() {
 
 #[test]
 fn damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up() {
-    baton_known_bug::known_bug!("H89" fails with "that is repaired");
+    baton_known_bug::known_bug!("H89" fails with "layer merges");
     repair_damage_without_room(EXTENT_SECTORS / 2..EXTENT_SECTORS, 0..EXTENT_SECTORS / 2);
 }
 
@@ -498,6 +498,10 @@ fn repair_damage_without_room(kept: std::ops::Range<u64>, missed: std::ops::Rang
             |world: &World, at| world.store(2).unwrap().missing_block(LEAD, at).is_some();
         world.request(Verb::Trim, LEAD, 0..EXTENT_SECTORS);
         world.request(Verb::Write, LEAD, kept.clone());
+        world.run_for(ms(8000))?;
+        // Once the snapshot is deleted, this block must be copied down beside its neighbours.
+        snapshot_every_volume(world)?;
+        world.request(Verb::Write, LEAD, kept.start..kept.start + 8);
         world.run_for(ms(8000))?;
         let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
         world.inflict(Fault::Disk(2, full), FOREVER);
@@ -518,9 +522,16 @@ fn repair_damage_without_room(kept: std::ops::Range<u64>, missed: std::ops::Rang
         wait(world, ms(1000), "it finds the damage", |world| {
             has_missing_block(world, block.extent())
         })?;
-        wait(world, ms(10_000), "that is repaired", |world| {
-            !has_missing_block(world, block.extent())
-        })?;
+        world.snapshots().into_iter().for_each(|(_, it)| world.delete_snapshot(it.id));
+        let is_deleted = |world: &World| {
+            world.store(2).unwrap().state(LEAD).unwrap().snapshots.kept().is_empty()
+        };
+        let merged = wait(world, ms(10_000), "the snapshot's layer merges", |world| {
+            is_deleted(world) && world.store(2).unwrap().inner.stats().merging_layers == 0
+        });
+        assert!(is_deleted(world), "it has not heard of the deletion");
+        merged?;
+        assert!(!has_missing_block(world, block.extent()), "the damage is not repaired");
         assert!(has_missing_block(world, 0));
         Ok(())
     });
