@@ -12,4 +12,4 @@ It also applies a repository's newest backup if that was made after the standby'
 
 **Test:** `standbys::a_standby_goes_on_from_a_backup_that_was_dated_in_the_future`.
 
-**Cost:** If the standby's cluster has a clock that is over a period behind, and the applied backup is deleted, the standby does go back to the newest that is left.
+**What went wrong:** Dates did take a standby back, and missed a case. [L150](L150-a-standby-goes-back.md) has the rule that replaced this one.

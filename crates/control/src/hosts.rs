@@ -41,11 +41,20 @@ part! {
 
 impl Hosts {
     pub async fn get(&self, name: &str) -> Result<api::Host> {
-        Ok(self.show(self.catalog.known("host", name).await?))
+        let host: Host = self.catalog.known("host", name).await?;
+        self.fleet.await_dialling(|| self.absence(host.id()).is_some()).await;
+        Ok(self.show(host))
     }
 
     pub async fn page(&self, paging: &Paging) -> Result<Page<api::Host>> {
+        self.await_dialling().await;
         crate::paging::shown(&self.catalog, paging, |host| async { self.show(host) }).await
+    }
+
+    /// Comes before hosts are shown as up or down.
+    pub async fn await_dialling(&self) {
+        let is_any_absent = || !self.count_and_absentees(&self.fleet.roster()).1.is_empty();
+        self.fleet.await_dialling(is_any_absent).await;
     }
 
     fn show(&self, host: Host) -> api::Host {

@@ -205,7 +205,7 @@ impl Follow {
         }
         let applied = backup_of(&record.applied);
         if applied == Some(newest)
-            || applied > Some(newest) && !is_after_update(api, &record, newest).await?
+            || applied > Some(newest) && !is_later(api, vm, &record, newest).await?
         {
             return Ok(true);
         }
@@ -233,13 +233,34 @@ impl Follow {
     }
 }
 
-/// Whether the backup was made after the standby's last update. It is then newer than the one that
-/// was applied, even if a wrong clock has given that a later date.
-async fn is_after_update(api: &Client, record: &Standby, backup: BackupId) -> Result<bool, Error> {
-    let Some(applied) = &record.applied else { return Ok(true) };
-    let snapshot = if_found(api.snapshot(&applied.name).await)?;
+/// Whether a backup is newer than the applied one, to which a wrong clock may have given a later date.
+async fn is_later(api: &Client, vm: &Vm, record: &Standby, id: BackupId) -> Result<bool, Error> {
+    let (Some(update), Some(applied)) = (&record.applied, backup_of(&record.applied)) else {
+        return Ok(true);
+    };
+    if let Some(held) = vm.find_held(applied, &record.id).await? {
+        let other = vm.manifest(id).await?;
+        let mut identities = held.disks.iter().map(|it| &it.identity).filter(|it| it.is_some());
+        if identities.any(|identity| other.disks.iter().any(|it| it.identity == *identity)) {
+            // Both are from one cluster, which numbers its snapshots in order.
+            return Ok(other.origin.id > held.origin.id);
+        }
+    }
+    // Only dates are left to go by, and none from the future is believed.
+    let now = Timestamp::now();
+    if applied.instant() <= now {
+        return Ok(false);
+    }
+    let snapshot = if_found(api.snapshot(&update.name).await)?;
     let updated = snapshot.and_then(|it| it.created.parse::<Timestamp>().ok());
-    Ok(updated.is_some_and(|updated| updated < backup.instant()))
+    let updated = updated.filter(|it| *it <= now).ok_or_else(|| {
+        Error::Conflict(format!(
+            "standby {0} is as of {applied}, which is from the future, and nothing tells whether \
+             {id} is newer. If it is, run `baton standby delete {0}` and follow it afresh",
+            record.name
+        ))
+    })?;
+    Ok(updated < id.instant() && id.instant() <= now)
 }
 
 /// One party's work on a standby, which goes on only while nobody else changes the record.

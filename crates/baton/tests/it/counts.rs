@@ -159,6 +159,22 @@ fn every_controller_reports_a_frozen_agent_and_no_idle_one() {
     }
 }
 
+/// W212.
+#[test]
+fn a_controllers_first_answers_call_no_running_host_down() {
+    let cluster = TestCluster::start();
+    for path in ["status", "hosts", "hosts/h2"].repeat(4) {
+        cluster.process("c1").kill().unwrap();
+        wait_until("it was missed", || fetch(&cluster.process("h1").url("/ready")).is_none());
+        cluster.process("c1").start().unwrap();
+        let mut first = None;
+        wait_until("it answered", || first.insert(cluster.api.get(path)).status == 200);
+        let first = first.unwrap().ok::<serde_json::Value>();
+        assert_eq!(first["hosts_up"], first["hosts"]);
+        assert!(path == "status" || !first.to_string().contains(r#""up":false"#), "{first}");
+    }
+}
+
 /// W175
 #[test]
 fn a_controllers_first_status_calls_no_running_node_down() {

@@ -1,6 +1,7 @@
 //! `baton backup` and `baton standby`, with a folder and with a real S3 server.
 
 mod faults;
+mod times;
 mod workers;
 
 use std::io::{self, Read, Write};

@@ -269,12 +269,23 @@ impl Schedules {
         let mut transaction = self.catalog.transaction();
         let own = transaction.get::<BackupSchedule>(vm).await?;
         let default = transaction.get::<BackupSchedule>(key(None)).await?;
-        let is_attached = self.catalog.get::<Attachment>(vm).await?.is_some();
-        let old = transaction.get::<Job>(vm).await?;
+        let attachment = self.catalog.get::<Attachment>(vm).await?;
+        let mut is_attached = attachment.is_some();
+        let mut old = transaction.get::<Job>(vm).await?;
+        if let Some(resting) = old.as_ref().filter(|job| job.is_resting()) {
+            transaction.delete(resting);
+            // Only its volumes tell the VM from a new one of that name.
+            let (had, has) = (resting.volumes(), attachment.as_ref().and_then(volumes_of));
+            is_attached = has.is_some();
+            if has.is_some_and(|has| !had.is_empty() && has.is_disjoint(had)) {
+                old = None;
+            }
+        }
         let (version, mut left) = (self.versions.in_force(), None);
         let mut new =
             wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached, version);
-        if let Some(old) = &old
+        // One that rests has let go of its snapshots, and any later ones are not its own.
+        if let Some(old) = old.as_ref().filter(|job| !job.is_resting())
             && new.as_ref().is_none_or(|new| {
                 new.is_resting() || new.schedule.repository != old.schedule.repository
             })

@@ -21,7 +21,7 @@ use crate::failure::Failure;
 const REPORTS_MISSED_MAX: u32 = 4;
 /// A node is admitted on its next report, or else on the one after.
 const ADMISSION_TIME: Duration = REPORT_INTERVAL.saturating_mul(REPORTS_MISSED_MAX - 1);
-/// A running node finds a new controller within this time. It dials at least once a second.
+/// A running member finds a new controller within this time. It dials at least once a second.
 const DIALLING_TIME: Duration = baton_proto::limits::GATEWAY_SILENCE;
 /// How many reports a shard's load is averaged over, roughly.
 const SMOOTHING: f64 = 10.0;
@@ -194,6 +194,14 @@ impl Fleet {
                     .any(|shard| !self.is_up(shard) && (age < DIALLING_TIME || is_connected(shard)))
         };
         while is_awaited() {
+            tokio::time::sleep(REPORT_INTERVAL / 20).await;
+        }
+    }
+
+    /// Gives absent members the time to find a controller that has just started.
+    pub async fn await_dialling(&self, is_absent: impl Fn() -> bool) {
+        let is_early = || self.inner.lock().started.elapsed() < DIALLING_TIME;
+        while is_early() && is_absent() {
             tokio::time::sleep(REPORT_INTERVAL / 20).await;
         }
     }

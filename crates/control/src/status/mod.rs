@@ -59,6 +59,7 @@ part! {
 impl Status {
     pub async fn get(&self) -> Result<api::Status> {
         self.node_views.await_admissions().await;
+        self.hosts.await_dialling().await;
         let roster = self.fleet.roster();
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());
