@@ -32,7 +32,7 @@ the member for 15 s and is out of doubt. Without that question, one broken link 
 
 Only an operator says that a survivor is gone for good, with `baton node expel`. A node that has stopped is revoked, if the operator adds `--revoke`. One that runs with another disk, or has frozen the replica, stays a member, and only the replicas that volumes wait for are given up.
 
-An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`.
+An expulsion is no word about a reboot. If the remaining survivor is in doubt, it still waits for `trust-disks`, or, beside a node that runs with another disk, [for `--accept-data-loss`](bugs/L155-an-expulsion-trusted-a-rebooted-survivor.md).
 
 **An undrain ends once each replica has its vote back,** and a drain counts only voters (`plan::drain`). One test takes six nodes through a drain, a demotion, a reboot of all the rest, and the next drain.
 

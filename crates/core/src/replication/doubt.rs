@@ -280,11 +280,10 @@ impl Doubt {
 
     /// The members, with a vote for a demoted one that could inherit it once this doubt is over.
     fn electorate(&self, cx: &Context, group: &Group, members: &[Member]) -> Vec<Member> {
-        let is_gone = |it: &Member| {
-            self.has_ended(it)
-                || cx.peers.has_lost_disk(it)
-                || cx.absences.is_expelled(group.volume, it.id)
-        };
+        // A voter's lost disk may only be out of its bay, with writes that we have forgotten. So the doubt
+        // lasts until that one is expelled, and the operator hears of the risk first.
+        let is_gone =
+            |it: &Member| self.has_ended(it) || cx.absences.is_expelled(group.volume, it.id);
         let is_here = |it: &Member| self.is_here(cx, group, it);
         Succession::find(members, &group.state(cx).placement, is_gone, is_here)
             .map_or_else(|| members.to_vec(), |it| it.with_heir(members))

@@ -122,23 +122,53 @@ fn a_member_that_returns_to_both_survivors_moves_no_target() {
     });
 }
 
+fn begin_rebuild(world: &mut World) -> Verdict {
+    world.wipe(ABSENT, ms(10));
+    let has_begun = |it: &World| {
+        role(it, ABSENT) == Some(MemberRole::Learner)
+            && it.store(ABSENT).is_some_and(|it| it.state(LEAD).is_some())
+    };
+    assert!(world.run_until(ms(5000), has_begun)?);
+    Ok(())
+}
+
 /// H131.
 #[test]
 fn a_replica_that_is_being_rebuilt_inherits_the_vote_of_a_survivor_that_is_expelled() {
     for lost in [TARGET, SURVIVOR] {
         tell_in(&one_volume(), |world| {
-            world.wipe(ABSENT, ms(10));
-            let has_begun = |it: &World| {
-                role(it, ABSENT) == Some(MemberRole::Learner)
-                    && it.store(ABSENT).is_some_and(|it| it.state(LEAD).is_some())
-            };
-            assert!(world.run_until(ms(5000), has_begun)?);
+            begin_rebuild(world)?;
             world.inflict(Fault::PowerOff(lost), FOREVER);
             world.run_for(ms(12_000))?;
             assert!(world.waiting_since().is_some());
             assert_eq!(world.awaited_voters(), [(LEAD, lost)]);
             world.expel(lost, FOREVER)?;
             drain(world, STALL_MAX)
+        });
+    }
+}
+
+/// L155. The disk that is missing may only be out of its bay, with writes that the survivor has forgotten.
+#[test]
+fn a_rebooted_survivor_says_that_a_voter_with_another_disk_may_have_the_last_copy() {
+    for heir in [MemberRole::Learner, MemberRole::Demoted] {
+        tell_in(&one_volume(), |world| {
+            match heir {
+                MemberRole::Learner => begin_rebuild(world)?,
+                _ => {
+                    world.demote_after(Some(ms(2000)));
+                    world.inflict(Fault::PowerOff(ABSENT), ms(8000));
+                    wait_for_role(world, ABSENT, heir)?;
+                }
+            }
+            world.inflict(Fault::PowerOff(SURVIVOR), ms(100));
+            world.wipe(TARGET, ms(100));
+            world.run_for(ms(12_000))?;
+            let said = &world.shard(SURVIVOR).expect("it runs").report().awaited_voters.0;
+            let said = Vec::from_iter(said.iter().map(|it| (it.is_lost, it.may_have_last_copy)));
+            assert_eq!(said, [(true, true)], "{heir:?}");
+            world.expel_lost_voters();
+            drain(world, ms(6000))
         });
     }
 }
