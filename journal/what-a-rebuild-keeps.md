@@ -27,6 +27,7 @@ None of the losers was built, and the sizes are estimates for 10,000 VMs.
 A [deposit](../crates/control/src/backups/deposits.rs) is all the rows of one slot. One transaction changes a row and its slot, and the call is answered once a majority of the nodes has flushed that.
 Each controller sends its own nodes what they lack, so new nodes get the deposits, and signatures stay current. A rebuild asks every node, and takes each slot's latest version.
 A last slot, the seal, is filled once all the rows of version 19 are deposited. It tells an empty slot from one that was never deposited.
+[A finalisation waits for it.](bugs/L140-finalising-returns-before-the-deposits.md)
 
 Without a deposit, [an old row keeps only the powers that the logs bear out](../crates/control/src/backups/v19.rs).
 

@@ -13,7 +13,7 @@ They were in the catalog alone.
 
 ## Fix
 
-From version 20 [the nodes keep them](../what-a-rebuild-keeps.md). Those of 0.2.0 are deposited within seconds of finalising.
+From version 20 [the nodes keep them](../what-a-rebuild-keeps.md). Those of 0.2.0 are deposited [as the upgrade is finalised](L140-finalising-returns-before-the-deposits.md).
 
 Version 19 has no place for them. There a schedule from an old catalog goes on, but prunes nothing until it is set again. `baton status` warns if a schedule or a backup's snapshot
 shows that backups were made, and names each forgotten standby.

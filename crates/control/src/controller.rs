@@ -399,6 +399,7 @@ impl Controller {
             connections,
             copies,
             creations,
+            deposits: deposits.clone(),
             doubts,
             drives,
             hosts,

@@ -6,6 +6,7 @@
 //!
 //! Each controller also sends the nodes whose gateway it is whatever they lack.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
@@ -29,6 +30,15 @@ use crate::repeat::repeat;
 
 /// Keeps a slot within what etcd takes as one row, even if every byte needs an escape.
 const SLOT_BYTES_MAX: usize = 512 * 1024;
+
+type Rows = BTreeMap<String, String>;
+
+/// Those of one slot.
+#[derive(Default)]
+struct Keys {
+    standbys: Vec<String>,
+    schedules: Vec<String>,
+}
 
 part! {
     pub struct Deposits {
@@ -55,14 +65,17 @@ impl Deposits {
         let format = transaction.get("").await?.map(|Format(version)| version);
         if format.max(Some(self.versions.in_force())) >= Some(Version::DEPOSITS) {
             let old = read(&mut transaction, slot_of::<R>(key)).await?;
-            let mut rows = old.rows.clone();
-            match new.map(|it| serde_json::to_string(it).expect("rows have plain keys")) {
+            let unsealed = self.unsealed().await?;
+            let mut rows = match unsealed.as_ref().and_then(|it| it.get(&old.slot)) {
+                Some(keys) => self.all_rows(&old, keys).await?,
+                None => old.rows.clone(),
+            };
+            match new.map(encode) {
                 Some(json) => rows.insert(path::<R>(key), json),
                 None => rows.remove(&path::<R>(key)),
             };
-            if rows.iter().map(|it| it.0.len() + it.1.len()).sum::<usize>() > SLOT_BYTES_MAX {
-                return Err(Failure::Malformed("the record is too large to be kept".into()));
-            } else if rows != old.rows {
+            // Without the seal, only a slot that is there shows a rebuild that a row is gone.
+            if rows != old.rows || unsealed.is_some() {
                 self.put_next(&mut transaction, Deposit { rows, ..old }).await?;
             }
         }
@@ -75,6 +88,20 @@ impl Deposits {
     /// Returns once a rebuild would find this row as it is now, or as it is changed later.
     pub async fn confirm<R: Row>(&self, key: &str) -> Result<()> {
         self.confirm_slot(slot_of::<R>(key)).await
+    }
+
+    /// For a finalisation. Returns once no loss of the catalog could take a row of version 19.
+    pub async fn take_over(&self) -> Result<()> {
+        if self.versions.in_force() < Version::DEPOSITS {
+            return Ok(());
+        }
+        let completed = self.complete(&self.catalog.all("").await?).await;
+        let standbys = self.catalog.count::<Standby>("").await?;
+        match standbys + self.catalog.count::<BackupSchedule>("").await? {
+            // With nothing to lose, full disks must not fail an upgrade.
+            0 => Ok(()),
+            _ => completed,
+        }
     }
 
     async fn confirm_slot(&self, slot: u16) -> Result<()> {
@@ -125,30 +152,61 @@ impl Deposits {
         for row in slots.iter().filter(|it| !it.is_confirmed) {
             self.confirm_slot(row.deposit.slot).await?;
         }
-        if slots.iter().any(|it| it.deposit.slot == Deposit::SEAL) {
-            return Ok(());
-        }
         let mut transaction = self.catalog.transaction();
         let seal = read(&mut transaction, Deposit::SEAL).await?;
-        self.deposit_all::<Standby>().await?;
-        self.deposit_all::<BackupSchedule>().await?;
-        self.put_next(&mut transaction, seal).await?;
-        transaction.commit().await?;
+        if let Some(unsealed) = self.unsealed().await? {
+            for (&slot, keys) in &unsealed {
+                repeat(|| self.deposit(slot, keys)).await?;
+            }
+            self.put_next(&mut transaction, seal).await?;
+            transaction.commit().await?;
+        }
         self.confirm_slot(Deposit::SEAL).await
     }
 
-    async fn deposit_all<R: Row + Send + Sync>(&self) -> Result<()> {
-        for row in self.catalog.all::<R>("").await? {
-            let key = row.key();
-            repeat(|| self.deposit::<R>(&key)).await?;
+    async fn deposit(&self, slot: u16, keys: &Keys) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let old = read(&mut transaction, slot).await?;
+        let rows = self.all_rows(&old, keys).await?;
+        if rows != old.rows {
+            self.put_next(&mut transaction, Deposit { rows, ..old }).await?;
+            transaction.commit().await?;
         }
-        Ok(())
+        self.confirm_slot(slot).await
     }
 
-    async fn deposit<R: Row + Sync>(&self, key: &str) -> Result<()> {
-        let mut transaction = self.catalog.transaction();
-        let row = transaction.get::<R>(key).await?;
-        self.commit(transaction, key, row.as_ref()).await
+    /// The catalog's keys by slot, unless the seal shows that all their rows are deposited.
+    async fn unsealed(&self) -> Result<Option<BTreeMap<u16, Keys>>> {
+        if self.catalog.get::<Deposited>(&Deposit::SEAL.to_string()).await?.is_some() {
+            return Ok(None);
+        }
+        let mut slots = BTreeMap::<u16, Keys>::new();
+        for key in self.catalog.all::<Standby>("").await?.iter().map(Row::key) {
+            slots.entry(slot_of::<Standby>(&key)).or_default().standbys.push(key);
+        }
+        for key in self.catalog.all::<BackupSchedule>("").await?.iter().map(Row::key) {
+            slots.entry(slot_of::<BackupSchedule>(&key)).or_default().schedules.push(key);
+        }
+        Ok(Some(slots))
+    }
+
+    /// With those of version 19. A rebuild takes any slot that it finds to be whole.
+    async fn all_rows(&self, deposit: &Deposit, keys: &Keys) -> Result<Rows> {
+        let mut rows = deposit.rows.clone();
+        self.add_missing::<Standby>(&mut rows, &keys.standbys).await?;
+        self.add_missing::<BackupSchedule>(&mut rows, &keys.schedules).await?;
+        Ok(rows)
+    }
+
+    async fn add_missing<R: Row>(&self, rows: &mut Rows, keys: &[String]) -> Result<()> {
+        for key in keys {
+            if let Entry::Vacant(missing) = rows.entry(path::<R>(key))
+                && let Some(row) = self.catalog.get::<R>(key).await?
+            {
+                missing.insert(encode(&row));
+            }
+        }
+        Ok(())
     }
 
     async fn spread(&self, slots: &[Deposited]) {
@@ -168,6 +226,9 @@ impl Deposits {
     }
 
     async fn put_next(&self, transaction: &mut Transaction, mut deposit: Deposit) -> Result<()> {
+        if deposit.rows.iter().map(|it| it.0.len() + it.1.len()).sum::<usize>() > SLOT_BYTES_MAX {
+            return Err(Failure::Malformed("the record is too large to be kept".into()));
+        }
         deposit.version = deposit.version.max(self.catalog.era().await?) + 1;
         transaction.put(&Deposited { deposit, is_confirmed: false });
         Ok(())
@@ -216,6 +277,10 @@ pub fn rows_in<R: Row>(deposit: &Deposit) -> impl Iterator<Item = Result<R, Cata
 
 pub fn slot_of<R: Row>(key: &str) -> u16 {
     Deposit::slot_of(&path::<R>(key))
+}
+
+fn encode<R: Row>(row: &R) -> String {
+    serde_json::to_string(row).expect("rows have plain keys")
 }
 
 async fn read(transaction: &mut Transaction, slot: u16) -> Result<Deposit> {

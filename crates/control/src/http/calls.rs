@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::attachments::Attachments;
 use crate::attachments::connections::Connections;
 use crate::attachments::migrations::Migrations;
+use crate::backups::deposits::Deposits;
 use crate::backups::schedules::Schedules;
 use crate::backups::standbys::Standbys;
 use crate::certificates::Certificates;
@@ -47,6 +48,7 @@ pub struct Calls {
     pub connections: Arc<Connections>,
     pub copies: Arc<Copies>,
     pub creations: Arc<Creations>,
+    pub deposits: Arc<Deposits>,
     pub doubts: Arc<Doubts>,
     pub drives: Arc<Drives>,
     pub votes: Arc<Votes>,

@@ -793,6 +793,7 @@ async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Resu
     let versions = repeat(|| control.versions.finalise(Version(to.version))).await?;
     // Full disks must not fail it. Until the first roster is saved, a rebuild goes by version 18's lists.
     drop(control.registrar.confirm().await);
+    repeat(|| control.deposits.take_over()).await?;
     Ok(Json(versions))
 }
 
