@@ -83,7 +83,7 @@ impl Schedules {
     async fn commit(&self, key: &str, schedule: Option<&BackupSchedule>) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         transaction.get::<BackupSchedule>(key).await?;
-        v19::end_doubt(&mut transaction).await?;
+        v19::end_doubt(&mut transaction, key).await?;
         Caller::check_current()?;
         self.deposits.commit(transaction, key, schedule).await?;
         self.changed.notify_one();

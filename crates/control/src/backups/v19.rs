@@ -11,14 +11,18 @@ use baton_api::{
 use baton_plan::rebuild::{self as plan, Contents, ERA_BUMP};
 use baton_proto::VolumeId;
 
+use super::schedules::key;
 use crate::catalog::rows::{Attachment, Rebuilt};
-use crate::catalog::{Catalog, Transaction};
+use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::Result;
 use crate::problems::{list, warning};
 
-/// It stays among the last rebuild's notes until a schedule is set or deleted.
-const SCHEDULES_IN_DOUBT: &str = "schedules of backups may be missing or out of date, since the \
-    nodes had no copy of them when the catalog was rebuilt. Those that are left prune nothing";
+/// Two of the last rebuild's notes begin so. Each lists VMs, until their schedules are set or deleted.
+const LOST: &str = "schedules of backups may be missing, since the nodes had no copy of them when the \
+    catalog was rebuilt. These VMs had backups: ";
+const STALE: &str = "schedules of backups may be missing their last changes, since they are from an \
+    old catalog. These prune nothing: ";
+const COMMA: &str = ", ";
 
 /// Each goes on making backups. Its VM may since have been given a longer retention.
 pub fn schedules(
@@ -26,11 +30,31 @@ pub fn schedules(
     contents: &Contents,
     notes: &mut Vec<String>,
 ) -> Vec<BackupSchedule> {
-    let has_backups = contents.snapshots.taken.iter().any(|it| it.name.starts_with("backup."));
-    if has_backups || !old.is_empty() {
-        notes.push(SCHEDULES_IN_DOUBT.into());
-    }
+    let stale = BTreeSet::from_iter(old.iter().map(Row::key));
+    let backed_up = contents.snapshots.taken.iter().filter_map(|it| vm_of(&it.name));
+    let mut lost = BTreeSet::from_iter(backed_up.map(String::from));
+    stale.iter().for_each(|vm| _ = lost.remove(&shortened(vm)));
+    notes.extend(note(LOST, lost).into_iter().chain(note(STALE, stale)));
     old.into_iter().map(|it| BackupSchedule { keep: None, ..it }).collect()
+}
+
+/// Of a backup's snapshot.
+fn vm_of(snapshot: &str) -> Option<&str> {
+    snapshot.strip_prefix("backup.")?.rsplitn(3, '.').nth(2)
+}
+
+/// As its backups' snapshots have it.
+fn shortened(vm: &str) -> String {
+    vm_of(&baton_api::backup_snapshots(vm, "")[0]).unwrap_or(vm).into()
+}
+
+fn note(start: &str, vms: impl IntoIterator<Item = String>) -> Option<String> {
+    let vms = Vec::from_iter(vms);
+    (!vms.is_empty()).then(|| format!("{start}{}", vms.join(COMMA)))
+}
+
+fn listed(note: &str, start: &str) -> Option<Vec<String>> {
+    Some(note.strip_prefix(start)?.split(COMMA).map(String::from).collect())
 }
 
 pub fn standbys(old: Vec<Standby>, contents: &Contents, notes: &mut Vec<String>) -> Vec<Standby> {
@@ -94,10 +118,11 @@ impl<'a> Traces<'a> {
             return Some(Standby { state, applied, applying: None, ..old.clone() });
         };
         // A promotion detaches the volumes. A follower that it has overtaken may attach them once more,
-        // but writes nothing, and takes no snapshot.
+        // but then neither writes nor takes a snapshot. Those are numbered as generations are.
         let own = snapshots.get(&attachment.name);
+        let is_before_own = |generation| own.is_some_and(|it| generation < it.id.0);
         let owners = attached.iter().map(|id| &self.volumes[id].state.ownership.owner);
-        if own.is_none() && !owners.flatten().any(|owner| owner.has_written()) {
+        if !owners.flatten().any(|it| it.has_written() || is_before_own(it.grant.generation.0)) {
             return None;
         }
         if own.is_none() && snapshots.len() > 1 {
@@ -124,12 +149,15 @@ impl<'a> Traces<'a> {
 pub async fn problems(catalog: &Catalog) -> Result<Vec<Problem>> {
     let mut problems = Vec::new();
     let Some(Rebuilt { report, .. }) = catalog.get("").await? else { return Ok(problems) };
-    if report.notes.iter().any(|note| note == SCHEDULES_IN_DOUBT) {
-        problems.push(warning(
-            SCHEDULES_IN_DOUBT.into(),
-            "Set each one again with `baton backup schedule`. If there were none, `baton backup \
-             unschedule --all` ends this warning.",
-        ));
+    let advice = [
+        "Set each again with `baton backup schedule`. If a VM had none, `baton backup unschedule` takes \
+         it off this list. Either one with `--all` ends the warning.",
+        "Set each again with `baton backup schedule`, or end it with `baton backup unschedule`. `*` is \
+         that of `--all`.",
+    ];
+    for (start, advice) in [LOST, STALE].into_iter().zip(advice) {
+        let vms = report.notes.iter().find_map(|it| listed(it, start));
+        problems.extend(vms.map(|vms| warning(format!("{start}{}", list(&vms)), advice)));
     }
     let mut strays = catalog.all::<Attachment>(STANDBY_PREFIX).await?;
     let standbys = catalog.all::<Standby>("").await?;
@@ -151,11 +179,19 @@ pub async fn problems(catalog: &Catalog) -> Result<Vec<Problem>> {
     Ok(problems)
 }
 
-/// An operator is seeing to the schedules.
-pub async fn end_doubt(transaction: &mut Transaction) -> Result<()> {
-    if let Some(mut rebuilt) = transaction.get::<Rebuilt>("").await?
-        && rebuilt.report.notes.extract_if(.., |note| note == SCHEDULES_IN_DOUBT).count() > 0
-    {
+/// An operator has seen to this VM's schedule. The default is that of each VM that has none.
+pub async fn end_doubt(transaction: &mut Transaction, vm: &str) -> Result<()> {
+    let Some(mut rebuilt) = transaction.get::<Rebuilt>("").await? else { return Ok(()) };
+    let short = shortened(vm);
+    let rest = |old: &String| match (listed(old, LOST), listed(old, STALE)) {
+        (Some(_), _) if vm == key(None) => None,
+        (Some(lost), _) => note(LOST, lost.into_iter().filter(|it| *it != short)),
+        (_, Some(stale)) => note(STALE, stale.into_iter().filter(|it| it != vm)),
+        (None, None) => Some(old.clone()),
+    };
+    let notes = Vec::from_iter(rebuilt.report.notes.iter().filter_map(rest));
+    if notes != rebuilt.report.notes {
+        rebuilt.report.notes = notes;
         transaction.put(&rebuilt);
     }
     Ok(())

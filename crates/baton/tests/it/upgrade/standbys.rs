@@ -1,5 +1,7 @@
 //! Schedules and standbys, through the loss of the catalog and its return from a backup.
 
+mod undeposited;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;

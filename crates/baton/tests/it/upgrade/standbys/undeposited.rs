@@ -1,0 +1,82 @@
+//! Rebuilds around the end of version 19, whose schedules and standbys are in the catalog alone.
+
+use serde_json::{Value, json};
+
+use super::{NODES, Pair, unfinalised};
+use crate::harness::{MIB, wait_until};
+
+/// While a file has their folder's name, the nodes can save no deposits.
+fn without_deposits(pair: &Pair, act: impl FnOnce()) {
+    let paths = NODES.map(|node| pair.second.process(node).entry().data.join("deposits"));
+    paths.iter().for_each(|it| std::fs::write(it, "").unwrap());
+    act();
+    paths.iter().for_each(|it| std::fs::remove_file(it).unwrap());
+}
+
+/// L140.
+#[test]
+fn finalising_ends_only_once_the_nodes_have_the_schedules() {
+    let pair = unfinalised();
+    pair.run("backup schedule --all --every 1d --keep-last 3").ok();
+    let before = pair.schedules();
+    without_deposits(&pair, || {
+        pair.run("upgrade finalise --retry-for 3").failed(7, "");
+    });
+    pair.run("upgrade finalise").ok();
+    pair.lose_catalog();
+    assert_eq!(pair.schedules(), before);
+}
+
+/// L140.
+#[test]
+fn a_schedule_that_is_deleted_just_after_finalising_stays_deleted() {
+    let pair = unfinalised();
+    pair.run("backup schedule --all --every 1d").ok();
+    pair.back_up_catalog();
+    pair.run("upgrade finalise").ok();
+    pair.run("backup unschedule --all").ok();
+    pair.restore_catalog();
+    assert_eq!(pair.schedules(), json!([]));
+}
+
+/// H171. The promotion is cut short before it deletes the snapshot.
+#[test]
+fn an_updates_attachment_that_comes_again_after_a_promotion_is_not_believed() {
+    let pair = unfinalised();
+    pair.update(1);
+    pair.back_up_catalog();
+    let (api, mut record) = (&pair.second.api, pair.record());
+    let name = api.volume("disk").attachment.unwrap();
+    pair.run(&format!("attachment delete {name}")).ok();
+    record["revision"] = json!(record["revision"].as_u64().unwrap() + 1);
+    record["state"] = json!("promoted");
+    api.post("standbys", record).ok::<Value>();
+    pair.boot(1, 2);
+    pair.run(&format!("attachment create {name} --host h1 disk")).ok();
+    pair.restore_catalog();
+    assert_eq!(pair.items("standbys"), json!([]));
+}
+
+/// W201.
+#[test]
+fn each_schedule_in_doubt_is_named_until_it_is_seen_to() {
+    let pair = unfinalised();
+    for vm in ["x", "y.z"] {
+        pair.second.api.vm(vm, "h1", &[vm], MIB);
+        pair.run(&format!("backup create {vm} --host h1")).ok();
+        pair.run(&format!("backup schedule {vm} --every 1h --keep-last 3")).ok();
+    }
+    pair.back_up_catalog();
+    pair.second.api.vm("later", "h1", &["later"], MIB);
+    let see_to_both = |last: &str| {
+        wait_until("both were named", || pair.has_problem(": x, y.z"));
+        pair.run("backup schedule x --every 1h").ok();
+        wait_until("the other was named", || pair.has_problem(": y.z"));
+        pair.run(last).ok();
+        wait_until("the warning had ended", || !pair.has_problem("schedules of backups"));
+    };
+    pair.restore_catalog();
+    see_to_both("backup schedule y.z --every 1h");
+    pair.lose_catalog();
+    see_to_both("backup unschedule y.z");
+}
