@@ -718,7 +718,11 @@ impl<Q: Queue> Room for ShardStore<Q> {
     }
 
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool {
+        // A revert keeps its deleted snapshot, so its end may be all that can make room.
         self.has_room_beyond(volume, extent, 0)
+            || (self.engine.lease().outlook().space < Space::Exhausted
+                && self.is_unfilled(volume, extent)
+                && self.volume(volume).reverts_in_place(extent))
     }
 
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool {

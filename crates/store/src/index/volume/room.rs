@@ -69,6 +69,17 @@ impl Volume {
         }
     }
 
+    /// Whether a revert to a snapshot that is now deleted would fill the extent with no new unit.
+    pub fn reverts_in_place(&self, extent: Extent) -> bool {
+        let snapshots = &self.replica.state.snapshots;
+        let revert = snapshots.origin().filter(|origin| origin.source.is_none());
+        if revert.is_none_or(|it| snapshots.get(it.snapshot).is_some()) {
+            return false;
+        }
+        let (version, needed) = self.needed_of_origin(extent);
+        (0..=u8::MAX).all(|it| !needed.contains(it) || self.has_unit_for(extent, it, version))
+    }
+
     /// About how many more units it would take once it was reverted to a snapshot. It goes over the
     /// extents as [`held_alone`](Self::held_alone) does.
     pub fn growth_by_revert(&self, snapshot: Index, from: Extent) -> (i64, Option<Extent>) {
