@@ -1175,19 +1175,21 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | `the_source_keeps_every_disk_until_its_last_connection_ends` | Its destination has `hold_writes: false` | Its assertions are the same. L75's test covers the held case |
 | Four tests that revoke or expel two of three nodes, or one beside another that is down | They pass `accept_data_loss` | Their assertions are the same. `last_copies.rs` covers the refusals |
 
+Model-reviewed: as strict, but that the second no longer had a held source write after some of its connections had ended. L75's test now does that.
+
 ## A vote that now comes back
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_target_that_has_lost_its_vote_and_its_majority_gives_way…` | Its set-up wanted a whole replica to have no vote, 5 s after a voter had died. That was [T44](bugs/T44-a-returned-replica-never-votes.md). | It makes the same cut before, during and after the vote's return, with the same limit. | Not yet reviewed. |
-| `one_of_two_voters_speaks_for_the_other…` | It wanted one of two voters to be written off unasked, which was [H130](bugs/H130-one-of-two-voters-written-off.md). | It wants that allowed if an operator asks, and refused otherwise. | Not yet reviewed. |
+| `a_target_that_has_lost_its_vote_and_its_majority_gives_way…` | Its set-up wanted a whole replica to have no vote, 5 s after a voter had died. That was [T44](bugs/T44-a-returned-replica-never-votes.md). | It makes the same cut before, during and after the vote's return, with the same limit. | Model-reviewed: as strict. |
+| `one_of_two_voters_speaks_for_the_other…` | It wanted one of two voters to be written off unasked, which was [H130](bugs/H130-one-of-two-voters-written-off.md). | It wants that allowed if an operator asks, and refused otherwise. | Model-reviewed: as strict. |
 
 ## Drives, drains and trims
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `an_emptied_drive_with_a_log_costs…` | It assumed that the shard had two of six volumes ([T65](bugs/T65-a-test-counted-on-even-placement.md)). | It counts them. With two, the limit is as before. | Not yet reviewed. |
-| `a_block_in_the_log_that_stays_damaged_holds_up_no_drain`, `a_page_that_seems_rotten_holds_up_no_drain` | They demanded the loss that is [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md). | The two `a_drain_ends_once…` have the same faults. The drain must end after a repair, with every block right. | Not yet reviewed. |
+| `an_emptied_drive_with_a_log_costs…` | It assumed that the shard had two of six volumes ([T65](bugs/T65-a-test-counted-on-even-placement.md)). | It counts them. With two, the limit is as before. | Model-reviewed: as strict. |
+| `a_block_in_the_log_that_stays_damaged_holds_up_no_drain`, `a_page_that_seems_rotten_holds_up_no_drain` | They demanded the loss that is [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md). | The two `a_drain_ends_once…` have the same faults. The drain must end after a repair, with every block right. | Model-reviewed: as strict. |
 | `layers_merge_down_past_a_rotten_block_in_an_extent_that_lacks_room_to_catch_up` | It marked H89 by seed 364, which W119's fix re-rolled. None of 900 seeds showed it then. | `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` builds the case, and has the mark. | Model-reviewed: **was weaker,** since it demanded only the repair. It now also demands that a deleted snapshot's layer merges, within the same 10 s. |
 
 ## Standbys
@@ -1200,5 +1202,5 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 
 | Test | What was wrong | What it does now |
 | --- | --- | --- |
-| `reboots_beside_a_lost_drive_need_no_operator_while_its_replica_is_being_moved` | It delayed `fsync` to keep a move from ending, but commits are `RWF_DSYNC` writes. So the move ended in 200 to 400 ms, in 0.2.0 too, and at a load of 90 the test missed it in 51 of 120 runs. | It delays the drives' flushes by the same 3 s. Its demands are unchanged, and 32 of 32 runs passed. |
+| `reboots_beside_a_lost_drive_need_no_operator_while_its_replica_is_being_moved` | It delayed `fsync` to keep a move from ending, but commits are `RWF_DSYNC` writes. So the move ended in 200 to 400 ms, in 0.2.0 too, and at a load of 90 the test missed it in 51 of 120 runs. | It delays the drives' flushes by the same 3 s. Its demands are unchanged, and 32 of 32 runs passed. Model-reviewed: as strict. |
 | `a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits` | It expelled a node beside a rebooted one, which [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md)'s fix refuses. | It passes `--accept-data-loss`, as it already did to `trust-disks`. |

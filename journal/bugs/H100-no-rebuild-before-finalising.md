@@ -22,3 +22,7 @@ A node that runs 0.2.0 still doesn't answer, and notes nothing: a controller tel
 ## Tests
 
 `a_catalog_that_is_lost_once_the_nodes_are_upgraded_is_rebuilt_before_finalising`, which failed without the fix, and `each_volumes_latest_salvage_outlasts_a_restart`.
+
+## What a tester of the fix found
+
+A rebuild through a real controller of 0.1.0 kept snapshots, a clone, deletions, a revocation, a migration and a salvage.

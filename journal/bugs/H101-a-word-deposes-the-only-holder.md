@@ -22,3 +22,7 @@ After the word, each new answer may lower the recovery point. That still covers 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+No flaw was seen. The deposed target was not reproduced on real processes.

@@ -21,3 +21,7 @@ Drains, `can-stop` and undrains pass over such a volume. A node is still needed 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Drains work after a salvage. Once the old volume has a majority again, its remnant is unguarded (W216).

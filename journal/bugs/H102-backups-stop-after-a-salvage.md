@@ -13,3 +13,7 @@ There are eight names. A backup passes over one that it can't free, and tries br
 **Tests:** `repositories::faults::backups_go_on_after_a_salvage_though_the_old_volume_keeps_its_snapshot`.
 
 **Cost:** Six more `GET`s for each backup, and a few seconds while such a snapshot stays. After seven salvages within one VM, an old volume must be deleted.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

@@ -24,3 +24,7 @@ Only `<devices>` is parsed, and an error that libvirt answers with ends no conne
 ## Cost
 
 Beside a domain that libvirt won't describe, writes wait for the end of post-copy. A block device's wait for `switch` or `finish`, since the kernel stays its client.
+
+## What a tester of the fix found
+
+A guest with odd metadata of its own migrated under real libvirt.

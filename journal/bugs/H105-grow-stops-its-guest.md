@@ -18,3 +18,7 @@ Those in `guest_tools/pauses.rs`, and in `host/src/redial.rs`.
 
 The agent compares two sizes for each request. With an agent of 0.2.0, a growth that needs the pause fails after 5 s, and the guest runs on at its old size.
 The agent can't see a security module's rules, or a link that has gone from QEMU's path since it started.
+
+## What a tester of the fix found
+
+200,000 random reads caused no hang-up, and 0.2.0's command works with a new agent. A disk that copies on read gave H180.

@@ -13,3 +13,7 @@ A tester of backups backed up one snapshot to two repositories from one host. Bo
 **Tests:** `repositories::faults::two_backups_of_one_snapshot_on_one_host_both_end_well`.
 
 **Cost:** Such backups run one after the other.
+
+## What a tester of the fix found
+
+Seven backups of one snapshot at once had no error.

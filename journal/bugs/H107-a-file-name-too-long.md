@@ -13,3 +13,7 @@ Such a name is cut, and ends in a sum of the whole. Every name that worked stays
 **Tests:** `repositories::faults::a_chain_of_files_takes_the_longest_names`.
 
 **Cost:** None.
+
+## What a tester of the fix found
+
+Names at and past the limit work. 0.2.0 refuses a chain with shortened names.

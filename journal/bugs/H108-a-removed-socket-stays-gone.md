@@ -20,3 +20,7 @@ If not, it binds again, and makes the folder and its short link too. An export t
 ## Cost
 
 One `stat` a second for each export, off the thread that does I/O.
+
+## What a tester of the fix found
+
+A removed folder came back. A migration in that second gave H183.

@@ -13,3 +13,7 @@ A worker gives its job back after 90 s with no progress, or ten minutes for a bu
 **Tests:** `repositories::workers::a_worker_whose_storage_hangs_gives_its_job_back`.
 
 **Cost:** A job that waits that long behind a manual backup of its VM fails, and is tried again.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

@@ -13,3 +13,7 @@ If the repository's label can still be read, the failure is that object's. `veri
 **Tests:** `repositories::faults::an_object_that_cannot_be_read_is_one_finding_among_the_verdicts`.
 
 **Cost:** A read from a bucket that is down takes twice as long to fail.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

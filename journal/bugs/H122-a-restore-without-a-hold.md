@@ -13,3 +13,7 @@ It then stores an empty hold, which keeps that backup ([H175](H175-a-blank-hold-
 **Tests:** `a_restore_is_held_though_the_repository_has_no_room_for_its_hold`.
 
 **Cost:** Storage that refuses even an empty object counts as read-only, since a restore must still run.
+
+## What a tester of the fix found
+
+A killed restore's hold kept a repository full (H175).

@@ -14,3 +14,7 @@ One that can't open its agent's sockets has none to try without a job. It rests 
 **Tests:** `repositories::workers::a_worker_whose_storage_fails_leaves_the_other_jobs_alone`, and `a_worker_that_cannot_open_its_agents_sockets_leaves_the_other_jobs_alone`.
 
 **Cost:** One empty object is written and deleted after each failure. A worker whose sockets are mended may rest for 15 minutes more, unless it is restarted.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

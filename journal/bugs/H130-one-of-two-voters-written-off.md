@@ -23,3 +23,7 @@ A running node whose drive has failed is approved as before, and its volume then
 ## Cost
 
 If the drive is really gone, the node's other replicas stay down until the command.
+
+## What a tester of the fix found
+
+A late drive heals by itself, but the rule was too wide (H195).

@@ -22,3 +22,7 @@ Such a volume therefore no longer counts as ended. The operator's word is still 
 ## Cost
 
 To delete such a volume, expel its lost voter first. Version 18 has no expulsion, so there it must be salvaged first. No format changes.
+
+## What a tester of the fix found
+
+A learner inherits the vote after a power cut too. But a rebooted survivor was trusted (L155), and so was a learner with no replica (H196).

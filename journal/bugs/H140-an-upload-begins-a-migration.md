@@ -19,3 +19,7 @@ A reservation no longer keeps a connection on a migration's destination from bei
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+98 random operations through Cinder left no wrong writer and no leftover.

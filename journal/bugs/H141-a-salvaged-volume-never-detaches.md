@@ -19,3 +19,7 @@ It deletes the connection that the connector [names](W161-a-slow-detach-takes-th
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+98 random operations through Cinder left no wrong writer and no leftover.

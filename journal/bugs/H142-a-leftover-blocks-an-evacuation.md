@@ -19,3 +19,7 @@ If a deletion fails during a migration, the driver clears the leftovers, with no
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+98 random operations through Cinder left no wrong writer and no leftover.

@@ -19,3 +19,7 @@ A disk whose connection ends before it has joined moves into an attachment of it
 ## Cost
 
 Until the volume has a majority again, it is shown as attached to `leaving-…`. No format changes.
+
+## What a tester of the fix found
+
+It held across a restart, a lost catalog, a frozen host and 300 races.

@@ -19,3 +19,7 @@ It removes only sockets that have its own cluster's names, and on which nobody l
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Another program's socket survived a start.

@@ -12,4 +12,4 @@ It is not known. n1 logged nothing after its start, so it may not have been full
 
 ## Tests
 
-It passes as a rule, so it can't be marked as expected to fail.
+Its mark excuses only that wait of its set-up. We tried waiting until `status` called n1 full, and it never did.

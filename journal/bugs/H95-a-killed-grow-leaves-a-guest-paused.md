@@ -23,3 +23,7 @@ QMP requests now have ids, and the tests send every client such a stray answer.
 ## Cost
 
 One more process.
+
+## What a tester of the fix found
+
+The guest ran on after each of 11 signals to the command's group.

@@ -24,3 +24,7 @@ If it does lack the image, it counts the fill when it returns, and that waits fo
 ## Cost
 
 A clone that is made beside a down node may be left with a third replica that waits for room. `status` says so.
+
+## What a tester of the fix found
+
+Sixty clones at once beside a down node succeeded, and healed when it returned.

@@ -33,3 +33,7 @@ The fix of [W119](W119-trims-wedge-full-nodes.md) had re-rolled both seeds by th
 ## Cost
 
 A start checks each member's unapplied writes once more. No format has changed, so it holds for copies that earlier releases kept.
+
+## What a tester of the fix found
+
+With a rotten write and up to nine killed starts, every read was right.

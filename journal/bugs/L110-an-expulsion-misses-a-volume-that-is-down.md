@@ -17,3 +17,7 @@ It asks [the function that guards revocations](L82-a-revocation-gives-up-last-co
 ## Test
 
 `an_expulsion_names_a_volume_whose_nodes_are_all_down`. It costs nothing beyond L82's fix.
+
+## What a tester of the fix found
+
+It refused the node with the only whole copy beside two part-built ones.

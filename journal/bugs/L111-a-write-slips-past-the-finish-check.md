@@ -29,3 +29,7 @@ connection gives the disks new generations (W195). A source that has yielded nee
 
 One more commit in the catalog and in each log, and one more read of each. No format changes.
 If the controller dies between the fence and the switch, and the catalog is then lost too, a rebuild finds those disks detached. No write is lost, but they must be connected again.
+
+## What a tester of the fix found
+
+It held in 767 random races. Killing the controller gave H181, and repeating the destination's call gave W195.

@@ -27,3 +27,7 @@ A host that dies outside a migration has written nothing since the offer, so its
 ## Cost
 
 A caller of `/connections` with a busy guest and no libvirt must call `switch` or `finish` before it deletes the source's last connection.
+
+## What a tester of the fix found
+
+In 767 random races of writes, aborts and deletions, half of them over 0.2.0's nodes and agents, no stale write landed and none was lost.

@@ -21,3 +21,7 @@ It also reads the disk's size before each order, and leaves a larger one alone. 
 ## Cost
 
 One more call to QEMU for each try. QEMU has no conditional resize, so growths from two different machines can still cross within that one call.
+
+## What a tester of the fix found
+
+Nothing shrank in 14 stacks of nodes through `--qmp`, where 0.2.0 shrank four. An explicit `offset: 0` is refused too.

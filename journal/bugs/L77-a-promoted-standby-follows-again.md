@@ -26,3 +26,7 @@ and `a_record_that_the_last_release_has_brought_back_destroys_nothing`.
 
 A standby's every change needs a majority of the nodes. Version 20 has a new command, table and folder. Before finalising, the first update after a rebuild may write everything.
 A standby whose volumes were detached by hand and tried in a VM is no longer reverted in silence.
+
+## What a tester of the fix found
+
+Promotions outlasted old catalogs, an expulsion and repeated rebuilds. At version 19 an idle VM's standby was forgotten (H171).

@@ -13,3 +13,7 @@ A manifest records each volume's identity, and the rules count each volume's bac
 **Tests:** `repositories::faults::a_backup_is_not_pruned_for_a_namesake_on_this_cluster_or_another`, and `backups_without_identities_expire_for_their_own_volume_and_not_for_a_namesake`.
 
 **Cost:** What the rules keep of a volume that is gone stays until it is deleted by hand. A restored or salvaged volume is a new one. Manifests and the API's snapshots gain fields, which 0.2.0 ignores.
+
+## What a tester of the fix found
+
+A backup of 0.2.0 outlived its namesake's pruning. A scratch disk ended all pruning (H176).

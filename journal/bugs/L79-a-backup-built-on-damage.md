@@ -13,3 +13,7 @@ A backup audits what it shares, and sends again what is damaged: see [the design
 **Tests:** `repositories::faults::a_backup_sends_again_what_was_cut_short_and_says_so`, and three in `crates/backup/src/tests/damage.rs`.
 
 **Cost:** Each backup lists the VM's objects twice, and fetches about 256 MiB or a sixteenth of what it shares, whichever is more. The first after an upgrade fetches it all.
+
+## What a tester of the fix found
+
+90 backups by both releases, with random damage and both releases' pruning, each restored exactly with both. Backups with one parent never moved the audit on (L130).

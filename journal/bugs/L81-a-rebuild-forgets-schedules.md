@@ -26,3 +26,7 @@ and `before_finalising_an_old_schedule_prunes_nothing_and_what_is_forgotten_is_t
 ## Cost
 
 Setting or deleting a schedule needs a majority of the nodes. After a rebuild, every VM's backup is due at once.
+
+## What a tester of the fix found
+
+Schedules outlasted new authorities, absent and expelled nodes, and old catalogs. Finalising returned too early (L140), and a warning ended too soon (W201).

@@ -30,3 +30,8 @@ one node that is unaccounted for hides no write, and two may.
 ## Cost
 
 A revocation of a node asks each of its volumes' shards once, 256 volumes at a time. It is refused while a volume on the node has no whole copy elsewhere in reach, even if one that is away would have done.
+
+## What a tester of the fix found
+
+The second revocation was refused before finalising too. A rebuild still gave up last copies (L145). The check outlasted its call from about 10,000 volumes on, and now passes with 16,000.
+A first revocation can stop a volume until a node that is down returns, which the guide now says. A controller of 0.2.0 refuses the new flag.

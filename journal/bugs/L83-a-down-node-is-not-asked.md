@@ -19,3 +19,7 @@ Both ask [the function that guards revocations](L82-a-revocation-gives-up-last-c
 ## Cost
 
 The removal of a dead node waits while it may have a last copy. `status` names the volumes, and `cert revoke node NAME --accept-data-loss` ends the wait.
+
+## What a tester of the fix found
+
+A down node with a remnant was refused, and plain removals of dead nodes took a second.

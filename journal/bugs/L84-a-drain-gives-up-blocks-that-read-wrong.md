@@ -24,3 +24,7 @@ The three `a_drain_waits_for…` fail without the fix. The two `a_drain_ends_onc
 ## Cost
 
 A block that has truly rotted, and that nothing can repair, holds up its drive's drain until it is overwritten, trimmed or deleted. So does one in a remnant or a kept copy, which widens [H94](H94-a-drain-waits-for-a-dead-copy.md).
+
+## What a tester of the fix found
+
+Drains waited beside a block that was wrong on all replicas, and 23 drains of a drive with flipped blocks ended with the right data. A drain that waits names no volume.

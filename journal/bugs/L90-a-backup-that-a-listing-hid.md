@@ -13,3 +13,7 @@ Folders are listed by `backup/listing.rs`, which leaves out only what does not e
 **Tests:** `repositories::faults::a_backup_that_cannot_be_looked_at_for_a_time_is_not_taken_for_deleted`.
 
 **Cost:** None.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

@@ -13,3 +13,7 @@ That is refused while another disk of the last backup exists. A worker never fal
 **Tests:** `repositories::faults::one_disk_of_a_stopped_vm_does_not_pass_for_all_of_it`.
 
 **Cost:** A backup of just that volume needs `--snapshot`.
+
+## What a tester of the fix found
+
+The refusal's own advice ended the guard (L131).

@@ -14,3 +14,7 @@ It checks the whole chain against its sums first, and refuses a damaged one. No 
 **Tests:** `backup_sums::a_backup_does_not_build_on_a_damaged_chain`.
 
 **Cost:** Each incremental backup reads its whole chain from the folder. From the cluster it still reads only the changes.
+
+## What a tester of the fix found
+
+A chain of seven links from three releases verified, and rot in any link was refused.

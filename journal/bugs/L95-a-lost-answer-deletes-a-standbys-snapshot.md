@@ -17,3 +17,7 @@ It reads the record again, and deletes its snapshot only if that does not name i
 ## Tests
 
 `a_follower_keeps_the_snapshot_of_a_save_whose_answer_was_lost`.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

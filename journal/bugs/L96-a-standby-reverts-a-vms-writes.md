@@ -22,3 +22,7 @@ Such volumes can no longer be attached before their promotion ([W145](W145-a-hal
 ## Cost
 
 One more call for each volume, in each update.
+
+## What a tester of the fix found
+
+A rebuild or an export undid the guard (L126), and its advice did not work (H170).

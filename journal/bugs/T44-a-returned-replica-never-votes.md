@@ -46,3 +46,8 @@ Random runs may end with such a return, and then the loss of another node, in wh
 ## Cost
 
 No format changes, and nothing waits for a finalisation. A move during which a voter is away takes up to four more small commits. A cut link costs one change of target.
+
+## What a tester of the fix found
+
+Five random runs of 7 minutes checked 950,000 requests, two of them beside 0.2.0, with no lost write or stale read. A sixth stalled.
+Twice a node with an old or emptied disk stayed down for over 30 s after a pause. Its logs were not kept, and some 75 further pauses did not repeat that.

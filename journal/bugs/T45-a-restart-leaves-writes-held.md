@@ -18,3 +18,7 @@ In both, the source has written since `begin` and has no domain, and the destina
 and would overwrite acknowledged ones ([L33](L33-a-guest-runs-twice.md)). So they wait for `switch` or `finish`, and `status` says so.
 
 `a_guest_writes_though_libvirt_forgot_it_while_its_agent_had_no_connection` is expected to fail.
+
+## What a tester of the fix found
+
+An agent that restarted after the guest had left learnt that from real libvirt.

@@ -26,3 +26,7 @@ The test was right, and is unchanged. A loss of 5% or more is now also weighed b
 ## Cost
 
 On slow drives a lossy node now costs one election for each of its targets. No format changes.
+
+## What a tester of the fix found
+
+On drives of 20 ms a lossy node gave up its target once. Loss everywhere moved nothing.

@@ -57,9 +57,9 @@ Next to try: count a far path's turn in writes, and not in bytes, so that all qu
 
 ## Tests
 
-That test shows it now and then. It has no mark, since one would also excuse T24's return.
+That test shows it now and then. Its mark excuses stalls of under 12 s, and nothing else. So it would miss a mild return of T24.
 
-The simulator has no TCP window, but shows the rest with a lag that wavers. This scenario is not among the tests yet:
+The simulator has no TCP window, but shows the rest with a lag that wavers. `a_very_long_route_whose_round_trips_waver_keeps_p4` is expected to fail:
 
 - One host has 24 volumes on the same three nodes, with one target. Each is offered 20 writes a second, and has a queue of 32. One writes 64 KiB, and the others 8 KiB.
 - For 24 s, the lag between nodes, each way, changes between 410 and 600 ms four times a second.

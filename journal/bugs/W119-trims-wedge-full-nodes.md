@@ -35,3 +35,7 @@ No format has changed. A change to a row also looks at its neighbours, which was
 
 Each trim still adds 8 to 72 bytes to a checkpoint, and a node keeps eight times that. So, by reckoning, a million or more trims for each 512 MiB of a node still take its room, as in [H28](H28-trims-outgrow-the-leap.md).
 A row for a third snapshot of a clone's extent still counts as 64 KiB, shows in `used`, and goes with the snapshot.
+
+## What a tester of the fix found
+
+Six runs matched an exact model over 630,000 trims, zeroes and writes, with 500 restarts, 99 of them onto 0.2.0. W217 and H197 are left.

@@ -13,3 +13,7 @@ A backup deletes the name before it takes it, whether or not it shows. A rebuilt
 **Tests:** `repositories::faults::a_backup_does_not_complete_a_snapshot_that_a_dead_controller_began`.
 
 **Cost:** One more call for each backup.
+
+## What a tester of the fix found
+
+The change was read, and its case passed. No new variant was run.

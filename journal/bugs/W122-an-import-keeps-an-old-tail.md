@@ -9,3 +9,7 @@ A tester of backups replaced a disk by a smaller one of the same name, which lat
 **Test.** `each_link_of_a_chain_is_imported_as_it_was_whatever_the_sizes_before_it`.
 
 **Cost.** One more request for each link that is smaller than the one before.
+
+## What a tester of the fix found
+
+The change was only read, and nothing seemed wrong.

@@ -10,3 +10,7 @@ A whole file may end in the middle of its last compressed sector, and deflate ha
 **Tests.** `an_image_of_any_format_and_size_is_imported_exactly_or_refused_wherever_it_is_cut`, which is seeded, and `an_image_that_ends_with_its_last_compressed_byte_is_whole`.
 
 **Cost.** The tables are read once more: 64 KiB for each 512 MiB of data. `flate2` is a new dependency.
+
+## What a tester of the fix found
+
+Twelve variants, each cut at seven lengths, were refused or exact. One layout of VDI was neither (W205).

@@ -10,3 +10,7 @@ and names a VMDK's extent after the path that it is given, which here is a descr
 **Test.** `an_export_is_what_its_name_says_and_comes_back_as_the_same_disk`.
 
 **Cost.** None. At first every format was also read back, which a tester found to take 23 s for an empty VMDK of 20 GiB. Only qcow2 needs that.
+
+## What a tester of the fix found
+
+Five formats at three odd sizes came back exactly.

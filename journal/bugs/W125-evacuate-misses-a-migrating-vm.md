@@ -19,3 +19,7 @@ Until its migration has ended, a VM counts as being at both ends. So does one wh
 ## Cost
 
 One call at the end for each migration that is under way in the cluster.
+
+## What a tester of the fix found
+
+The exit code was right at both ends and at a third host, in every state of a migration.

@@ -24,3 +24,7 @@ Version 18's reports have no such list: see [W150](W150-a-cut-link-in-version-18
 ## Cost
 
 A refusal takes 1.5 s in place of 1 s, so that a report can show a link mended. No format changes.
+
+## What a tester of the fix found
+
+Two-way and one-way cuts are refused. A host's cut, or a link that drops large packets, is not (W215).

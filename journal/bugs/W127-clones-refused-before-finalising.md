@@ -20,3 +20,7 @@ The controller keeps what it owes each volume, and adds that to the node's repor
 ## Cost
 
 Before finalising, a clone that would have been refused takes up to 2 s longer.
+
+## What a tester of the fix found
+
+Four bursts of 40 clones filled nodes to 84% at most, and the room came back after each.

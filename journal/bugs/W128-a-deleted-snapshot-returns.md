@@ -21,3 +21,7 @@ The deletion of such a snapshot leaves a row in `erased`, and a salvage goes by 
 ## Cost
 
 None to speak of. Every version has that table, so it works before finalising.
+
+## What a tester of the fix found
+
+It held through old and lost catalogs, and beside nodes of 0.2.0.

@@ -13,3 +13,7 @@ Each backup that is not encrypted takes other users' rights off `vms/`, in older
 **Tests:** `repositories::faults::other_users_are_shut_out_of_backups_that_are_not_encrypted`.
 
 **Cost:** A reader that is neither the owner nor in the group must join the group.
+
+## What a tester of the fix found
+
+A repository of 0.2.0 is closed to others too.

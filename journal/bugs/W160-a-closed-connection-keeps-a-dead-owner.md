@@ -21,3 +21,7 @@ We did not detach a volume with its last open connection. That would forget the 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A frozen new host gave H182.

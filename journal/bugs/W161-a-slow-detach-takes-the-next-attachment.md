@@ -20,3 +20,7 @@ For a record from an earlier driver, it reads the records again after it has rea
 ## Cost
 
 It relies on Cinder saving the connector after the driver has answered, as Cinder 29 does. Otherwise every record is treated as an old one.
+
+## What a tester of the fix found
+
+98 random operations through Cinder left no wrong writer and no leftover.

@@ -19,3 +19,7 @@ That of [W161](W161-a-slow-detach-takes-the-next-attachment.md): each deletes it
 ## Cost
 
 A volume can have at most eight connections, and so at most eight attachments in Cinder.
+
+## What a tester of the fix found
+
+98 random operations through Cinder left no wrong writer and no leftover.

@@ -19,3 +19,7 @@ During a migration, both calls answer with the attachment if the disk is already
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+2,000 races passed. Nothing more was tried.

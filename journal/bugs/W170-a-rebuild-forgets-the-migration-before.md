@@ -15,3 +15,7 @@ A disk's past is its log's ended migrations, and the one that brought it to its 
 **Tests:** `rebuilds::a_rebuild_during_a_migration_keeps_the_one_before` and `rebuilds::a_migration_that_only_an_old_catalog_knows_can_be_repeated_after_a_rebuild`.
 
 **Cost:** None.
+
+## What a tester of the fix found
+
+Each VM's last eight migrations kept their state through 12 rebuilds.

@@ -21,3 +21,7 @@ The last. Each controller calls the roll every 2 s. A host that has let five in 
 **Tests:** `counts::every_controller_reports_a_frozen_agent_and_no_idle_one`, and two in `members/switchboard/tests.rs`.
 
 **Cost:** With 600 hosts, 300 small commands a second from each controller. No format changes.
+
+## What a tester of the fix found
+
+Beside both earlier releases, a frozen agent was reported in about 12 s, and no healthy one was.

@@ -13,3 +13,7 @@ A backup, failure or claim from the future delays nothing, and such a backup is 
 **Test:** `no_time_from_the_future_delays_a_backup_or_hides_that_it_is_overdue`, in `control/src/backups/job.rs`.
 
 **Cost:** A controller whose clock is over a minute behind the others' calls their fresh backups overdue, and their workers dead.
+
+## What a tester of the fix found
+
+The stop is reported, but its remedy can cost every backup (H191).

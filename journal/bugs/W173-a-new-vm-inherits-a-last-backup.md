@@ -13,3 +13,7 @@ A job knows its VM's volumes, and a backup that lacks one does not count: see [t
 **Tests:** `repositories::workers::a_new_vm_does_not_inherit_the_last_backup_of_its_namesake`, and `a_backup_that_began_before_the_vm_had_a_volume_does_not_count`.
 
 **Cost:** One more backup when a VM gains a disk. A new field in the job's row, from version 20. Before that, the last backup's snapshot tells its volumes, unless it has been deleted.
+
+## What a tester of the fix found
+
+They held for jobs that 0.2.0 had stored, but brought in W210 and H190.

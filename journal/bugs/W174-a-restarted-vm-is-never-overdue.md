@@ -13,3 +13,7 @@ A detached VM's job rests, and keeps its times: see [the design](../what-a-job-v
 **Test:** `repositories::workers::a_vm_that_is_often_stopped_is_overdue_all_the_same`.
 
 **Cost:** A row for 35 days for each VM that has been detached, which surveys read. A page of jobs can be short, with a `next`. A new field in the job's row.
+
+## What a tester of the fix found
+
+They held for jobs that 0.2.0 had stored, but brought in W210 and H190.

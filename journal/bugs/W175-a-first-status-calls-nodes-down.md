@@ -13,3 +13,7 @@ For its first 1.5 s, a controller waits for every node before it shows nodes, `s
 **Test:** `counts::a_controllers_first_status_calls_no_running_node_down`.
 
 **Cost:** While a node is down, those calls wait until 1.5 s after a controller has started, or its catalog has been confirmed.
+
+## What a tester of the fix found
+
+It held for nodes, but not for hosts (W212).

@@ -502,6 +502,7 @@ fn a_rebuilt_catalog_has_a_salvaged_volume_that_was_still_waiting_for_its_second
 /// H71. n1 is full, so it has neither filled from the snapshot nor stored a write after the revert.
 #[test]
 fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() {
+    baton_known_bug::known_bug!("H172" may fail with "until n1 lacked that write");
     let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
         configure(cluster.process("n1"), |config| config.capacity = Some(256 * MIB));
     });
