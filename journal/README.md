@@ -198,7 +198,10 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md), [L85](bugs/L85-an-old-disk-that-nobody-remembers.md), [L90](bugs/L90-a-backup-that-a-listing-hid.md),
   [L91](bugs/L91-backups-under-the-mount-point.md), [L92](bugs/L92-pruned-by-a-withdrawn-rule.md), [L93](bugs/L93-one-disk-for-the-whole-vm.md),
   [L94](bugs/L94-a-chain-built-on-damage.md), [L95](bugs/L95-a-lost-answer-deletes-a-standbys-snapshot.md), [L96](bugs/L96-a-standby-reverts-a-vms-writes.md),
-  [L110](bugs/L110-an-expulsion-misses-a-volume-that-is-down.md), [L111](bugs/L111-a-write-slips-past-the-finish-check.md), [L120](bugs/L120-a-rebuild-keeps-the-wrong-mark.md).
+  [L110](bugs/L110-an-expulsion-misses-a-volume-that-is-down.md), [L111](bugs/L111-a-write-slips-past-the-finish-check.md), [L120](bugs/L120-a-rebuild-keeps-the-wrong-mark.md),
+  [L125](bugs/L125-a-follower-takes-a-used-volume.md), [L126](bugs/L126-a-forgotten-vm-is-reverted.md), [L127](bugs/L127-a-forgotten-vm-on-a-half-promoted-standby.md),
+  [L130](bugs/L130-an-audit-that-never-moved-on.md), [L131](bugs/L131-a-standby-lost-a-disk.md), [L132](bugs/L132-a-place-that-left-no-trace.md),
+  [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md), [L150](bugs/L150-a-standby-goes-back.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -234,7 +237,10 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W161](bugs/W161-a-slow-detach-takes-the-next-attachment.md), [W162](bugs/W162-two-detaches-leave-a-writer.md), [W163](bugs/W163-a-refused-plug-takes-effect.md),
   [W164](bugs/W164-two-old-detaches-leave-a-writer.md), [W170](bugs/W170-a-rebuild-forgets-the-migration-before.md), [W171](bugs/W171-status-is-ok-beside-a-frozen-agent.md),
   [W172](bugs/W172-backups-stop-after-a-clock-was-ahead.md), [W173](bugs/W173-a-new-vm-inherits-a-last-backup.md), [W174](bugs/W174-a-restarted-vm-is-never-overdue.md),
-  [W175](bugs/W175-a-first-status-calls-nodes-down.md), [W176](bugs/W176-a-standby-stops-at-a-backup-from-the-future.md).
+  [W175](bugs/W175-a-first-status-calls-nodes-down.md), [W176](bugs/W176-a-standby-stops-at-a-backup-from-the-future.md),
+  [W190](bugs/W190-deleting-a-half-promoted-standby.md), [W195](bugs/W195-an-abort-forgets-closed-connections.md), [W205](bugs/W205-a-cut-vdi-is-imported.md),
+  [W210](bugs/W210-a-new-vm-is-born-overdue.md), [W211](bugs/W211-a-standby-stops-if-both-clocks-were-ahead.md), [W212](bugs/W212-a-first-status-calls-hosts-down.md),
+  [W215](bugs/W215-a-drain-strands-a-host.md), [W216](bugs/W216-a-remnant-of-a-served-volume-may-stop.md), [W217](bugs/W217-trims-around-two-snapshots.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
@@ -280,7 +286,12 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H132](bugs/H132-an-expulsion-needs-most-nodes.md), [H140](bugs/H140-an-upload-begins-a-migration.md), [H141](bugs/H141-a-salvaged-volume-never-detaches.md),
   [H142](bugs/H142-a-leftover-blocks-an-evacuation.md), [H143](bugs/H143-a-source-dies-in-a-migration.md), [H144](bugs/H144-a-failed-hot-plug-pins-a-vm.md),
   [H145](bugs/H145-a-hold-outlasts-novas-deletion.md), [H146](bugs/H146-an-unfinished-unplug-pins-a-vm.md), [H155](bugs/H155-a-start-deletes-others-sockets.md),
-  [H156](bugs/H156-both-processes-of-a-grow-are-killed.md), [H160](bugs/H160-two-full-followers.md).
+  [H156](bugs/H156-both-processes-of-a-grow-are-killed.md), [H160](bugs/H160-two-full-followers.md),
+  [H170](bugs/H170-a-revert-does-not-free-a-standby.md), [H171](bugs/H171-a-rebuild-forgets-an-idle-standby.md), [H172](bugs/H172-a-salvage-test-waited-in-vain.md),
+  [H173](bugs/H173-a-snapshot-holds-up-a-jobs-end.md), [H175](bugs/H175-a-blank-hold-kept-everything.md), [H176](bugs/H176-a-scratch-disk-ended-pruning.md),
+  [H177](bugs/H177-a-full-bucket-was-never-pruned.md), [H180](bugs/H180-grow-fails-with-copy-on-read.md), [H181](bugs/H181-a-fence-without-a-switch.md),
+  [H182](bugs/H182-a-failed-connection-leaves-a-migration.md), [H183](bugs/H183-a-departure-without-a-socket.md), [H184](bugs/H184-a-fenced-source-and-no-controller.md),
+  [H190](bugs/H190-a-resting-job-deletes-a-manual-snapshot.md), [H191](bugs/H191-future-backups-must-all-go.md), [H197](bugs/H197-a-restart-exceeds-the-capacity.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
