@@ -201,7 +201,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L110](bugs/L110-an-expulsion-misses-a-volume-that-is-down.md), [L111](bugs/L111-a-write-slips-past-the-finish-check.md), [L120](bugs/L120-a-rebuild-keeps-the-wrong-mark.md),
   [L125](bugs/L125-a-follower-takes-a-used-volume.md), [L126](bugs/L126-a-forgotten-vm-is-reverted.md), [L127](bugs/L127-a-forgotten-vm-on-a-half-promoted-standby.md),
   [L130](bugs/L130-an-audit-that-never-moved-on.md), [L131](bugs/L131-a-standby-lost-a-disk.md), [L132](bugs/L132-a-place-that-left-no-trace.md),
-  [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md), [L150](bugs/L150-a-standby-goes-back.md).
+  [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md), [L150](bugs/L150-a-standby-goes-back.md),
+  [L140](bugs/L140-finalising-returns-before-the-deposits.md), [L155](bugs/L155-an-expulsion-trusted-a-rebooted-survivor.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -240,7 +241,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W175](bugs/W175-a-first-status-calls-nodes-down.md), [W176](bugs/W176-a-standby-stops-at-a-backup-from-the-future.md),
   [W190](bugs/W190-deleting-a-half-promoted-standby.md), [W195](bugs/W195-an-abort-forgets-closed-connections.md), [W205](bugs/W205-a-cut-vdi-is-imported.md),
   [W210](bugs/W210-a-new-vm-is-born-overdue.md), [W211](bugs/W211-a-standby-stops-if-both-clocks-were-ahead.md), [W212](bugs/W212-a-first-status-calls-hosts-down.md),
-  [W215](bugs/W215-a-drain-strands-a-host.md), [W216](bugs/W216-a-remnant-of-a-served-volume-may-stop.md), [W217](bugs/W217-trims-around-two-snapshots.md).
+  [W215](bugs/W215-a-drain-strands-a-host.md), [W216](bugs/W216-a-remnant-of-a-served-volume-may-stop.md), [W217](bugs/W217-trims-around-two-snapshots.md),
+  [W200](bugs/W200-an-undone-update-keeps-the-cluster-full.md), [W201](bugs/W201-one-schedule-ends-the-warning.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
