@@ -14,6 +14,7 @@ Even beside a demoted member, the approval turned a wait that would have ended b
 ## Fix
 
 A node that has yet to start gets no approval unasked while it has one of a volume's only two voters. It goes on when the drive returns. Otherwise `node expel` writes the drive off, and passes the vote on.
+This holds only if the write-off [would cost that vote](H195-a-write-off-waited-though-it-cost-no-vote.md).
 A running node whose drive has failed is approved as before, and its volume then needs that command.
 
 ## Tests

@@ -143,8 +143,8 @@ impl Finding {
         let wanted = lacks(shards, drives).map(|what| {
             let held = Replayed::held(shards, drives.are_all_in_place());
             let held = held.filter(|it| it.len() <= HELD_MAX);
-            let is_list_partial = !shards.iter().all(Replayed::has_whole_log);
-            WriteOff { id: 0, what, held, is_list_partial }
+            let may_cost_votes = shards.iter().any(Replayed::may_lose_writes);
+            WriteOff { id: 0, what, held, may_cost_votes }
         });
         let lacks = shards.iter().enumerate().filter_map(|(at, it)| Some((at, it.lacks()?)));
         Self { drives: identities(drives), lacks: lacks.collect(), wanted }

@@ -205,8 +205,10 @@ pub struct WriteOff {
     /// From a node that has yet to start, and so can't be asked: all the volumes that it holds. `None`
     /// if a drive that may return has the rest of a log, or if it has a remnant.
     pub held: Option<Vec<HeldReplica>>,
-    /// That lacks what was in a log that seems to have been destroyed.
-    pub is_list_partial: bool,
+    /// A node that has yet to start lacks part of a log, or an entry's data. Without that, the shard
+    /// takes a new identity, and its replicas vote no more.
+    #[serde(rename = "is_list_partial")]
+    pub may_cost_votes: bool,
 }
 
 /// A replica on a node that waits for a write-off.

@@ -186,6 +186,11 @@ impl<D: Device> Replayed<D> {
         !(self.is_new || is_replaced || cut_short || may_be_cut_short)
     }
 
+    /// Whether opening the store may lose something that it had logged.
+    pub fn may_lose_writes(&self) -> bool {
+        !self.has_whole_log() || self.recovery.has_lost_writes()
+    }
+
     pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {
         self.index.copies().map(|(id, volume)| (id, &volume.replica().state))
     }

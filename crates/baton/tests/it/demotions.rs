@@ -197,19 +197,37 @@ fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
     cluster.api.wait_healthy("disk");
 }
 
+/// The disk then holds twos.
+fn begin_rebuild_on_n3(cluster: &TestCluster) -> String {
+    let uri = attach(cluster);
+    fill(&uri);
+    write(&uri, 2);
+    kill(cluster, &["n3"]);
+    cluster.process("n3").empty_data().unwrap();
+    slow_down(cluster, "n3");
+    wait_until("the rebuild had begun", || {
+        cluster.api.get("nodes/n3").body["rebuilding_extents"].as_u64() > Some(0)
+    });
+    uri
+}
+
+/// H195.
+#[test]
+fn one_of_two_voters_is_written_off_unasked_if_that_costs_it_no_vote() {
+    let cluster = cluster_with(3, 1);
+    let uri = begin_rebuild_on_n3(&cluster);
+    kill(&cluster, &["n2"]);
+    std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d2")).unwrap();
+    cluster.process("n2").start().unwrap();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(2)));
+    write(&uri, 3);
+}
+
 /// H130 and H131.
 #[test]
 fn one_of_two_voters_is_not_written_off_unasked_and_a_learner_inherits_its_vote() {
     let cluster = cluster_with(2, 1);
-    let uri = attach(&cluster);
-    fill(&uri);
-    write(&uri, 2);
-    kill(&cluster, &["n3"]);
-    cluster.process("n3").empty_data().unwrap();
-    slow_down(&cluster, "n3");
-    wait_until("the rebuild had begun", || {
-        cluster.api.get("nodes/n3").body["rebuilding_extents"].as_u64() > Some(0)
-    });
+    let uri = begin_rebuild_on_n3(&cluster);
     kill(&cluster, &["n2"]);
     std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d0")).unwrap();
     cluster.process("n2").start().unwrap();

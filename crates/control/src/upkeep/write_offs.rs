@@ -110,7 +110,8 @@ impl Approvals {
             let found = join_all(found.collect::<Vec<_>>()).await.into_iter().zip(some);
             let waits = Vec::from_iter(found.filter_map(|((copy, others), of)| {
                 let wait = may_release(copy, &others).err()?;
-                let is_excused = (wait == Wait::Vote && vouched_for.contains(&of.id))
+                let risks_vote = wanted.write_off.may_cost_votes && !vouched_for.contains(&of.id);
+                let is_excused = (wait == Wait::Vote && !risks_vote)
                     || is_vouched_for(wait, of, node.id(), vouched_for, &sound);
                 (!is_excused).then(|| (wait, of.name.clone()))
             }));

@@ -338,7 +338,7 @@ impl<D: Device> Pool<D> {
         let (lapses, drives) = ledger.lapsed()?;
         let names: Vec<_> = drives.iter().map(|drive| format!("drive {}", drive.name)).collect();
         let id = self.boot.wrapping_add(lapses);
-        Some(WriteOff { id, what: names.join(" and "), held: None, is_list_partial: false })
+        Some(WriteOff { id, what: names.join(" and "), held: None, may_cost_votes: false })
     }
 
     /// Gives up those drives, and all that they hold, if that is still what is wanted.
