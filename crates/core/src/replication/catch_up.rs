@@ -5,7 +5,6 @@
 //! once. So after one round trip it counts toward a majority for new writes. `repair` then fills
 //! the gaps.
 
-use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, CatchUp, Envelope};
 use baton_proto::{Index, ReplicaId, ShardId, Since, State, VolumeId};
 
@@ -71,14 +70,13 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
     true
 }
 
-/// Whether this may be a founder that has yet to be set up, and so has promised nothing.
+/// Whether this may be a founder or an heir that has yet to be set up, and so has promised nothing.
 ///
 /// A disk that has lost the replica looks the same. But an empty one is not the disk that the
 /// members name, and on one that has rebooted since the creation the new replica begins in doubt.
+/// An heir begins in doubt on a disk that has ever rebooted.
 fn is_latecomer(cx: &Context, volume: VolumeId, me: ReplicaId) -> bool {
-    me <= ReplicaId(REPLICAS as u64)
-        && me > cx.store.tombstone(volume)
-        && cx.store.state(volume).is_none()
+    me > cx.store.tombstone(volume) && cx.store.state(volume).is_none()
 }
 
 /// Sets up a latecomer when there is no target to do it. Any replica's applied state will serve,

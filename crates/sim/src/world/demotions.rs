@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{MemberRole, Message, VolumeCopy, VolumeId};
+use baton_proto::{Member, MemberRole, Message, VolumeCopy, VolumeId};
 
 use super::World;
 use super::finish::REPAIR;
@@ -56,10 +56,17 @@ impl World {
     }
 
     fn is_one_of_two_voters(&self, volume: VolumeId, node: Pid) -> bool {
-        let roles = || self.state(volume).into_iter().flat_map(|it| &it.members).map(|it| it.role);
+        let members = || self.state(volume).into_iter().flat_map(|it| &it.members);
+        let is_heir = |member: &Member| match member.role {
+            MemberRole::Outgoing | MemberRole::Demoted => true,
+            MemberRole::Learner => self.shard(self.layout.pid_of(member.shard)).is_some_and(|it| {
+                it.copies(volume).iter().any(|copy| copy.is_member && copy.id == member.id)
+            }),
+            _ => false,
+        };
         self.has_voter_on(volume, node)
-            && roles().filter(|it| *it == MemberRole::Voter).count() == 2
-            && roles().any(|it| it != MemberRole::Voter)
+            && members().filter(|it| it.role == MemberRole::Voter).count() == 2
+            && members().any(is_heir)
     }
 
     /// From now on an operator expels a lost voter as soon as a volume is truly said to wait for it.

@@ -148,6 +148,27 @@ fn a_replica_that_is_being_rebuilt_inherits_the_vote_of_a_survivor_that_is_expel
     }
 }
 
+/// H196.
+#[test]
+fn a_learner_that_has_no_replica_yet_is_set_up_once_it_has_inherited_a_vote() {
+    for has_rebooted in [false, true] {
+        tell_in(&one_volume(), |world| {
+            world.wipe(ABSENT, ms(10));
+            assert!(world.run_until(ms(5000), |it| role(it, ABSENT) == Some(MemberRole::Learner))?);
+            world.cut(&[TARGET], &[ABSENT], ms(1000));
+            world.run_for(ms(100))?;
+            world.inflict(Fault::PowerOff(TARGET), FOREVER);
+            if has_rebooted {
+                world.inflict(Fault::PowerOff(ABSENT), ms(100));
+            }
+            world.run_for(ms(6000))?;
+            assert!(world.store(ABSENT).is_some_and(|it| it.state(LEAD).is_none()));
+            world.expel(TARGET, FOREVER)?;
+            drain(world, STALL_MAX)
+        });
+    }
+}
+
 /// L155. The disk that is missing may only be out of its bay, with writes that the survivor has forgotten.
 #[test]
 fn a_rebooted_survivor_says_that_a_voter_with_another_disk_may_have_the_last_copy() {
