@@ -21,7 +21,6 @@ A promotion's revert goes ahead without that room. The volume reads as its snaps
 ## Cost
 
 The cluster is still full, so the VM's writes may get ENOSPC until [the revert has ended](W200-an-undone-update-keeps-the-cluster-full.md).
-The cluster is still full, so the VM's writes may get ENOSPC until room is made.
 
 ## What a tester of the fix found
 

@@ -23,3 +23,7 @@ The simulator excuses a wait beside a learner only if that has its replica.
 ## Cost
 
 None. No format changes.
+
+## Leads
+
+By reading, an heir is still not set up if its shard holds a former member's copy. In the tester's case `status` said that the expulsion loses nothing, and the command then asked for `--accept-data-loss`.
