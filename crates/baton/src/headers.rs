@@ -113,7 +113,8 @@ impl Image<'_> {
         let last_at = self.little(0x154, 4)? + 4 * u64::from((size / block_bytes) as u32);
         let is_short = size % block_bytes > 0 && self.little(last_at, 4)? + 1 == allocated;
         let unused = if is_short { block_bytes - size % block_bytes } else { 0 };
-        require(self.length >= data_at + block_bytes * allocated - unused, CUT_SHORT)
+        let stored = block_bytes * allocated;
+        require(self.length >= data_at + (stored - unused).max(stored.min(size)), CUT_SHORT)
     }
 
     fn bytes(&self, at: u64, length: u64) -> Result<Vec<u8>, &'static str> {
