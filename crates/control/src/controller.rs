@@ -369,7 +369,7 @@ impl Controller {
             &unheld,
             &reconciler,
             &doubts,
-            &Holdups::new(&catalog, &links, &fleet, &write_offs, &approvals),
+            &Holdups::new(&catalog, &links, &fleet, &write_offs, &approvals, &votes),
             &node_problems,
             &schedules,
         );

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use baton_proto::admin::HeldReplica;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Want;
-use baton_proto::{Index, NodeId, Origin, ShardId, Stamp, State, VolumeCopy, VolumeId};
+use baton_proto::{Index, NodeId, Origin, ReplicaId, ShardId, Stamp, State, VolumeCopy, VolumeId};
 
 use crate::salvage::Found;
 
@@ -29,6 +29,8 @@ pub struct AtStake {
     described: Option<Bar>,
     /// The last entry that its node may lose, if that has listed its copies or described them.
     listed: Option<Bar>,
+    /// The member that its node runs, if that has described it.
+    member: Option<ReplicaId>,
 }
 
 /// All that is known of a volume's other copies.
@@ -58,20 +60,27 @@ pub fn may_release(copy: AtStake, others: &Others) -> Result<(), Wait> {
     // A repair or a fill may yet meet rot, so any that can run is waited for.
     let is_stalled = others.lineage.iter().any(|found| members(found).any(|it| it.is_in_doubt));
     stands_in(copy, others, is_stalled)?;
-    let found = others.lineage.first().map_or(&[][..], Vec::as_slice);
+    let found = others.found();
     let partners = latest(found).and_then(|it| partners(copy.node, it, found));
     let is_one_of_two = partners.is_some_and(|it| it.len() < REPLICAS - 1);
     if is_one_of_two && copy.described.is_none() { Err(Wait::Vote) } else { Ok(()) }
 }
 
-/// As [`may_release`], for an operator who has asked. A repair or a fill that needs only other copies
-/// is not waited for.
+/// As [`may_release`], for an operator who gives up the whole node. A repair or a fill that needs only
+/// other copies is not waited for.
+///
+/// That gives up a disk which is out of its bay, too. So a node that lacks one of its voters is no
+/// better a witness than one that is down.
 pub fn is_replaceable(copy: AtStake, others: &Others) -> Result<(), Wait> {
-    stands_in(copy, others, true)
+    let detail = latest(others.found()).and_then(|it| it.detail.0.as_ref());
+    let mut voters = detail.iter().flat_map(|it| &it.voters).filter(|it| it.1 == copy.node);
+    let has_its_voters = copy.member.is_some_and(|member| voters.all(|it| it.0 == member));
+    let silent = AtStake { described: None, listed: None, ..copy };
+    stands_in(if has_its_voters { copy } else { silent }, others, true)
 }
 
 fn stands_in(copy: AtStake, others: &Others, may_be_unfinished: bool) -> Result<(), Wait> {
-    let found = others.lineage.first().map_or(&[][..], Vec::as_slice);
+    let found = others.found();
     // Each of these is at or past every write that was acknowledged with its help.
     let bars = [copy.described, others.served, bar_of_partners(copy, found)];
     let bar = bars.into_iter().flatten().min().ok_or(Wait::Unknown)?;
@@ -107,6 +116,7 @@ impl AtStake {
             node,
             described,
             listed: is_known.then(|| described.max(listed).unwrap_or_default()),
+            member: own.into_iter().flatten().filter(|it| it.is_member).map(|it| it.id).min(),
         }
     }
 }
@@ -123,12 +133,22 @@ impl Others {
 
     /// Members that run on two nodes can go on, if need be once one has inherited a vote.
     pub fn can_go_on(&self) -> bool {
-        let members = self.lineage.first().into_iter().flatten().filter(|it| it.1.is_member);
+        let members = self.found().iter().filter(|it| it.1.is_member);
         BTreeSet::from_iter(members.map(|it| it.0.node)).len() >= REPLICAS - 1
     }
 
     pub fn add_served(&mut self, state: &State) {
         self.served = Some(Bar { salvages: state.salvages(), entry: state.applied });
+    }
+
+    /// Whether a voter runs, and is sure to have forgotten nothing.
+    pub fn has_sure_voter(&self) -> bool {
+        let voters = latest(self.found()).map_or(&[][..], |it| &it.voters);
+        members(self.found()).any(|it| voters.contains(&it.id) && !it.is_in_doubt)
+    }
+
+    fn found(&self) -> &[Found] {
+        self.lineage.first().map_or(&[], Vec::as_slice)
     }
 }
 
@@ -156,11 +176,7 @@ fn latest(found: &[Found]) -> Option<&VolumeCopy> {
 }
 
 /// The voters on other nodes, and those that a change under way would add.
-fn partners(
-    node: NodeId,
-    latest: &VolumeCopy,
-    found: &[Found],
-) -> Option<BTreeSet<baton_proto::ReplicaId>> {
+fn partners(node: NodeId, latest: &VolumeCopy, found: &[Found]) -> Option<BTreeSet<ReplicaId>> {
     let mut voters = latest.detail.0.as_ref()?.voters.clone();
     for detail in members(found).filter_map(|it| it.detail.0.as_ref()) {
         voters.extend(detail.voters.iter().filter(|_| detail.voters_as_of > latest.applied));

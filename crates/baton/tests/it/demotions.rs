@@ -159,6 +159,46 @@ fn a_survivor_that_returns_empty_is_named_and_keeps_its_place_once_its_old_disk_
     cluster.api.wait_healthy("disk");
 }
 
+/// L161. Reports tell of the risk only some seconds after the boot.
+#[test]
+fn a_voter_whose_disk_is_out_of_its_bay_is_not_revoked_unasked_as_the_other_reboots() {
+    let cluster = TestCluster::start();
+    demote_n3(&cluster, &attach(&cluster));
+    cluster.revive("c1");
+    kill(&cluster, &["n1", "n2"]);
+    cluster.process("n2").empty_data().unwrap();
+    ["n2", "n3"].into_iter().for_each(|it| cluster.revive(it));
+    cluster.forget_boot("n1");
+    cluster.process("n1").start().unwrap();
+    wait_until("n1 had reported the wait", || {
+        let answer = cluster.api.post("revocations", json!({ "role": "node", "name": "n2" }));
+        answer.refused(409, "data in disk");
+        cluster.api.get("nodes/n2/expulsion").body["waiting"] == 1
+    });
+}
+
+/// W230.
+#[test]
+fn the_status_calls_no_expulsion_harmless_that_would_give_up_another_volumes_last_copy() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let (api, uri) = (&cluster.api, attach(&cluster));
+    let is_on_n1 = |volume: &str| api.volume(volume).replicas.iter().any(|it| it.node == "n1");
+    let [survivor, other] = if is_on_n1("disk") { ["n1", "n4"] } else { ["n4", "n1"] };
+    kill(&cluster, &["n3"]);
+    wait_for_demotions(&cluster, &[survivor, "n2"], 1);
+    (2..5).for_each(|byte| write(&uri, byte));
+    wait_until("a volume was on the other node", || {
+        api.post("volumes", json!({ "name": "late", "size_bytes": MIB })).ok::<serde_json::Value>();
+        is_on_n1("late") == (other == "n1") || api.delete("volumes/late").status != 204
+    });
+    kill(&cluster, &["n2", other]);
+    cluster.revive("n3");
+    wait_until_status_names(&cluster, "wait for node n2");
+    cluster.baton("node expel n2 --revoke").failed(4, "1 volumes: late");
+    let problems = api.get("status").ok::<Status>().problems;
+    assert!(problems.iter().all(|it| !it.advice.contains("loses nothing")), "{problems:?}");
+}
+
 #[test]
 fn a_survivor_that_waits_for_a_drive_is_not_revoked_by_an_expulsion() {
     let cluster = cluster_with(2, 1);

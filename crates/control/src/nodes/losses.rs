@@ -63,9 +63,9 @@ impl Losses {
             // One that has gone meanwhile, or has yet to be set up, has no data to lose.
             let volume = self.catalog.volume(stake.id).await?.filter(|it| it.founders.is_none());
             let Some(volume) = volume else { return Ok(true) };
-            let is_elsewhere = is_replaceable(copy, &others)
-                .err()
-                .is_none_or(|wait| is_vouched_for(wait, stake, node.id(), &waiting, &sound));
+            let is_elsewhere = is_replaceable(copy, &others).err().is_none_or(|wait| {
+                is_vouched_for(wait, stake, &others, node.id(), &waiting, &sound)
+            });
             Ok(is_elsewhere
                 && (others.can_go_on()
                     || !self.deletions.would_end_without(&volume, node.id()).await))

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use baton_proto::{ShardId, VolumeId};
 
-use crate::catalog::rows::{Left, Move, Node, Placed, Volume, VolumeName};
+use crate::catalog::rows::{Left, Move, Node, Placed, RosterVersion, Volume, VolumeName};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Result};
-use crate::members::{Fleet, Registrar};
+use crate::members::{Fleet, Registrar, Roster};
 use crate::part::part;
 
 /// How many volumes a drain asks at a time whether they can spare the node.
@@ -68,6 +68,17 @@ impl Stakes {
         }
         let is_own = |stake: &Stake| stake.shards.iter().any(|shard| shard.node == node.id());
         Ok(stakes.into_values().filter(is_own).collect())
+    }
+
+    /// Comes before the check that a node's copies can go. That counts on other nodes' copies, which a
+    /// revocation may be giving up meanwhile. Whichever of the two commits second must check again.
+    pub async fn begin_giving_up(&self, transaction: &mut Transaction) -> Result<Arc<Roster>> {
+        transaction.get::<RosterVersion>("").await?;
+        self.registrar.refresh().await
+    }
+
+    pub async fn give_up(&self, transaction: Transaction) -> Result<()> {
+        self.registrar.commit(transaction).await.map(drop)
     }
 
     /// The placer may have yet to hear of a removal, and nothing moves a replica off a node whose

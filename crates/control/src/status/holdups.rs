@@ -12,6 +12,7 @@ use crate::catalog::Catalog;
 use crate::members::{Fleet, Links, Tally, Wanted, WriteOffs};
 use crate::part::part;
 use crate::problems::{critical, list, named, or_else, warning};
+use crate::upkeep::votes::Votes;
 use crate::upkeep::write_offs::Approvals;
 
 part! {
@@ -21,6 +22,7 @@ part! {
         fleet: Arc<Fleet>,
         write_offs: Arc<WriteOffs>,
         approvals: Arc<Approvals>,
+        votes: Arc<Votes>,
     }
 }
 
@@ -53,8 +55,9 @@ impl Holdups {
         let cost = match is_at_risk {
             true => {
                 "but may lose data, since the other copy is damaged, behind, or has just rebooted"
+                    .into()
             }
-            false => "and loses nothing that is known of, since the other copy is whole",
+            false => self.cost_of_expelling(&name).await,
         };
         let what = if is_lost { "the replicas that were on node" } else { "node" };
         let effect = match (self.links.nodes().contains_key(&NodeId::named(&name)), is_lost) {
@@ -75,6 +78,18 @@ impl Holdups {
                  `baton node expel {name}` passes its vote on, {cost}. {effect}."
             ),
         )
+    }
+
+    /// By the same check as the command's, which looks at all of the node's volumes.
+    async fn cost_of_expelling(&self, name: &str) -> String {
+        let plan = or_else(async { self.votes.plan_expulsion(name).await.ok() }, || None).await;
+        match plan.map(|it| it.at_risk) {
+            None => "and says first if that may lose data".into(),
+            Some(api::Sample { count: 0, .. }) => {
+                "and loses nothing that is known of, since the other copy is whole".into()
+            }
+            Some(at_risk) => format!("but may lose data in {}", list(&at_risk.first)),
+        }
     }
 
     async fn of_write_off(&self, wanted: Wanted) -> Problem {

@@ -45,7 +45,8 @@ impl Approvals {
     }
 
     async fn consider(&self, wanted: Wanted) -> Result<()> {
-        let roster = self.fleet.roster();
+        let mut transaction = self.catalog.transaction();
+        let roster = self.stakes.begin_giving_up(&mut transaction).await?;
         // A catalog that has lost the node has lost its volumes too.
         let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
         // A rebuild of version 18 that went without the node may lack a volume that only it has.
@@ -60,6 +61,7 @@ impl Approvals {
         if !self.remnants_on(node).await?.is_empty() {
             return Ok(());
         }
+        self.stakes.give_up(transaction).await?;
         tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
         self.drives.approve(&node.name, &wanted).await.map(drop)
     }
@@ -112,7 +114,7 @@ impl Approvals {
                 let wait = may_release(copy, &others).err()?;
                 let risks_vote = wanted.write_off.may_cost_votes && !vouched_for.contains(&of.id);
                 let is_excused = (wait == Wait::Vote && !risks_vote)
-                    || is_vouched_for(wait, of, node.id(), vouched_for, &sound);
+                    || is_vouched_for(wait, of, &others, node.id(), vouched_for, &sound);
                 (!is_excused).then(|| (wait, of.name.clone()))
             }));
             if !waits.is_empty() {
@@ -165,6 +167,7 @@ impl Approvals {
 pub fn is_vouched_for(
     wait: Wait,
     stake: &Stake,
+    others: &Others,
     node: NodeId,
     vouched_for: &BTreeSet<VolumeId>,
     sound: &BTreeSet<NodeId>,
@@ -172,5 +175,72 @@ pub fn is_vouched_for(
     // A survivor counts itself whole until a read has met its failing drive.
     wait == Wait::Unknown
         && vouched_for.contains(&stake.id)
+        // It may have rebooted since that report.
+        && others.has_sure_voter()
         && stake.shards.iter().all(|it| it.node == node || sound.contains(&it.node))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use baton_net::{Authority, Credentials};
+    use baton_proto::admin::{AdminMessage, Command, Done, DriveCommand, WriteOff};
+    use baton_proto::gateway::ControlMessage;
+    use baton_proto::{Identity, Party, Role, ShardId};
+
+    use super::*;
+    use crate::catalog::rows::RosterVersion;
+    use crate::failure::CONTENDED;
+    use crate::members::Registrar;
+
+    /// L180.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_revocation_that_was_checked_before_a_write_off_was_approved_is_checked_again() {
+        let (folder, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        authority.issue(&Identity::new(Role::Control, "c1"), &folder).unwrap();
+        let catalog = Catalog::embedded(&folder.path().join("catalog")).unwrap();
+        let shard = ShardId { node: NodeId::named("n1"), index: 0 };
+        let is_approved = Arc::new(AtomicBool::new(false));
+        let node = vec![(Party::Shard(shard), Identity::new(Role::Node, "n1"))];
+        let links = Links::played(&Credentials::load(&folder).unwrap(), node, {
+            let is_approved = is_approved.clone();
+            move |_, message| match message {
+                ControlMessage::Admin(AdminMessage::Command { tag, command }) => {
+                    let is_approval = command == Command::Drive(DriveCommand::WriteOff(1));
+                    is_approved.fetch_or(is_approval, Ordering::SeqCst);
+                    let result = Ok(Done::Drives(Vec::new()));
+                    Some(ControlMessage::Admin(AdminMessage::Done { tag, result }))
+                }
+                _ => Some(ControlMessage::Pong),
+            }
+        });
+        let (fleet, write_offs) = (Arc::new(Fleet::new()), Arc::<WriteOffs>::default());
+        let registrar = Arc::new(Registrar::new(catalog.clone(), links.clone(), fleet.clone()));
+        let (targets, stakes) =
+            (Arc::new(Targets::new(links.clone())), Stakes::new(&catalog, &fleet, &registrar));
+        let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
+        let approvals =
+            Approvals::new(&catalog, &links, &targets, &fleet, &write_offs, &stakes, &drives);
+        let mut join = catalog.transaction();
+        let row = serde_json::json!({
+            "name": "n1", "rack": "r1", "address": "127.0.0.1:1", "mode": "active",
+            "shard_count": 1, "retiring": 0, "shards": {}, "joined_ms": 0,
+        });
+        join.put(&serde_json::from_value::<Node>(row).unwrap());
+        registrar.commit(join).await.unwrap();
+
+        let mut revocation = catalog.transaction();
+        revocation.get::<RosterVersion>("").await.unwrap();
+        revocation.put(&Identity::new(Role::Node, "n2"));
+        let what = "a drive".into();
+        write_offs.note(shard, WriteOff { id: 1, what, held: None, may_cost_votes: false });
+        let wanted = write_offs.of(shard.node).unwrap();
+        // On a busy machine the node may pass for silent.
+        while let Err(failure) = approvals.consider(wanted.clone()).await {
+            assert!(matches!(failure, crate::failure::Failure::Silent(_)), "{failure}");
+        }
+        assert!(is_approved.load(Ordering::SeqCst));
+        assert_eq!(registrar.commit(revocation).await.err(), Some(CONTENDED));
+    }
 }

@@ -125,6 +125,25 @@ fn one_of_two_voters_speaks_for_the_other_unless_a_third_may_have_been_promoted(
     assert_eq!(judge(unknown(), &[survivor, promoted]), Err(Wait::Unknown));
 }
 
+/// L161.
+#[test]
+fn a_node_that_lacks_its_voter_is_not_given_up_beside_a_survivor_in_doubt() {
+    let (survivor, demoted) =
+        (VolumeCopy { applied: 9, ..voting(copy(1, 10), &[1, 3]) }, copy(1, 2));
+    let judge = |own: &[VolumeCopy], survivor| {
+        let others =
+            Others { lineage: vec![found(&[survivor, sure(demoted.clone())])], served: None };
+        let own = AtStake::new(NodeId(3), VOLUME, Some(own), None);
+        (is_replaceable(own, &others), others.has_sure_voter())
+    };
+    let own = |id, is_member| vec![VolumeCopy { id: ReplicaId(id), is_member, ..copy(1, 5) }];
+    assert_eq!(judge(&own(3, true), survivor.clone()).0, Ok(()));
+    for own in [vec![], own(3, false), own(4, true)] {
+        assert_eq!(judge(&own, survivor.clone()), (Err(Wait::Unknown), false));
+        assert_eq!(judge(&own, sure(survivor.clone())), (Ok(()), true));
+    }
+}
+
 #[test]
 fn in_version_18_a_replica_that_has_not_heard_of_its_promotion_counts_as_a_voter() {
     let with_voters = |voters: &[u64]| {
