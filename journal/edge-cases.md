@@ -132,7 +132,7 @@ its replicas are [in doubt](#waiting) until they have caught up. Peers and the c
 
 - **Two old disks.** A write is lost if both disks that had it go back, or one does and the other is destroyed.
 - **A machine that goes back with its memory,** such as a VM that is reverted to a live snapshot, can't tell. Nor can one whose `runtime` is restored with its disk, within one boot. Reboot such a node before it reaches the others.
-- **A backup so old that one of its two peers has since been emptied,** beside a third replica that has been down since then, is told by the catalog's mark alone. A rebuilt catalog has only the marks that the other nodes remember.
+- **A backup so old that one of its two peers has since been emptied,** beside a third replica that has been down since then, waits until a controller has said how far the volume has come, and it has heard a copy that is as far. A controller of 0.2.0 goes by its mark alone, which a rebuild may have lost.
 - **A copy of a disk that has run elsewhere,** while the original and its machine's `runtime` stayed as they were, is told by the other replicas' marks. If an operator let the copy go on
   without one of them, that one can't tell. Remove `runtime` before you start the original.
 - **An operator's word.** `baton node trust-disks` moves a volume's epoch on by 10,000, and gives up whatever the disk had lost. If the VM's agent has been acknowledged such a write, and has not restarted, the target stops and doesn't

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix has been tried.
+Fixed with L85.
 
 ## How it showed
 
@@ -16,9 +16,8 @@ L71 was the same mistake among peers.
 
 ## Fix
 
-Untried: L85's, or keep the highest mark of each run, and show the disk all of them before vouching for it. That changes a row and a message.
-Leaving out the present run's marks would not do, since the old disk may have started twice.
+L85's: no mark is needed to keep such a replica from going on. The rebuild still keeps only the highest, and the peers that have the evidence still condemn the disk when they meet it.
 
 ## Tests
 
-`a_rebuilt_catalog_tells_an_old_disk_that_has_met_the_laggard`. It passes if the disk meets no node before the rebuild.
+`a_rebuilt_catalog_tells_an_old_disk_that_has_met_the_laggard`, and `an_old_disk_that_is_still_placed…`.

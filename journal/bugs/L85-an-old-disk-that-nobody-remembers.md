@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix has been tried.
+Fixed, in every version of the cluster.
 
 ## How it showed
 
@@ -22,9 +22,15 @@ A catalog that has no mark of a disk vouches for it all the same.
 
 ## Fix
 
-Untried: let the catalog vouch for each volume and not for the disk, by saying that the replica is still placed there. A rebuild does find the latest placement.
-That needs a new message, and would end [L120](L120-a-rebuild-keeps-the-wrong-mark.md) too.
+The catalog now [vouches for each volume](../witnesses-that-go-back.md), and needs no mark for that. The replica's shard names the volume in its report.
+A controller asks the shards where the catalog has it how far it has come. The replica goes on only once a copy that it hears has applied as much.
+It gets no answer if the volume is deleted or has left its shard, or while a node on which it is placed is silent.
 
 ## Tests
 
-`an_old_disk_that_nobody_remembers…`, in `forgotten_marks.rs`. The same story passes if the catalog is kept, or if only node 0 is emptied.
+`an_old_disk_that_nobody_remembers…`, in `forgotten_marks.rs`, at versions 18 and 20. In `an_old_disk_that_is_still_placed…` the volume has kept the old disk's node.
+
+## Cost
+
+A reboot beside a voter whose disk was replaced waits for up to one more report, a second. If the volume is being moved to a node that is down, it waits for that node, or for `trust-disks`.
+The question and its answer use two fields that were unused. A controller of 0.2.0 gives no answer, so its word for the disk still stands for every volume.

@@ -37,6 +37,7 @@ use crate::numbers::Numbers;
 use crate::reception::Reception;
 use crate::reception::history::Takeovers;
 use crate::reception::joins::Admissions;
+use crate::reception::testimony::Testimony;
 use crate::recovery::Continuity;
 use crate::recovery::Rebuilder;
 use crate::recovery::v18::OldRebuilds;
@@ -375,7 +376,9 @@ impl Controller {
         );
         let takeovers = Takeovers::new(&catalog, &targets, &fleet);
         let admissions = Admissions::new(&catalog, &links, &fleet, &registrar, &keys, &exports);
+        let testimony = Testimony::new(&catalog, &links, &fleet, &marks);
         let reception = Reception::new(
+            &testimony,
             &links,
             &fleet,
             &registrar,

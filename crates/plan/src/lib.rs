@@ -18,3 +18,4 @@ pub mod room;
 pub mod roster;
 pub mod salvage;
 mod spread;
+pub mod witness;

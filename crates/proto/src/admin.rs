@@ -46,13 +46,15 @@ pub enum AdminMessage {
     /// From a shard, every second.
     Report(Box<Report>),
     /// The answer to a report that has no mark: the highest that the catalog remembers for that
-    /// disk, for the shard to check its disk against.
+    /// disk, for the shard to check its disk against. It also answers [`Report::unwitnessed`].
     Witness {
         boot: BootId,
         disk: DiskId,
         mark: Option<Mark>,
-        /// Unused.
-        placed: Vec<(VolumeId, u64)>,
+        /// The last entry that each of those volumes has applied. It is empty only from a controller of
+        /// release 0.2.0 or earlier, which would never answer for them.
+        #[serde(rename = "placed")]
+        progress: Vec<(VolumeId, crate::Index)>,
     },
     Command {
         tag: u64,
@@ -90,6 +92,20 @@ pub enum AdminMessage {
     /// From a controller: the roster's [shut-outs](crate::roster::Roster::shut_outs). A shard shows
     /// them to whoever connects. Version 18 has `Revoked` and `Revocations` instead.
     ShutOuts(Box<SignedRoster>),
+}
+
+impl AdminMessage {
+    pub fn witness(
+        to: &Report,
+        mark: Option<Mark>,
+        mut progress: Vec<(VolumeId, crate::Index)>,
+    ) -> Self {
+        if progress.is_empty() {
+            // No volume has this id.
+            progress.push((VolumeId(0), 0));
+        }
+        Self::Witness { boot: to.boot, disk: to.disk, mark, progress }
+    }
 }
 
 /// A member that is shut out, or just one of its keys, which another has replaced.
@@ -278,8 +294,10 @@ pub struct Report {
     /// Replicas here that may have lost writes in a reboot, and whose volumes wait for a member
     /// that is away and could tell.
     pub in_doubt: Sample,
-    /// Unused.
-    pub alone: Sample,
+    /// Replicas here that have rebooted beside a voter whose disk is gone, and wait for a controller to
+    /// say how far their volumes have come.
+    #[serde(rename = "alone")]
+    pub unwitnessed: Sample,
     /// Data kept from a former identity of this disk, which no member uses now.
     pub quarantined: Sample,
     /// Targets here with blocks that no replica can read.

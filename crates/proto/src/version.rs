@@ -50,6 +50,8 @@ impl Version {
     pub const DISK_SERIALS: Self = Self(19);
     /// The nodes keep the schedules of backups, and the standbys.
     pub const DEPOSITS: Self = Self(20);
+    /// Every controller vouches for each volume of a rebooted disk, and nodes for their rosters.
+    pub const SURE_WITNESSES: Self = Self(20);
     /// A backup's job has its VM's volumes, and outlasts a detach.
     pub const JOB_HISTORY: Self = Self(20);
 }

@@ -5,19 +5,21 @@
 
 pub mod history;
 pub mod joins;
+pub mod testimony;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use baton_proto::admin::{AdminMessage, Report};
+use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party, ShardId};
+use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use self::history::Takeovers;
 use self::joins::{Admissions, HostAdmission, NodeAdmission, NodeJoins};
+use self::testimony::Testimony;
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Machine, Marks, Notice, Registrar, Versions, Waits, WriteOffs};
 use crate::metrics::Metrics;
@@ -40,6 +42,7 @@ struct Machines {
 
 part! {
     pub struct Reception {
+        testimony: Arc<Testimony>,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
@@ -117,7 +120,7 @@ impl Reception {
             (Party::Shard(shard), AdminMessage::Report(report)) => {
                 if let Some(admission) = machines.nodes.get(&shard.node) {
                     let report = Arc::from(report);
-                    self.witness(shard, &report);
+                    self.testimony.hear(shard, &report);
                     self.takeovers.record(shard, &report);
                     admission.handle_report(shard, report);
                 }
@@ -170,25 +173,6 @@ impl Reception {
             Gossip::Heartbeat { .. } | Gossip::Linked(_) | Gossip::Unlinked(_) => {
                 unreachable!("the switchboard keeps these")
             }
-        }
-    }
-
-    /// Remembers the report's mark. One without is from a shard that has just started, which is told
-    /// how far its disk was last known to have flushed.
-    fn witness(&self, shard: ShardId, report: &Report) {
-        let &Report { boot, disk, .. } = report;
-        if let Some(mark) = report.mark {
-            return self.marks.note(shard.node, disk, mark);
-        }
-        // A catalog that has lost the node has lost its marks too, and is no witness.
-        if report.replicas == 0 || self.fleet.roster().nodes.contains_key(&shard.node) {
-            let (marks, links) = (self.marks.clone(), self.links.clone());
-            tokio::spawn(async move {
-                if let Ok(mark) = marks.highest(shard.node, disk).await {
-                    let witness = AdminMessage::Witness { boot, disk, mark, placed: Vec::new() };
-                    links.tell(Party::Shard(shard), witness);
-                }
-            });
         }
     }
 

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
 use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
-use baton_proto::{ReplicaId, Succession, VolumeId, is_quorum};
+use baton_proto::{Index, ReplicaId, Succession, Version, VolumeId, is_quorum};
 
 use super::group::Group;
 use crate::context::Context;
@@ -46,6 +46,8 @@ pub struct Doubt {
     is_waived: bool,
     /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
     suspect_epoch: Option<Epoch>,
+    /// The last entry that the volume had applied, when a controller looked during this run.
+    witnessed: Option<Index>,
     ask_at: Time,
     tries: u32,
 }
@@ -59,6 +61,12 @@ struct Survey<'a> {
     epoch: Epoch,
     /// The target of that epoch, if it has answered.
     target: Option<&'a Remembered>,
+}
+
+impl Survey<'_> {
+    fn voters(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().chain(&self.pending).filter(|it| it.is_voter())
+    }
 }
 
 impl Doubt {
@@ -123,6 +131,21 @@ impl Doubt {
         if has_others && is_news {
             self.hurry(cx, group);
         }
+    }
+
+    /// Any controller's word in this run is later than all that the disk may have forgotten.
+    pub fn handle_progress(&mut self, cx: &mut Context, group: &mut Group, applied: Index) {
+        self.witnessed = Some(self.witnessed.map_or(applied, |earlier| earlier.min(applied)));
+        self.hurry(cx, group);
+    }
+
+    /// Whether it waits for a controller to say how far the volume has come.
+    pub fn needs_witness(&self, cx: &Context, group: &Group) -> bool {
+        let own = group.remembered(cx);
+        let survey = self.survey(&own);
+        !self.is_waived
+            && survey.voters().any(|it| self.has_lost_disk(it))
+            && !self.is_witnessed(cx, &survey)
     }
 
     /// Becomes informed, if the answers allow it.
@@ -257,7 +280,7 @@ impl Doubt {
     }
 
     fn have_voters_answered(&self, cx: &Context, group: &Group, survey: &Survey) -> bool {
-        let voters = || survey.members.iter().chain(&survey.pending).filter(|it| it.is_voter());
+        let voters = || survey.voters();
         let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
         let has_majority = is_quorum(&self.electorate(cx, group, survey.members), has_spoken);
         if let Some(target) = survey.target.filter(|_| voters().all(|it| it.id != group.me)) {
@@ -270,12 +293,21 @@ impl Doubt {
         if !has_majority || voters().all(|it| it.id == group.me) {
             return false;
         }
-        // A voter's lost disk can't be told from our own being so old that all whom it names have
-        // been replaced. So the catalog must have had its chance to condemn ours.
-        let is_witnessed = cx.identity.is_vouched_for_by_catalog();
-        let has_lost_disk =
-            |it: &Member| self.answers.get(&it.shard).is_some_and(|answer| answer.disk != it.disk);
-        voters().all(|it| has_spoken(it) || (is_witnessed && has_lost_disk(it)))
+        let is_witnessed = self.is_witnessed(cx, survey);
+        voters().all(|it| has_spoken(it) || (is_witnessed && self.has_lost_disk(it)))
+    }
+
+    /// A voter's lost disk can't be told from our own being so old that the volume has moved on to
+    /// members whom no answer names. So the answers must have come as far as a controller has found it.
+    fn is_witnessed(&self, cx: &Context, survey: &Survey) -> bool {
+        let is_unanswerable =
+            cx.identity.has_old_controller && cx.store.version() < Version::SURE_WITNESSES;
+        cx.identity.is_vouched_for_by_catalog()
+            && self.witnessed.map_or(is_unanswerable, |applied| survey.applied.index >= applied)
+    }
+
+    fn has_lost_disk(&self, member: &Member) -> bool {
+        self.answers.get(&member.shard).is_some_and(|answer| answer.disk != member.disk)
     }
 
     /// The members, with a vote for a demoted one that could inherit it once this doubt is over.

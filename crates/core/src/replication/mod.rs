@@ -266,6 +266,13 @@ impl Replica {
         }
     }
 
+    /// A controller has found that the volume has applied this entry.
+    pub fn handle_progress(&mut self, cx: &mut Context, applied: Index) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.handle_progress(cx, &mut self.group, applied);
+        }
+    }
+
     /// Whether its volume waits for a member that is away, only because this disk may be old.
     pub fn waits_in_doubt(&self, cx: &Context) -> bool {
         self.doubt.as_ref().is_some_and(|doubt| doubt.holds_up_volume(cx, &self.group))
@@ -444,6 +451,9 @@ impl Replica {
                 !self.vacancy.watch(cx, group, target.id) && group.log().weight() == 0
             }),
         };
+        if self.doubt.as_ref().is_some_and(|doubt| doubt.needs_witness(cx, &self.group)) {
+            report.unwitnessed.add(self.group.volume);
+        }
         // Members that return together are not heard at the same instant.
         let waits = self.waits_in_doubt(cx);
         if std::mem::replace(&mut self.waited_in_doubt, waits) && waits {

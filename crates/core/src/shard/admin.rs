@@ -18,10 +18,14 @@ use crate::tuning::{AWAY_FOR_GOOD, LIST_MAX};
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
         match message {
-            AdminMessage::Witness { boot, disk, mark, .. }
+            AdminMessage::Witness { boot, disk, mark, progress }
                 if (boot, disk) == (self.cx.identity.boot, self.cx.identity.disk()) =>
             {
                 self.hear_witness(Witness::Catalog, mark);
+                self.cx.identity.has_old_controller = progress.is_empty();
+                for (volume, applied) in progress {
+                    self.with(volume, |replica, cx| replica.handle_progress(cx, applied));
+                }
             }
             AdminMessage::Salvaged(news) => {
                 news.into_iter().for_each(|it| self.hear_of_salvage(it))

@@ -22,6 +22,7 @@ pub enum Call {
 #[derive(Debug)]
 pub enum Response {
     Answer(Answer),
+    Copies(Vec<baton_proto::VolumeCopy>),
     Done,
 }
 
@@ -57,7 +58,11 @@ impl Calls {
     }
 
     pub fn make(&mut self, call: Call) -> u64 {
-        if !matches!(call, Call::Ask(_, Op::Describe) | Call::Tell(_, Command::Remove { .. })) {
+        if !matches!(
+            call,
+            Call::Ask(_, Op::Describe)
+                | Call::Tell(_, Command::Remove { .. } | Command::Copies { .. })
+        ) {
             self.past.push(call.clone());
         }
         self.last_tag += 1;

@@ -7,6 +7,7 @@ mod catalog;
 mod salvage;
 mod scripts;
 mod snapshots;
+mod testimony;
 mod upkeep;
 
 use std::cell::{Ref, RefCell};
@@ -14,7 +15,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use baton_proto::admin::{AdminMessage, Command, Limits, Report};
+use baton_proto::admin::{AdminMessage, Command, Done, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     ControlId, Generation, Grant, HostId, Link, Message, NodeId, Op, Party, Pin, Placement,
@@ -49,6 +50,8 @@ pub struct Desk {
     /// Moves that have been declared aborted since the last turn.
     aborted: Vec<Generation>,
     findings: Vec<Finding>,
+    /// Messages that have no answer, since the last turn.
+    told: Vec<(Party, Message)>,
 }
 
 impl Desk {
@@ -76,6 +79,7 @@ impl Controller {
             alarms: BTreeSet::new(),
             aborted: Vec::new(),
             findings: Vec::new(),
+            told: Vec::new(),
         };
         Self { desk: Rc::new(RefCell::new(desk)), scripts: Vec::new(), sent: Vec::new() }
     }
@@ -347,18 +351,13 @@ impl Controller {
                 self.take_report(shard, &report);
                 self.desk.borrow_mut().overview.take_report(now, shard, *report);
             }
-            (
-                _,
-                Message::Admin(AdminMessage::Done {
-                    tag,
-                    result: Ok(baton_proto::admin::Done::Extents(it)),
-                }),
-            ) => {
-                let answer = Response::Answer(baton_proto::Answer::Extents(it));
-                self.desk.borrow_mut().calls.finish(tag, answer);
-            }
-            (_, Message::Admin(AdminMessage::Done { tag, .. })) => {
-                self.desk.borrow_mut().calls.finish(tag, Response::Done);
+            (_, Message::Admin(AdminMessage::Done { tag, result })) => {
+                let response = match result {
+                    Ok(Done::Extents(it)) => Response::Answer(baton_proto::Answer::Extents(it)),
+                    Ok(Done::Copies(it)) => Response::Copies(it),
+                    _ => Response::Done,
+                };
+                self.desk.borrow_mut().calls.finish(tag, response);
             }
             _ => {}
         }
@@ -375,7 +374,8 @@ impl Controller {
                 Poll::Pending => self.scripts.push(script),
             }
         }
-        let Desk { calls, catalog, dice, aborted, .. } = &mut *self.desk.borrow_mut();
+        let Desk { calls, catalog, dice, aborted, told, .. } = &mut *self.desk.borrow_mut();
+        self.sent.append(told);
         calls.dispatch(now, catalog, dice, &mut self.sent);
         Ok(std::mem::take(aborted))
     }
@@ -390,13 +390,16 @@ impl Controller {
     }
 
     fn take_report(&mut self, shard: ShardId, report: &Report) {
+        for &volume in &report.unwitnessed.first {
+            self.run(|script| script.testify(shard, report.clone(), volume));
+        }
         let catalog = &mut self.desk.borrow_mut().catalog;
         let Report { boot, disk, mark, .. } = *report;
         catalog.disks.insert(shard, disk);
         catalog.boots.insert(shard, boot);
         let known = catalog.marks.get(&disk).copied();
         if mark.is_none() {
-            let witness = AdminMessage::Witness { boot, disk, mark: known, placed: Vec::new() };
+            let witness = AdminMessage::witness(report, known, Vec::new());
             self.sent.push((Party::Shard(shard), Message::Admin(witness)));
         }
         if let Some(new) = mark.filter(|new| known.is_none_or(|old| old.height() < new.height())) {

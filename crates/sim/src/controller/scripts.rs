@@ -300,11 +300,15 @@ impl Script {
 
     /// Returns whether it was answered in time.
     async fn call_briefly(&self, call: Call) -> bool {
+        self.call_within(call, POLL).await.is_some()
+    }
+
+    pub async fn call_within(&self, call: Call, limit: Duration) -> Option<Response> {
         let tag = self.0.borrow_mut().calls.make(call);
-        let (answer, timeout) = (pin!(self.response(tag)), pin!(self.sleep(POLL)));
-        let is_answered = matches!(select(answer, timeout).await, Either::Left(_));
+        let (answer, timeout) = (pin!(self.response(tag)), pin!(self.sleep(limit)));
+        let first = select(answer, timeout).await;
         self.0.borrow_mut().calls.cancel(tag);
-        is_answered
+        if let Either::Left((response, _)) = first { Some(response) } else { None }
     }
 
     async fn response(&self, tag: u64) -> Response {

@@ -244,7 +244,7 @@ impl Script {
     pub async fn ask(&self, volume: VolumeId, op: Op) -> Answer {
         match self.call(Call::Ask(volume, op)).await {
             Response::Answer(answer) => answer,
-            Response::Done => unreachable!("a target gives answers"),
+            _ => unreachable!("a target gives answers"),
         }
     }
 

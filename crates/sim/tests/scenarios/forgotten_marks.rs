@@ -1,6 +1,7 @@
 //! An old disk returns after the nodes that could tell it have been emptied.
 
 use baton_core::store::prelude::*;
+use baton_proto::Version;
 use baton_sim::{Fault, Verb};
 
 use super::*;
@@ -30,7 +31,17 @@ fn move_to(world: &mut World, nodes: [Pid; 3]) -> Verdict {
 /// The laggard misses a write, and the volume then leaves all of its first three nodes. Node 1 returns
 /// with its disk from before that write, beside the laggard. The new home is cut off as the agent starts.
 fn return_to_the_first_nodes(emptied: &[Pid], catalog: Catalog) {
-    tell_in(&Shape { nodes: 6, racks: 6, vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+    for version in [Version::OLDEST, Version::NEWEST] {
+        return_at(version, emptied, catalog);
+    }
+}
+
+fn six_nodes() -> Shape {
+    Shape { nodes: 6, racks: 6, vms: vec![vec![[0, 1, 2]]], ..shape() }
+}
+
+fn return_at(version: Version, emptied: &[Pid], catalog: Catalog) {
+    tell_at(version, &six_nodes(), |world| {
         let (source, controller) = (world.host_pids().start, world.controller_pid());
         rest(world)?;
         world.inflict(Fault::Kill(LAGGARD), FOREVER);
@@ -83,12 +94,42 @@ fn a_rebuilt_catalog_tells_an_old_disk_by_what_a_later_member_remembers() {
 
 #[test]
 fn a_rebuilt_catalog_tells_an_old_disk_that_has_met_the_laggard() {
-    baton_known_bug::known_bug!("L120" fails with "OneTarget" | "NoAmnesia");
     return_to_the_first_nodes(&[0], Catalog::RebuiltLater);
 }
 
 #[test]
 fn an_old_disk_that_nobody_remembers_begins_no_second_history() {
-    baton_known_bug::known_bug!("L85" fails with "OneTarget" | "NoAmnesia");
     return_to_the_first_nodes(&[0, 3, 4, 5], Catalog::RebuiltFirst);
+}
+
+/// The volume is still placed on the old disk's node, so only the other two can show that it has moved on.
+#[test]
+fn an_old_disk_that_is_still_placed_waits_for_the_members_that_it_has_forgotten() {
+    tell_in(&six_nodes(), |world| {
+        let (source, controller) = (world.host_pids().start, world.controller_pid());
+        rest(world)?;
+        world.inflict(Fault::Kill(LAGGARD), FOREVER);
+        let backup = world.back_up(OLD).expect("it has reported");
+        world.request(Verb::Write, LEAD, BLOCK);
+        drain(world, STALL_MAX)?;
+        world.inflict(Fault::Kill(source), FOREVER);
+        move_to(world, [0, OLD, 3])?;
+        move_to(world, [4, OLD, 3])?;
+        world.partition(&[0], &[OLD, 3, 4], FOREVER);
+        world.wipe(0, ms(100));
+        world.run_for(ms(2000))?;
+
+        world.go_back(&backup, true, ms(1));
+        world.heal()?;
+        world.inflict(Fault::Kill(source), ms(4000));
+        world.inflict(Fault::Kill(controller), ms(600));
+        world.partition(&[3, 4], &[0, OLD, LAGGARD, source], ms(10_000));
+        world.run_for(ms(500))?;
+        assert!(world.try_rebuild(&[])?.is_some(), "the rebuild is refused");
+        world.lose_catalog(ms(100))?;
+        world.run_for(ms(6000))?;
+        assert_eq!(world.waiting_in_doubt(), [OLD]);
+        world.request(Verb::Read, LEAD, BLOCK);
+        drain(world, ms(15_000))
+    });
 }
