@@ -16,6 +16,7 @@ use crate::index::{Change, ExtentRef, Page, PagePointer, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::ExtentKey;
+use crate::unfold::{Search, unfold};
 
 /// A large store holds this many deltas for each extent, apart from those of blocks in the log.
 const DELTAS_PER_ROW: u64 = 2;
@@ -39,6 +40,9 @@ pub struct Fold {
     loaded: Vec<(ExtentKey, Option<PagePointer>, Option<Page>)>,
     drafts: Vec<Draft>,
     batch: Option<Batch>,
+    needless_pages: Search,
+    /// The pages that are being loaded are those, and no new ones are made from them.
+    is_unfolding: bool,
 }
 
 /// The writes of the drafts.
@@ -113,8 +117,12 @@ impl Fold {
         }
         self.loaded.extend(jobs.take_loaded().into_iter().rev());
         while let Some((key, old, page)) = self.loaded.pop() {
-            self.drafts.extend(Draft::new(key, old, page, engine));
-            if self.loaded.is_empty() {
+            if !self.is_unfolding {
+                self.drafts.extend(Draft::new(key, old, page, engine));
+            } else if let Some((pointer, page)) = old.zip(page) {
+                unfold(engine, key, pointer, &page);
+            }
+            if self.loaded.is_empty() && !self.is_unfolding {
                 self.batch = Some(Batch::begin(&mut self.drafts, engine));
             }
             if !engine.spend(METADATA_COST / 2) || self.loaded.is_empty() {
@@ -125,6 +133,11 @@ impl Fold {
         if !self.drafts.is_empty() {
             self.batch = Some(Batch::begin(&mut self.drafts, engine));
             return Some(now);
+        }
+        let needless = self.needless_pages.next(engine, BATCH_PAGES);
+        self.is_unfolding = needless.is_some();
+        if let Some(keys) = needless {
+            return self.load(now, engine, jobs, keys);
         }
         let tally = engine.index().tally();
         let foldable = tally.deltas - tally.logged - tally.pageless_trims;
@@ -142,9 +155,17 @@ impl Fold {
         chosen.append(&mut self.requested);
         chosen.sort_unstable();
         chosen.dedup();
-        chosen
-            .into_iter()
-            .for_each(|key| jobs.start(engine, key, Task::Load(self.loading.clone())));
+        self.load(now, engine, jobs, chosen)
+    }
+
+    fn load<Q: Queue>(
+        &self,
+        now: Time,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+        keys: Vec<ExtentKey>,
+    ) -> Option<Time> {
+        keys.into_iter().for_each(|key| jobs.start(engine, key, Task::Load(self.loading.clone())));
         (self.loading.lent() == 0).then_some(now)
     }
 

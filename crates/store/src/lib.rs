@@ -56,6 +56,7 @@ mod space;
 mod stats;
 mod store;
 mod sums;
+mod unfold;
 mod writeback;
 
 pub use config::Config;

@@ -588,6 +588,10 @@ impl<Q: Queue> Engine<Q> {
             .collect();
         let found = usable.into_iter().find_map(|drive| self.pages.take(drive));
         let (unit, within) = found.or_else(|| {
+            // Room beyond the capacity is only borrowed, and an extent's first page would keep it.
+            if self.lease.is_at_capacity() && self.index.extent(key)?.row.page.is_none() {
+                return None;
+            }
             // The pool may choose another drive, where some unit of ours has room already.
             let unit = self.lease.take_units(1, near, true).pop()?;
             self.pages.take(unit.drive).inspect(|_| self.lease.free_units([unit])).or_else(|| {

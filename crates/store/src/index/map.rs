@@ -26,7 +26,7 @@ use crate::layout::{Address, BOTTOM, EXTENT_UNITS, Layer, RowId};
 
 /// An extent that has only been trimmed gets a page once it has this many deltas. Until then they take
 /// less room than that would, even in all of the checkpoints for which a log keeps room.
-const TRIMS_PER_PAGE: usize = 64;
+pub const TRIMS_PER_PAGE: usize = 64;
 /// About what a row takes in a checkpoint, with its part of its chunk's header.
 const ROW_IMAGE_BYTES: u64 = 64;
 /// One that has neither data nor a page takes only this much, if the extent before it has a row,
@@ -64,8 +64,11 @@ pub struct StoredChunk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub rows: u64,
-    /// Those of them that snapshots add, beyond [two for each extent](Map::buried_rows).
+    /// Those of them that snapshots add, beyond [two for each extent](Map::buried_rows) and one for each
+    /// block that the volume stores or inherits.
     pub buried_rows: u64,
+    /// Those that have a page, and no data.
+    pub blank_pages: u64,
     pub data_blocks: u64,
     /// The units that those lie in, and how many of them have no home yet.
     pub data_units: u64,
@@ -296,6 +299,7 @@ fn tally_of(row: &Row) -> Tally {
     let is_owed = |unit: &usize| row.homes[*unit].is_none() && row.data.has_any_of_group(*unit);
     Tally {
         rows: 1,
+        blank_pages: row.has_blank_page().into(),
         data_blocks: row.data.len(),
         data_units: row.data.groups(),
         owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
@@ -524,6 +528,7 @@ impl AddAssign for Tally {
     fn add_assign(&mut self, more: Self) {
         self.rows += more.rows;
         self.buried_rows += more.buried_rows;
+        self.blank_pages += more.blank_pages;
         self.data_blocks += more.data_blocks;
         self.data_units += more.data_units;
         self.owed_units += more.owed_units;
@@ -541,6 +546,7 @@ impl SubAssign for Tally {
     fn sub_assign(&mut self, less: Self) {
         self.rows -= less.rows;
         self.buried_rows -= less.buried_rows;
+        self.blank_pages -= less.blank_pages;
         self.data_blocks -= less.data_blocks;
         self.data_units -= less.data_units;
         self.owed_units -= less.owed_units;

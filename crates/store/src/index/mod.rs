@@ -24,7 +24,7 @@ use baton_proto::{Base, Outcome, ReplicaId, VolumeId, prefetch};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, RowMerge};
 pub use delta::{Place, Slot};
-pub use map::{ExtentRef, Tally};
+pub use map::{ExtentRef, TRIMS_PER_PAGE, Tally};
 pub use missing_blocks::difference;
 pub use page::{Page, PagePointer};
 use roaring::RoaringBitmap;

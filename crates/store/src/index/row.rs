@@ -43,6 +43,12 @@ pub struct Rows {
     ends: [u16; CHUNK_EXTENTS as usize],
 }
 
+impl Row {
+    pub fn has_blank_page(&self) -> bool {
+        self.page.is_some() && self.data.is_empty()
+    }
+}
+
 impl Rows {
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()

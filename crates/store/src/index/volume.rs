@@ -154,7 +154,7 @@ impl Volume {
     pub fn tally(&self) -> Tally {
         let mut tally = self.map.tally();
         tally += self.entries;
-        tally.buried_rows = self.map.buried_rows(self.base().is_some());
+        tally.buried_rows = self.charged_rows();
         tally.merging_layers = self.merging_layers;
         tally.reserved_bytes = self.reserved_bytes();
         tally

@@ -184,6 +184,11 @@ impl Allocator {
         self.allowance = self.allowance.min(kept).max(self.quota);
     }
 
+    /// How far it has been stretched, and its device has the room.
+    pub fn borrowed_slabs(&self) -> u64 {
+        self.allowance.min(self.limit()).saturating_sub(self.quota)
+    }
+
     pub fn used_slabs(&self) -> u64 {
         self.backed - self.backing - self.free.len()
     }

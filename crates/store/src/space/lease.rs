@@ -333,6 +333,12 @@ impl<D: Device> Lease<D> {
         free_slabs.checked_sub(owed_slabs + 2 * emergency_slabs)
     }
 
+    /// Whether the node could open another slab for units only by going beyond its capacity.
+    pub fn is_at_capacity(&self) -> bool {
+        let Outlook { free_slabs, borrowed_slabs, emergency_slabs, .. } = self.outlook;
+        borrowed_slabs > 0 && free_slabs <= borrowed_slabs + 2 * emergency_slabs
+    }
+
     /// At start-up, once every shard has claimed its space and told what it needs. Returns how many
     /// shards the pool has room for, which is at least `least`.
     pub fn fit_shards(&mut self, least: u16) -> u16 {

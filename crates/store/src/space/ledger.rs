@@ -180,6 +180,7 @@ pub struct Outlook {
     pub space: Space,
     pub shards: u64,
     pub capacity_units: u64,
+    /// With the room that large indexes need for their checkpoints.
     pub charged_units: u64,
     pub headroom_units: u64,
     pub reserved_bytes: u64,
@@ -191,6 +192,8 @@ pub struct Outlook {
     pub owed_slabs: u64,
     /// and how many it takes for each shard to make one emergency checkpoint.
     pub emergency_slabs: u64,
+    /// What the drives may take beyond their capacities, so that the node can commit.
+    pub borrowed_slabs: u64,
     /// The logs' stock beyond what they have been promised, unless all that can be backed has been.
     pub stock_slabs: Option<u64>,
     /// The logs take from their stock faster than it is backed, and will soon have to hold writes back.
@@ -412,7 +415,7 @@ impl<D: Device> Ledger<D> {
         }
         self.revision += 1;
         self.written_off = self.revision;
-        self.stretch();
+        self.stretch(self.kept_slabs());
     }
 
     pub fn remove(&mut self, number: DriveNumber) {
@@ -474,7 +477,10 @@ impl<D: Device> Ledger<D> {
 
     /// At start-up. Does without the last shards, as far as `least`, if their logs could not be had.
     pub fn fit_shards(&mut self, least: u16) {
-        self.stretch();
+        // Trims may have grown an index, and its log's floor, since the node filled. It has done without
+        // that room so far, by emergency checkpoints.
+        let least_slabs = LOG_FLOOR_SLABS * u64::from(self.shards()) + ADMISSION_SLABS;
+        self.stretch(self.kept_slabs().min(if self.can_go_on() { least_slabs } else { u64::MAX }));
         while self.shards() > least && self.whole_slabs(None) < self.working_slabs() {
             self.accounts.pop();
         }
@@ -490,13 +496,14 @@ impl<D: Device> Ledger<D> {
             space: self.space(None),
             shards,
             capacity_units,
-            charged_units: self.charged_units(),
+            charged_units: self.charged_units() + self.checkpoint_units(),
             headroom_units: self.headroom_units(),
             reserved_bytes: self.sum(|it| it.demand.reserved_bytes),
             log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
             free_slabs: self.free_slabs(),
             owed_slabs: self.owed_slabs(None),
             emergency_slabs: self.emergency_slabs(),
+            borrowed_slabs: self.allocators(None).map(Allocator::borrowed_slabs).sum(),
             stock_slabs,
             is_stock_low: stock_slabs.is_some_and(|it| it < self.low_stock_slabs()),
         }
@@ -510,6 +517,12 @@ impl<D: Device> Ledger<D> {
     /// so a node may have no more of those than it has units.
     pub fn charged_units(&self) -> u64 {
         self.data_units().max(self.sum(|it| it.demand.buried_rows))
+    }
+
+    /// How much sooner the node is full because its indexes have raised its logs' floors.
+    fn checkpoint_units(&self) -> u64 {
+        let excess = self.margin_units(None, self.floor_slabs(), LOW) - self.least_margin_units();
+        excess.min(self.capacity_units().saturating_sub(self.charged_units()))
     }
 
     fn data_units(&self) -> u64 {
@@ -526,7 +539,9 @@ impl<D: Device> Ledger<D> {
         }
         let left = self.capacity_without(without).saturating_sub(self.charged_units());
         let levels = [(LOW, Space::Low), (SCARCE, Space::Scarce), ((0, 0), Space::Exhausted)];
-        let reached = levels.into_iter().take_while(|it| left <= self.margin_units(without, it.0));
+        let floors = self.floor_slabs();
+        let reached =
+            levels.into_iter().take_while(|it| left <= self.margin_units(without, floors, it.0));
         reached.last().map_or(Space::Ample, |(_, space)| space)
     }
 
@@ -534,7 +549,7 @@ impl<D: Device> Ledger<D> {
     /// not fill even the smallest node.
     fn headroom_units(&self) -> u64 {
         let least =
-            self.margin_units(None, LOW) + (self.accounts.len() as u64 + 1) * EXTENT_UNITS as u64;
+            self.least_margin_units() + (self.accounts.len() as u64 + 1) * EXTENT_UNITS as u64;
         least.max(self.capacity_units() * HEADROOM_PERCENT / 100)
     }
 
@@ -543,9 +558,22 @@ impl<D: Device> Ledger<D> {
             * self.geometry.slab_units()
     }
 
-    /// A share of the capacity, or some slabs more than the logs' floors if that is more.
-    fn margin_units(&self, without: Option<DriveNumber>, (percent, slabs): (u64, u64)) -> u64 {
-        let floors = self.sum(|account| account.demand.log_floor_slabs);
+    fn floor_slabs(&self) -> u64 {
+        self.sum(|account| account.demand.log_floor_slabs)
+    }
+
+    /// What is left of a full node whose indexes are small.
+    fn least_margin_units(&self) -> u64 {
+        self.margin_units(None, LOG_FLOOR_SLABS * u64::from(self.shards()), LOW)
+    }
+
+    /// A share of the capacity, or some slabs more than the logs' `floors` if that is more.
+    fn margin_units(
+        &self,
+        without: Option<DriveNumber>,
+        floors: u64,
+        (percent, slabs): (u64, u64),
+    ) -> u64 {
         // The logs' stock must not pass for room on a file system that has nothing else left.
         let is_shared =
             slabs > 0 && self.allocators(without).any(Allocator::is_bound_by_free_space);
@@ -1007,10 +1035,21 @@ impl<D: Device> Ledger<D> {
         self.log_deficit() + self.owed_slabs(None) + ADMISSION_SLABS
     }
 
+    /// Whether the free slabs will do for the homes that are owed, and for any one shard's emergency
+    /// checkpoint. That takes about half of what is kept for it.
+    fn can_go_on(&self) -> bool {
+        let owed = self.owed_slabs(None);
+        (owed == 0 || self.free_slabs() >= owed + 2 * self.emergency_slabs())
+            && self.accounts.iter().zip(0..).all(|(account, shard)| {
+                let slabs = account.demand.emergency_slabs / 2 + EMERGENCY_SLABS_MIN;
+                self.allows_emergency(shard, slabs, 0)
+            })
+    }
+
     /// A node may hold more than its `capacity`, once that is lowered or a drive is lost. It then takes
     /// what it needs to commit and to write back, as far as its devices have that.
-    fn stretch(&mut self) {
-        let slabs = self.kept_slabs() + self.sum(Account::promised_slabs);
+    fn stretch(&mut self, kept_slabs: u64) {
+        let slabs = kept_slabs + self.sum(Account::promised_slabs);
         self.drives.values_mut().for_each(|drive| drive.allocator.stretch(slabs));
         self.shrink();
     }

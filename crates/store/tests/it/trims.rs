@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use baton_core::store::prelude::*;
-use baton_known_bug::known_bug;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, Outcome, Record, ReplicaId, SnapshotId, Take, VolumeId};
 use baton_store::Config;
@@ -129,7 +128,6 @@ fn trims_under_a_snapshot_leave_a_node_no_fuller() {
 
 #[test]
 fn clones_that_trim_around_two_snapshots_do_not_fill_a_node_that_has_no_data() {
-    known_bug!("W217" fails with "trims alone have filled it");
     let mut rig = small_node();
     for clone in add_clones(&mut rig, 10) {
         trim(&mut rig, clone, EXTENTS, 64..128);
@@ -143,25 +141,118 @@ fn clones_that_trim_around_two_snapshots_do_not_fill_a_node_that_has_no_data() {
 }
 
 #[test]
-fn a_full_node_keeps_to_its_capacity_when_it_restarts_after_many_trims() {
-    known_bug!("H197" fails with "after the restart");
-    const CAPACITY: u64 = 256 << 20;
+fn clones_that_trim_between_many_snapshots_leave_a_node_empty() {
+    let mut rig = small_node();
+    for clone in add_clones(&mut rig, 2) {
+        for block in 0..40 {
+            take_snapshot(&mut rig, clone);
+            trim(&mut rig, clone, EXTENTS, block..block + 1);
+        }
+    }
+    let mut rig = rig.lose_power();
+    rig.rest(10);
+    assert_eq!((rig.pool.status().space, rig.pool.status().used_bytes), (Space::Ample, 0));
+}
+
+#[test]
+fn a_volume_that_trims_between_many_snapshots_leaves_a_node_no_fuller() {
+    let (mut rig, volume, extents) = (small_node(), VolumeId(100), 100);
+    rig.create(volume);
+    (0..extents).for_each(|it| rig.commit(volume, Blocks { first: 256 * it, count: 256 }, 1));
+    for block in 0..64 {
+        take_snapshot(&mut rig, volume);
+        trim(&mut rig, volume, extents, block..block + 1);
+    }
+    rig.rest(10);
+    assert_eq!(rig.store.usage().used_bytes >> 20, u64::from(extents));
+}
+
+const CAPACITY: u64 = 256 << 20;
+
+/// Its disk is much larger than its capacity. Each extent of its clones has had 66 trims.
+fn full_node_after_many_trims(clones: u64) -> Rig {
     let disk = MemoryDisk::new(1);
     disk.drive().size_bytes = 16 * CAPACITY;
     let setup =
         Setup { config: Config::default(), capacity_bytes: Some(CAPACITY), ..Setup::default() };
     let mut rig = Rig::open_with(vec![disk], MemoryQueue::default, setup).unwrap();
     rig.create(OTHER);
-    let clones = add_clones(&mut rig, 12);
+    let clones = add_clones(&mut rig, clones);
     fill(&mut rig, 16, Space::Low);
     for block in (16..).step_by(3).take(66) {
         clones.iter().for_each(|clone| trim(&mut rig, *clone, EXTENTS, block..block + 1));
     }
-    let assert_fits = |rig: &mut Rig, when| {
+    rig.rest(20);
+    rig
+}
+
+/// H197.
+#[test]
+fn a_full_node_keeps_to_its_capacity_when_it_restarts_after_many_trims() {
+    let mut rig = full_node_after_many_trims(12);
+    for restarts in 0..3 {
+        let taken = rig.pool.status().drives[0].allocated_bytes;
+        assert!(taken <= CAPACITY, "it stores {} MiB after {restarts} restarts", taken >> 20);
+        rig = rig.restart(|_| ()).unwrap();
+        trim(&mut rig, VolumeId(100), EXTENTS, restarts..restarts + 1);
         rig.rest(20);
-        let used_bytes = rig.pool.status().drives[0].used_bytes;
-        assert!(used_bytes <= CAPACITY, "it stores {} MiB {when}", used_bytes >> 20);
-    };
-    assert_fits(&mut rig, "before the restart");
-    assert_fits(&mut rig.restart(|_| ()).unwrap(), "after the restart");
+    }
+    assert_writes_resume(rig);
+}
+
+#[test]
+fn pages_do_not_take_what_a_node_over_its_capacity_borrows_for_its_logs() {
+    let rig = full_node_after_many_trims(12);
+    let before = rig.pool.status().used_bytes;
+    let capacity_bytes = Some(CAPACITY / 2);
+    let setup = Setup { config: Config::default(), capacity_bytes, ..Setup::default() };
+    let mut rig = Rig::open_with(rig.disks.clone(), MemoryQueue::default, setup).unwrap();
+    trim(&mut rig, VolumeId(100), EXTENTS, 0..1);
+    rig.rest(20);
+    let added = rig.pool.status().used_bytes.saturating_sub(before);
+    assert!(added < 1 << 20, "they took {added} bytes");
+    assert_writes_resume(rig);
+}
+
+#[test]
+fn a_node_that_its_maps_have_filled_says_that_it_is_full() {
+    let mut rig = node(block_device(64 << 20), 1);
+    let clones = add_clones(&mut rig, 6);
+    (0..40).for_each(|it| rig.commit(OTHER, Blocks { first: 256 * it, count: 256 }, 1));
+    for block in (0..).step_by(2).take(60) {
+        clones.iter().for_each(|clone| trim(&mut rig, *clone, EXTENTS, block..block + 1));
+    }
+    rig.rest(10);
+    let usage = rig.store.usage();
+    assert_ne!(rig.pool.status().space, Space::Ample);
+    assert!(usage.used_bytes >= usage.capacity_bytes * 92 / 100, "{usage:?}");
+}
+
+/// 0.2.0 leaves such a page for each extent that a clone has trimmed. Here the extents once had data.
+#[test]
+fn a_full_node_frees_the_pages_that_hold_only_a_few_trims() {
+    let setup = Setup { config: Config { deltas: 0, ..Config::default() }, ..Setup::default() };
+    let disks = vec![block_device(256 << 20)];
+    let mut rig = Rig::open_with(disks, MemoryQueue::default, setup).unwrap();
+    let clone = add_clones(&mut rig, 1)[0];
+    (0..EXTENTS).for_each(|it| rig.commit(clone, Blocks { first: 256 * it, count: 16 }, 1));
+    rig.rest(10);
+    trim(&mut rig, clone, EXTENTS, 0..100);
+    rig.rest(10);
+    assert!(rig.pool.status().used_bytes > 3 << 20, "they have no pages");
+    let since = rig.next_index(clone) - 500;
+    let whole = Blocks { first: 0, count: 256 * EXTENTS };
+    let look =
+        |rig: &Rig| (rig.store.allocated(clone, whole), rig.store.changed_since(clone, since));
+    let before = look(&rig);
+
+    rig.create(OTHER);
+    fill(&mut rig, 16, Space::Scarce);
+    rig.store.remove(OTHER, ReplicaId(1));
+    rig.rest(10);
+    let mut rig = rig.lose_power();
+    assert_eq!(rig.pool.status().used_bytes, 0);
+    assert_eq!(look(&rig), before);
+    let zeros = rig.read(clone, Blocks { first: 256, count: 100 }).unwrap();
+    assert!(zeros.data.iter().all(|byte| *byte == 0));
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::limits::EXTENT_BYTES;
+use baton_proto::limits::{EXTENT_BLOCKS, EXTENT_BYTES};
 use baton_proto::peer::{Content, Patch};
 use baton_proto::{Extent, INHERITED, Index};
 
@@ -20,7 +20,19 @@ impl Volume {
             + base.map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX))
     }
 
-    /// What its gaps will add to that.
+    /// The rows that count as data, so that writes and trims between snapshots can't take all memory.
+    ///
+    /// No trim is refused, so none may be charged. A trim makes a row only to hide a block that is stored
+    /// or inherited, and hides each once. So each such block pays for one row.
+    pub(super) fn charged_rows(&self) -> u64 {
+        let buried = self.map.buried_rows(self.base().is_some());
+        match (buried.saturating_sub(self.map.tally().data_blocks), self.inherited_extents()) {
+            (rows @ 1.., Some(extents)) => rows.saturating_sub(extents.len() * EXTENT_BLOCKS),
+            (rows, _) => rows,
+        }
+    }
+
+    /// What its gaps will add to what it holds.
     pub fn reserved_bytes(&self) -> u64 {
         let missing_blocks = &self.replica.missing_blocks;
         match self.replica.expected_bytes.0 {
