@@ -1204,3 +1204,10 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | --- | --- | --- |
 | `reboots_beside_a_lost_drive_need_no_operator_while_its_replica_is_being_moved` | It delayed `fsync` to keep a move from ending, but commits are `RWF_DSYNC` writes. So the move ended in 200 to 400 ms, in 0.2.0 too, and at a load of 90 the test missed it in 51 of 120 runs. | It delays the drives' flushes by the same 3 s. Its demands are unchanged, and 32 of 32 runs passed. Model-reviewed: as strict. |
 | `a_controller_that_has_lost_its_catalog_does_not_say_that_nothing_waits` | It expelled a node beside a rebooted one, which [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md)'s fix refuses. | It passes `--accept-data-loss`, as it already did to `trust-disks`. |
+
+## Repairs without room
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| The store's wide model | H197's fix led seed 118 to what was left of [H89](bugs/H89-damage-waits-for-room.md), which is now fixed in the shard. The model has a stand-in for that. | The stand-in calls `repairs_in_place`, as a shard does. Its seeds, demands and limits are the same. | Not yet reviewed. |
+| `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | Behind its mark, it demanded both that extent 0 lacks nothing and that it lacks a write. | Extent 0 must have no damage, and still lack the write. Any other extent must lack nothing, as before. | Not yet reviewed. |

@@ -1,7 +1,5 @@
 # H89: on a nearly full node, a rotten block kept a deleted snapshot's room
 
-This bug is partly fixed.
-
 ## How it showed
 
 Seed 118 of the store's wide model ended with a layer that never sank, on a node whose space was scarce.
@@ -15,14 +13,14 @@ But it then stopped its whole pass. So it had the bug too, whenever an earlier e
 
 ## Fix
 
-A replica that waits for room goes on to the extents that are only damaged. The model takes the patches that need no room, as a shard does.
+A replica that waits for room goes on to the extents that are damaged. Of a patch that it has no room for, it takes the blocks that replace damaged ones in place (`repairs_in_place`), and closes no gap. The model takes the patches that need no room, as a shard does.
 
 ## Tests
 
-`a_replica_that_waits_for_room_still_repairs_its_damage` fails without the fix. `layers_sink_past_a_rotten_block_on_a_nearly_full_node` is the seed.
+`a_replica_that_waits_for_room_still_repairs_its_damage` and `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` fail without the fix. `layers_sink_past_a_rotten_block_on_a_nearly_full_node` is the seed.
 
 ## Cost
 
-None.
+A damaged extent that also lacks writes is fetched whole, and most of the patch is dropped.
 
-Still open: damage waits in an extent that also lacks a write that needs room (`damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` is expected to fail), and on a node with no room at all. Such a replica is full and behind, and so is moved or [dropped](../letting-a-copy-go.md).
+A node with nothing left but its logs' reserve stores no patch, as it takes no overwrite. Such a replica is moved or [dropped](../letting-a-copy-go.md).

@@ -578,8 +578,8 @@ impl<Q: Queue> MissingBlocks for ShardStore<Q> {
         Some(self.want(volume, inherited.or(own)?))
     }
 
-    fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
-        self.volume(volume).replica().missing_blocks.next_only_damaged(from)
+    fn next_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
+        self.volume(volume).replica().missing_blocks.next_damaged(from)
     }
 
     fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -735,6 +735,17 @@ impl<Q: Queue> Room for ShardStore<Q> {
         let units = self.volume(volume).growth_by_patch(patch, self.base_of(volume));
         let excess = units.saturating_sub(EXTENT_UNITS as u64);
         units == 0 || self.has_room_beyond(volume, patch.want.extent, excess)
+    }
+
+    fn repairs_in_place(&self, volume: VolumeId, mut patch: Patch) -> Option<Patch> {
+        let (base, volume, want) = (self.base_of(volume), self.volume(volume), &mut patch.want);
+        want.gaps.clear();
+        patch.blocks.retain(|it| {
+            want.damaged.contains(&it.block)
+                && it.content != Content::Damaged
+                && !volume.needs_unit_for(want.extent, it, base)
+        });
+        Some(patch).filter(|it| !it.blocks.is_empty())
     }
 }
 

@@ -292,7 +292,7 @@ impl ExtentFetch {
         }
     }
 
-    fn merge(&mut self, env: &mut Env, source: Source, patch: Patch) {
+    fn merge(&mut self, env: &mut Env, source: Source, mut patch: Patch) {
         let (volume, is_awaited, it) = (self.volume, self.is_awaited(), &mut self.members);
         let cx = &mut *env.cx;
         if it.question() != patch.want || it.round.deadline().is_none() {
@@ -307,14 +307,20 @@ impl ExtentFetch {
         // Until we have applied the same snapshots as its source, we can't tell which versions to keep.
         let is_ahead = patch.snapshots_changed_at > applied(cx, volume)
             && !Bug::PatchReachesFrozenLayer.is_planted();
-        if self.lacks_room || is_ahead || it.held_up_to > Some(applied(cx, volume)) {
+        if is_ahead || it.held_up_to > Some(applied(cx, volume)) {
             return;
         }
-        it.more = patch.more_from.map(|version| (source, version));
-        if was_asked && patch.applied >= it.applied && it.is_last_word(&patch) {
-            it.round.note_answer(source, Some(Verdict::Lost));
+        if self.lacks_room {
+            // Damage can keep room from being freed.
+            let Some(repairs) = cx.store.repairs_in_place(volume, patch) else { return };
+            patch = repairs;
+        } else {
+            it.more = patch.more_from.map(|version| (source, version));
+            if was_asked && patch.applied >= it.applied && it.is_last_word(&patch) {
+                it.round.note_answer(source, Some(Verdict::Lost));
+            }
+            it.has_met_unread |= patch.has_unread;
         }
-        it.has_met_unread |= patch.has_unread;
         cx.stats.repaired_blocks += data_blocks(&patch) as u64;
         let ticket = cx.ticket();
         self.storing = Some(Storing { ticket, origin: None });

@@ -91,7 +91,7 @@ impl Repair {
             // Damage can keep room from being freed: a log's slabs, or a deleted snapshot's layer.
             self.postponed = true;
             let may_merge = cx.health().space < Space::Exhausted;
-            next = cx.store.next_only_damaged(group.volume, from).filter(|_| may_merge);
+            next = cx.store.next_damaged(group.volume, from).filter(|_| may_merge);
         }
         match next {
             Some(extent) if has_source => {

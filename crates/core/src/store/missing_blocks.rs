@@ -26,8 +26,8 @@ pub trait MissingBlocks: Fills {
     fn is_verifying(&self, volume: VolumeId) -> bool;
     /// What the first incomplete extent at or after `from` lacks.
     fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want>;
-    /// The first such extent that has damaged blocks and no gap. Its repair seldom needs room.
-    fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
+    /// The first such extent that has damaged blocks. Their repair seldom needs room.
+    fn next_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
     /// Whether the disk has failed to read some of the extent. That is no proof that it never will.
     fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool;
     /// Whether it has done so this lately that a read should wait for it.

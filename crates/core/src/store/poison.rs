@@ -136,7 +136,7 @@ impl<S: Store> MissingBlocks for Poisonable<S> {
         fn gaps_end(&self, volume: VolumeId) -> Option<Index>;
         fn is_verifying(&self, volume: VolumeId) -> bool;
         fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want>;
-        fn next_only_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
+        fn next_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
         fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool;
         fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
         fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
@@ -172,5 +172,6 @@ impl<S: Store> Room for Poisonable<S> {
         fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
         fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
         fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
+        fn repairs_in_place(&self, volume: VolumeId, patch: Patch) -> Option<Patch>;
     }
 }

@@ -25,4 +25,6 @@ pub trait Room {
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
     /// Whether the patch takes no more room, or may take what it does.
     fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
+    /// The part of a patch that replaces damaged blocks and needs no room, if any does. It closes no gap.
+    fn repairs_in_place(&self, volume: VolumeId, patch: Patch) -> Option<Patch>;
 }

@@ -64,9 +64,8 @@ impl MissingBlocks {
         rows.fold(Bits::NONE, |all, (_, blocks)| all | *blocks)
     }
 
-    pub fn next_only_damaged(&self, from: Extent) -> Option<Extent> {
-        let mut damaged = self.damaged.range((from, BOTTOM)..).map(|((extent, _), _)| *extent);
-        damaged.find(|extent| self.gaps(*extent).is_empty())
+    pub fn next_damaged(&self, from: Extent) -> Option<Extent> {
+        self.damaged.range((from, BOTTOM)..).next().map(|((extent, _), _)| *extent)
     }
 
     /// What an origin that is gone has left unfilled must come from the other replicas.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_proto::limits::{EXTENT_BLOCKS, EXTENT_BYTES};
-use baton_proto::peer::{Content, Patch};
+use baton_proto::peer::{Content, Patch, PatchBlock};
 use baton_proto::{Extent, INHERITED, Index};
 
 use super::{COUNTED_EXTENTS, Volume, unit_of};
@@ -59,12 +59,16 @@ impl Volume {
         self.map.extent(self.row_for(extent, version)).row.data.has_any_of_group(unit_of(block))
     }
 
+    /// Whether a patch's block would take a new unit, here or in the base.
+    pub fn needs_unit_for(&self, extent: Extent, it: &PatchBlock, base: Option<&Self>) -> bool {
+        let keeper = base.filter(|_| it.version <= INHERITED).unwrap_or(self);
+        it.content != Content::Zeros && !keeper.has_unit_for(extent, it.block, it.version)
+    }
+
     /// In units, with those of its base.
     pub fn growth_by_patch(&self, patch: &Patch, base: Option<&Self>) -> u64 {
         let extent = patch.want.extent;
-        let data = patch.blocks.iter().filter(|it| it.content != Content::Zeros);
-        let keeper = |version| base.filter(|_| version <= INHERITED).unwrap_or(self);
-        let new = data.filter(|it| !keeper(it.version).has_unit_for(extent, it.block, it.version));
+        let new = patch.blocks.iter().filter(|it| self.needs_unit_for(extent, it, base));
         let units = new.map(|it| (self.row_for(extent, it.version), unit_of(it.block)));
         BTreeSet::from_iter(units).len() as u64
     }
