@@ -30,6 +30,7 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 mod write;
+mod zeros_last;
 
 pub use baton_nbd_client::{Bulk, Map};
 pub use disk::{Progress, Sink, Source};
@@ -43,5 +44,6 @@ pub use repository::{Repository, Vm};
 pub use retention::Expiry;
 pub use seal::Key;
 pub use write::{NewBackup, NewDisk};
+pub use zeros_last::ZerosLast;
 
 type Result<T, E = Error> = std::result::Result<T, E>;

@@ -16,7 +16,7 @@ use baton_api::{
     Change, Client, Code, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
     is_scaffolding, is_standbys, last_writer,
 };
-use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm};
+use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm, ZerosLast};
 use futures_util::future::try_join_all;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
@@ -322,10 +322,11 @@ impl<'a> Turn<'a> {
         }
         let bar = Bar::new(out, format!("updating {}", vm.name()));
         let copy = async |(disk, held): (&Disk, _)| {
-            let sink = open_export(&exports[&disk.volume], host, None)?;
-            Ok::<_, Error>(vm.restore(disk, held, sink, bar.clone()).await?)
+            let sink = ZerosLast::new(open_export(&exports[&disk.volume], host, None)?);
+            Ok::<_, Error>((vm.restore(disk, held, sink.clone(), bar.clone()).await?, sink))
         };
         let written = try_join_all(manifest.disks.iter().zip(held).map(copy)).await?;
+        try_join_all(written.iter().map(|(_, sink)| sink.finish())).await?;
 
         let snapshot = api.take_snapshot(&name, &volumes).await?;
         let earlier = std::mem::replace(&mut self.record.applied, self.record.applying.take());
@@ -338,7 +339,7 @@ impl<'a> Turn<'a> {
         }
         saved?;
         self.discard(earlier).await?;
-        Ok(written.into_iter().sum())
+        Ok(written.iter().map(|(bytes, _)| bytes).sum())
     }
 
     /// Sees that the disk has a volume of its size. Returns whether that is new.
