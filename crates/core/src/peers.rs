@@ -8,7 +8,7 @@
 //! | No time at all | Its port refuses connections |
 //! | 115 ms or more without a word | Another peer is still heard, and heartbeats have been [punctual](crate::silence) |
 //! | [`SILENCE`] without a round trip | Nothing else applies |
-//! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, or this shard is itself erratic |
+//! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, this shard is itself erratic, or nodes have lately been starved of CPU |
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -136,7 +136,7 @@ impl Peer {
         self.needed_at.is_some()
     }
 
-    fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time, slack: Duration) {
+    fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time, monitor: &Monitor) {
         let was_broken = self.touch == Touch::Lost || now - self.heard_at > HICCUP;
         if was_broken || self.life != Some(life) {
             self.unbroken_since = now;
@@ -144,7 +144,7 @@ impl Peer {
         (self.life, self.echoed, self.excused) = (Some(life), sent, Duration::ZERO);
         // Under overload heartbeats queue behind data, and a link that is slow but flowing is not lost.
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ANSWER_TIME));
-        self.touch = self.judge(now, slack);
+        self.touch = self.judge(now, monitor);
     }
 
     /// How long its log has been stuck, if it is.
@@ -163,14 +163,15 @@ impl Peer {
         self.to_echo.map_or(self.spoke_at, |heard| heard.arrived.max(self.spoke_at))
     }
 
-    fn judge(&self, now: Time, slack: Duration) -> Touch {
-        let silence = now - self.heard_at;
+    fn judge(&self, now: Time, monitor: &Monitor) -> Touch {
+        let (silence, slack) = (now - self.heard_at, monitor.slack());
         let leeway = match self.verdict {
             // The volumes that can do without it have left, and the rest gain nothing by losing it.
             Verdict::Sick(_) => SLACK_MAX,
             _ if now - self.spoke_at < HICCUP => SLACK_MAX / 2,
             _ => Duration::ZERO,
         };
+        let leeway = leeway.max(monitor.starvation().leeway().unwrap_or_default());
         if silence >= SILENCE + slack.max(leeway) {
             Touch::Lost
         } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
@@ -300,6 +301,9 @@ impl Peers {
         let previous = peer.to_echo.replace(heard).filter(|old| old.life == life);
         if let Some(old) = previous {
             self.punctuality.note(now, (now - old.arrived).saturating_sub(HEARTBEAT_INTERVAL));
+            let latency = Duration::from_micros(heartbeat.latency_us.into());
+            let was_lost = old_life == Some(life) && old_touch == Touch::Lost;
+            self.monitor.note_gap(heard.sent - old.sent, latency, was_lost);
         }
         if heartbeat.needed {
             peer.asked_at = Some(now);
@@ -316,7 +320,7 @@ impl Peers {
             peer.link.handle_latency(peer.latency, peer.best_links);
             (peer.is_overloaded, peer.share) = (heartbeat.is_overloaded, heartbeat.share.0);
             self.has_any_share |= peer.share.is_some();
-            peer.complete_round_trip(now, life, sent, self.monitor.slack());
+            peer.complete_round_trip(now, life, sent, &self.monitor);
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
         if is_found {
@@ -386,6 +390,7 @@ impl Peers {
                 latency: peer.latency,
                 best_links: peer.best_links,
                 is_fresh: now - peer.heard_at < HICCUP,
+                verdict: peer.verdict,
             })
             .collect();
         let old_verdict = self.monitor.verdict();
@@ -394,7 +399,7 @@ impl Peers {
             self.review_the_sick();
         }
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.touch != Touch::Lost) {
-            let touch = peer.judge(now, self.monitor.slack());
+            let touch = peer.judge(now, &self.monitor);
             match (std::mem::replace(&mut peer.touch, touch), touch) {
                 (_, Touch::Lost) => self.changed.push(*shard),
                 (Touch::Recent, Touch::Steady) => self.steadied = true,
@@ -423,6 +428,9 @@ impl Peers {
     /// everything nobody is heard at first, and then a heartbeat is late.
     fn lose_the_mute(&mut self, now: Time) {
         self.mute_at = None;
+        if self.monitor.starvation().is_recent() {
+            return;
+        }
         let bystander = |peer: &Peer| Bystander::new(now, peer.last_word_at(), peer.resent_at);
         let best = self.peers.values().map(bystander).max().unwrap_or(Bystander::Unheard);
         let Some(patience) = self.punctuality.patience(best, self.monitor.slack()) else { return };

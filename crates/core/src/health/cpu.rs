@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// A shard is saturated if its turns take this much of the time, and its thread runs for as much.
 const SATURATED: f32 = 0.8;
+/// Anything that a shard measures waits for the turns that begin it, miss it and see it.
+pub const TURNS_TO_MEASURE: u32 = 3;
 
 #[derive(Default)]
 pub struct CpuMonitor {
@@ -22,10 +24,10 @@ impl CpuMonitor {
         self.running = running;
     }
 
-    /// What its own work adds to anything that it measures: the turns that begin it, miss it and see it.
+    /// What its own work adds to anything that it measures.
     pub fn tick(&mut self, elapsed: Duration) -> Duration {
         let Self { busy, longest_turn, running } = std::mem::take(self);
         let is_saturated = running >= SATURATED && busy >= elapsed.mul_f32(SATURATED);
-        if is_saturated { 3 * longest_turn } else { Duration::ZERO }
+        if is_saturated { TURNS_TO_MEASURE * longest_turn } else { Duration::ZERO }
     }
 }

@@ -9,9 +9,10 @@
 use std::time::Duration;
 
 use baton_proto::health::{Diagnosis, Symptom, Verdict};
+use baton_proto::limits::HICCUP;
 
 use super::Latency;
-use crate::tuning::{HOLD_DOWN_MAX, JITTER, LASTING, RECENT};
+use crate::tuning::{AWAY_FOR_GOOD, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STUCK_AFTER};
 
 /// A shard is far slower than another if its latency is this many times as long, and longer by more
 /// than jitter.
@@ -51,6 +52,9 @@ pub struct Judge {
     /// only at times, as a capped drive's does, still adds up. It condemns once it is
     /// [`LASTING`], and a quarter of that makes a suspect.
     evidence: Duration,
+    /// The time spent far slower, less all of the time spent otherwise. It goes on growing for as long as
+    /// a trouble lasts.
+    slow_for: Duration,
     /// The worst moment since there was last no evidence.
     worst: Option<Diagnosis>,
     /// All the bad moments since then, by cause. Any one of them may be put down to the wrong one.
@@ -65,7 +69,18 @@ pub struct Judge {
 impl Judge {
     /// Takes in that the shard's latency and its peers' have been these for the `span` just past. Its loss
     /// is also weighed against their `links` alone, since drives that are all slow would hide it.
-    pub fn weigh(&mut self, span: Duration, own: Latency, peers: Norm, links: Norm) {
+    ///
+    /// If `starvation_may_pass`, a lack of CPU condemns only once it has lasted [`AWAY_FOR_GOOD`].
+    pub fn weigh(
+        &mut self,
+        span: Duration,
+        own: Latency,
+        peers: Norm,
+        links: Norm,
+        starvation_may_pass: bool,
+    ) {
+        // One long pause or silence is no pattern.
+        let (lasted, span) = (span.min(STUCK_AFTER), span.min(HICCUP));
         let loss = if own.loss >= HEAVY_LOSS { links.weight_of(own.loss) } else { 0.0 };
         let weight = peers.weight_of(own.total()).max(loss);
         if weight > 0.0 {
@@ -73,6 +88,7 @@ impl Judge {
             let only_loss = Latency { loss: own.loss, ..Latency::default() };
             let cause = if is_far_slower(own.total(), peers.typical) { own } else { only_loss };
             self.evidence = (self.evidence + span.mul_f64(weight.into())).min(2 * LASTING);
+            self.slow_for = (self.slow_for + lasted).min(AWAY_FOR_GOOD);
             self.causes = self.worst.map_or(cause, |_| self.causes + cause);
             let diagnosis = diagnose(self.causes.worst_symptom(), own, peers.typical);
             let worse = self.worst.filter(|worst| worst.latency_us > diagnosis.latency_us);
@@ -80,16 +96,18 @@ impl Judge {
                 Some(Diagnosis { symptom: diagnosis.symptom, ..worse.unwrap_or(diagnosis) });
         } else {
             self.evidence = self.evidence.saturating_sub(span / 2);
+            self.slow_for = self.slow_for.saturating_sub(lasted);
             self.worst = self.worst.filter(|_| !self.evidence.is_zero());
         }
 
+        let is_excused = starvation_may_pass && self.is_starved() && self.slow_for < AWAY_FOR_GOOD;
         self.well_for += span;
         match (self.standing, self.worst) {
             (Verdict::Sick(diagnosis), None) => {
                 (self.standing, self.well_for) = (Verdict::Recovering(diagnosis), Duration::ZERO);
             }
             (Verdict::Sick(_), Some(_)) => {}
-            (_, Some(diagnosis)) if self.evidence >= LASTING => {
+            (_, Some(diagnosis)) if self.evidence >= LASTING && !is_excused => {
                 let is_relapse = self.well_for < HOLD_DOWN_MAX;
                 self.hold_down = if is_relapse { 2 * self.hold_down } else { Duration::ZERO };
                 self.hold_down = self.hold_down.clamp(RECENT, HOLD_DOWN_MAX);
@@ -98,6 +116,11 @@ impl Judge {
             _ if self.well_for >= self.hold_down => self.standing = Verdict::Healthy,
             _ => {}
         }
+    }
+
+    /// Whether it is suspect or sick, and mostly for lack of CPU.
+    pub fn is_starved(&self) -> bool {
+        self.verdict().is_slow() && self.worst.is_some_and(|it| it.symptom == Symptom::Cpu)
     }
 
     pub fn has_evidence(&self) -> bool {

@@ -19,6 +19,7 @@ mod drive;
 mod judge;
 mod link;
 mod load;
+mod starvation;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,8 +34,9 @@ pub use self::judge::{FAR_SLOWER, is_far_slower};
 use self::judge::{Judge, Norm};
 pub use self::link::LinkMonitor;
 use self::load::LoadMonitor;
+use self::starvation::Starvation;
 use crate::store::DriveSample;
-use crate::tuning::{ANSWER_TIME, JITTER};
+use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
 
 /// A shard that is late, or whose network is, can't tell a silent peer from a slow one. It waits
 /// up to this much longer before it counts one as lost, in proportion to its own jitter.
@@ -70,7 +72,7 @@ impl Latency {
 
     fn worst_symptom(self) -> Symptom {
         // A shard that is late also finds its drive's and its peers' answers late.
-        let beyond_cpu = |time: Duration| time.saturating_sub(self.cpu);
+        let beyond_cpu = |time: Duration| time.saturating_sub(cpu::TURNS_TO_MEASURE * self.cpu);
         let parts = [
             (beyond_cpu(self.round_trip), Symptom::RoundTrip),
             (self.loss, Symptom::Loss),
@@ -101,8 +103,11 @@ impl std::ops::Add for Latency {
 struct Envelope(Duration);
 
 impl Envelope {
+    /// It rises by one part in so many of a peak.
+    const RISE: u32 = 4;
+
     fn add(&mut self, sample: Duration) {
-        let weight = if sample > self.0 { 4 } else { 32 };
+        let weight = if sample > self.0 { Self::RISE } else { 32 };
         self.0 = (self.0 * (weight - 1) + sample) / weight;
     }
 }
@@ -115,6 +120,7 @@ pub struct PeerSample<'a> {
     pub latency: Duration,
     pub best_links: Duration,
     pub is_fresh: bool,
+    pub verdict: Verdict,
 }
 
 #[derive(Default)]
@@ -123,6 +129,7 @@ pub struct Monitor {
     drive: DriveMonitor,
     judge: Judge,
     load: LoadMonitor,
+    starvation: Starvation,
     latency: Envelope,
     best_links: Envelope,
     /// See [`link::unrefuted_delay`]. It is not averaged, or a glitch would blind peers for seconds.
@@ -161,14 +168,22 @@ impl Monitor {
         self.latency.add(latency.total());
         self.jitter.add(latency.jitter().min(ANSWER_TIME + JITTER));
 
+        self.starvation.pass(elapsed);
+        let is_starved =
+            |verdict| matches!(verdict, Verdict::Sick(it) if it.symptom == Symptom::Cpu);
+        let is_our_turn = self.starvation.is_recent() && self.judge.is_starved();
+        if is_our_turn || peers.iter().any(|peer| is_starved(peer.verdict)) {
+            self.starvation.note_starved_node();
+        }
+
         self.unjudged += elapsed;
         let whole = norm(peers, |it| it.latency.max(it.best_links), LinkMonitor::worst_latency);
         let links = norm(peers, |it| it.best_links, LinkMonitor::worst_links);
         if let Some((whole, links)) = whole.zip(links) {
-            // One long pause or silence is no pattern.
             let span = std::mem::take(&mut self.unjudged);
             let own = latency.without(own_queue);
-            self.judge.weigh(span.min(HICCUP), own, whole, links);
+            let may_pass = self.starvation.is_recent() && self.latency.0 < STUCK_AFTER;
+            self.judge.weigh(span, own, whole, links, may_pass);
             let is_slow = is_far_slower(latency.total(), whole.typical);
             self.load.weigh(span, is_slow, self.judge.has_evidence());
         }
@@ -177,6 +192,18 @@ impl Monitor {
     /// The shard has taken a read as a target, or a write as any member.
     pub fn note_request(&mut self, bytes: usize) {
         self.load.note_request(bytes);
+    }
+
+    /// A peer's heartbeats have had this gap by its own clock, and it now advertises this `latency`. Those
+    /// that were lost with a connection leave a gap too, but only a pause shows in the latency.
+    pub fn note_gap(&mut self, gap: Duration, latency: Duration, was_lost: bool) {
+        if gap <= 2 * Envelope::RISE * latency {
+            self.starvation.note_pause(gap, was_lost);
+        }
+    }
+
+    pub fn starvation(&self) -> &Starvation {
+        &self.starvation
     }
 
     pub fn cpu_mut(&mut self) -> &mut CpuMonitor {

@@ -52,6 +52,7 @@ impl Rig {
                 latency: it.peers[peer],
                 best_links: it.peers_best_links,
                 is_fresh: !it.are_peers_stale,
+                verdict: Verdict::Healthy,
             });
             self.monitor.tick(self.now, it.lateness, self.drive, &peers);
         }

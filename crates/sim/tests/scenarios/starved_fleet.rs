@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_proto::Time;
-use baton_sim::{Fault, Kind, Verb};
+use baton_sim::{Ailments, Fault, Kind, Verb};
 use baton_store::Config;
 
 use super::*;
@@ -60,6 +60,13 @@ impl Fleet {
         let queues = world.volumes().into_iter().zip(queues).collect();
         let (spells, longest_wait, taken_bytes) = Default::default();
         Ok(Self { world, dice, queues, spells, longest_wait, taken_bytes })
+    }
+
+    /// With a tenth of the load, for long stories.
+    fn light(seed: u64) -> Verdict<Self> {
+        let mut fleet = Self::new(seed)?;
+        fleet.queues.values_mut().for_each(|queue| queue.chance /= 10);
+        Ok(fleet)
     }
 
     fn spoil_links(&mut self, from: Pid, lag: Duration, percent: u64) {
@@ -170,7 +177,6 @@ fn nodes_that_are_suddenly_820_ms_apart_keep_every_queue_moving() -> Verdict {
 /// Each node has the same spell, but only two at a time, so most peers have had none lately.
 #[test]
 fn no_target_moves_twice_while_a_shortage_of_cpu_goes_slowly_round_the_racks() -> Verdict {
-    baton_known_bug::known_bug!("T47" fails with "moved again");
     let mut fleet = Fleet::new(0)?;
     for rack in 0..RACKS {
         for node in (rack..NODES).step_by(RACKS) {
@@ -182,6 +188,67 @@ fn no_target_moves_twice_while_a_shortage_of_cpu_goes_slowly_round_the_racks() -
     let [once, twice] = [1, 2].map(|least| changes.iter().filter(|&&it| it >= least).count());
     assert!(twice == 0, "{once} targets moved, and {twice} moved again");
     Ok(())
+}
+
+fn rack(rack: usize) -> Vec<Pid> {
+    (rack % RACKS..NODES).step_by(RACKS).collect()
+}
+
+/// T47. Nothing tells the first rack from one that is sick, so it alone loses its targets.
+fn goes_round(seed: u64, fault: impl Fn(Pid) -> Fault, lasts: u64, every: u64) -> Verdict {
+    let mut fleet = Fleet::light(seed)?;
+    for turn in 0..=RACKS + 1 {
+        rack(turn).into_iter().for_each(|node| fleet.world.inflict(fault(node), ms(lasts)));
+        fleet.write_for(ms(every))?;
+    }
+    fleet.assert_only_slowed(&rack(0));
+    Ok(())
+}
+
+#[test]
+fn a_shortage_of_cpu_that_goes_round_moves_only_the_first_racks_targets() -> Verdict {
+    [(20, 3000, 7000), (100, 12_000, 12_000), (300, 4000, 5000)].into_iter().zip(0..).try_for_each(
+        |((wait, lasts, every), seed)| {
+            goes_round(seed, |node| Fault::Starve(node, ms(wait)), lasts, every)
+        },
+    )
+}
+
+#[test]
+fn pauses_that_go_round_move_only_the_first_racks_targets() -> Verdict {
+    [(300, 12_000), (700, 2000), (1500, 4000)]
+        .into_iter()
+        .zip(0..)
+        .try_for_each(|((lasts, every), seed)| goes_round(seed, Fault::Pause, lasts, every))
+}
+
+#[test]
+fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_targets_once() -> Verdict
+{
+    const SICK: Pid = 2;
+    let slow = Ailments { delay: ms(200), ..Ailments::default() };
+    let faults = [
+        (Fault::PowerOff(SICK), ms(3000)),
+        (Fault::Disk(SICK, slow), ms(3000)),
+        (Fault::Starve(SICK, ms(100)), ms(35_000)),
+        (Fault::Starve(SICK, ms(1500)), ms(35_000)),
+    ];
+    faults.into_iter().try_for_each(|(fault, within)| {
+        let mut fleet = Fleet::light(0)?;
+        fleet.world.inflict(Fault::Starve(0, ms(1000)), ms(4000));
+        fleet.write_for(ms(20_000))?;
+        fleet.world.inflict(fault, FOREVER);
+        fleet.write_for(within)?;
+        // A target shows only by serving.
+        let world = &mut fleet.world;
+        world.volumes().into_iter().for_each(|volume| world.request(Verb::Write, volume, 0..8));
+        world.run_for(ms(1000))?;
+        fleet.assert_only_slowed(&[0, SICK]);
+        let world = &fleet.world;
+        let stays = |volume: &VolumeId| world.targets(*volume).last() == Some(&SICK);
+        assert_eq!(world.volumes().into_iter().find(stays), None);
+        Ok(())
+    })
 }
 
 /// At this cost for each piece of work, the busiest nodes only just keep up.
@@ -196,6 +263,26 @@ fn nodes_that_lose_half_of_their_cpu_at_their_peak_keep_every_queue_moving() -> 
             (0..NODES).for_each(|node| fleet.world.inflict(Fault::SlowCpu(node, work), FOREVER));
             fleet.write_for(span)?;
         }
+        fleet.assert_only_slowed(&[]);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_glitch_of_every_host_in_a_fleet_that_is_short_of_cpu_only_slows_it() -> Verdict {
+    baton_known_bug::known_bug!("T39" fails with "a write waited for");
+    (2..=3).try_for_each(|times| {
+        let mut fleet = Fleet::new(times.into())?;
+        for node in 0..NODES {
+            fleet.world.inflict(Fault::SlowCpu(node, times * WORK_AT_PEAK), FOREVER);
+        }
+        fleet.starve_all();
+        fleet.write_for(ms(8000))?;
+        let hosts = fleet.world.host_pids();
+        let (hosts, rest): (Vec<_>, Vec<_>) =
+            fleet.world.everyone().into_iter().partition(|it| hosts.contains(it));
+        fleet.world.partition(&hosts, &rest, ms(3000));
+        fleet.write_for(ms(24_000))?;
         fleet.assert_only_slowed(&[]);
         Ok(())
     })

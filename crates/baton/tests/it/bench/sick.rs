@@ -26,6 +26,24 @@ fn targets_leave_a_narrow_link_once() {
     assert_eq!(most_changes("link-10"), 1.0);
 }
 
+/// T47.
+#[test]
+fn no_target_moves_twice_while_the_racks_are_starved_by_turns() {
+    starve_by_turns("cpu-by-turns");
+}
+
+/// T47.
+#[test]
+fn no_target_moves_twice_while_the_racks_are_paused_by_turns() {
+    starve_by_turns("pauses-by-turns");
+}
+
+fn starve_by_turns(workload: &str) {
+    outrank_other_work();
+    let changes = Outcome::clean(&format!("sick/{workload}")).get("max_target_changes");
+    assert!(changes <= 1.0, "a target moved {changes} times");
+}
+
 #[test]
 fn loss_everywhere_moves_no_target() {
     assert_eq!(most_changes("everyone-loss"), 0.0);
