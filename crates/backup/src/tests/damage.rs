@@ -229,6 +229,26 @@ async fn a_disk_that_is_new_at_each_boot_keeps_no_backups_but_a_deleted_vm_does(
     }
 }
 
+/// L160.
+#[tokio::test]
+async fn a_removed_disk_keeps_its_backup_though_a_scratch_disk_takes_its_place() {
+    for later in [&["root", "swap"][..], &["root", "swap#"], &["root", "swap#", "logs"]] {
+        let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+        let (mut disk, mut ids) = (Model::default(), Vec::new());
+        for (boot, volumes) in [("1", &["root", "data", later[1]][..]), ("2", later), ("3", later)]
+        {
+            let mut new = disk.snapshot(None);
+            new.disks.resize_with(volumes.len(), || disk.snapshot(None).disks.remove(0));
+            for (disk, name) in new.disks.iter_mut().zip(volumes) {
+                disk.volume = name.replace('#', boot);
+                disk.identity = Some(name.replace("swap", boot));
+            }
+            ids.push(vm.back_up(new, Arc::new(())).await.unwrap().id);
+        }
+        assert!(!vm.expiry(LAST).await.unwrap().expired.contains(&ids[0]), "{later:?}");
+    }
+}
+
 /// H177.
 #[test]
 fn a_bucket_that_is_full_is_told_from_one_that_fails() {
