@@ -9,7 +9,8 @@ A tester of repositories unmounted a repository whose backups were made with `--
 ## Decision
 
 Before it copies anything, each backup has the catalog note its repository (`/v1/backup-places`). The guard asks for those notes first.
+At first a lost catalog took the notes with it. They are now deposited on the nodes, as schedules are.
 
 **Tests:** `repositories::faults::an_unmounted_repository_is_missed_though_its_backups_have_left_no_snapshot`.
 
-**Cost:** One call for each backup, and a table in version 20. Until a repository's first backup after finalising, or after a rebuild of the catalog, only snapshots and jobs tell of it.
+**Cost:** One call for each backup, and a table in version 20. Until a repository's first backup after finalising, only snapshots and jobs tell of it.

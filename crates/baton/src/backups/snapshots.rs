@@ -79,7 +79,7 @@ pub async fn backed_up_to(api: &Client, repository: &str) -> Result<Option<Strin
     if let Some(place) = places.find(|it| it.repository == repository) {
         return Ok(Some(place.vm));
     }
-    // Version 19 noted none, and a rebuilt catalog has none.
+    // Version 19 noted none.
     for Snapshot { name, .. } in api.matching::<Snapshot>(Some("backup.".into())).await? {
         let vm = name.strip_prefix("backup.").and_then(|it| it.rsplitn(3, '.').last());
         if let Some(vm) = vm.filter(|vm| backup_snapshots(vm, repository).contains(&name)) {

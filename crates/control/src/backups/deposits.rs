@@ -1,4 +1,4 @@
-//! Keeps the schedules and the standbys on the nodes, where a rebuild of the catalog finds them.
+//! Keeps schedules, standbys and the places of backups on the nodes, where a rebuild finds them.
 //!
 //! ```text
 //!  one transaction changes a row and its slot ──▶ a majority flushes the slot ──▶ the call is answered

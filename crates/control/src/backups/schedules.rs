@@ -103,8 +103,7 @@ impl Schedules {
         let mut transaction = self.catalog.transaction();
         let noted = transaction.get::<BackupPlace>(&place.key()).await?;
         if noted.is_none() && self.versions.in_force() >= Version::DEPOSITS {
-            transaction.put(place);
-            transaction.commit().await?;
+            self.deposits.commit(transaction, &place.key(), Some(place)).await?;
         }
         Ok(noted.unwrap_or_else(|| place.clone()))
     }

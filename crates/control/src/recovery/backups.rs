@@ -1,8 +1,9 @@
-//! The schedules and the standbys of a rebuilt catalog. The nodes' deposits are the truth.
+//! The schedules, standbys and places of backups of a rebuilt catalog.
+//! The nodes' deposits are the truth.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_api::{BackupSchedule, Standby};
+use baton_api::{BackupPlace, BackupSchedule, Standby};
 use baton_plan::rebuild::{Contents, ERA_BUMP};
 use baton_proto::deposit::Deposit;
 use baton_proto::{NodeId, Version};
@@ -20,6 +21,7 @@ pub(super) struct Backups {
     slots: Slots,
     schedules: Vec<BackupSchedule>,
     pub standbys: Vec<Standby>,
+    places: Vec<BackupPlace>,
     /// What is not as it was.
     pub notes: Vec<String>,
 }
@@ -59,7 +61,10 @@ impl Backups {
             schedules.extend(v19::schedules(slots.old_rows(catalog).await?, contents, &mut notes));
             standbys.extend(v19::standbys(slots.old_rows(catalog).await?, contents, &mut notes));
         }
-        Ok(Self { slots, schedules, standbys, notes })
+        // None is ever deleted, so an old catalog's are still true.
+        let places = catalog.all::<BackupPlace>("").await?.into_iter().chain(slots.rows()?);
+        let places = BTreeMap::from_iter(places.map(|it| (it.key(), it))).into_values().collect();
+        Ok(Self { slots, schedules, standbys, places, notes })
     }
 
     pub async fn write(self, rewrite: &mut Rewrite) -> Result<()> {
@@ -67,6 +72,7 @@ impl Backups {
         rewrite.replace::<Job>(&[]).await?;
         rewrite.replace(&self.schedules).await?;
         rewrite.replace(&self.standbys).await?;
+        rewrite.replace(&self.places).await?;
         // That passes any version which is still on its way to a node.
         let leap = |deposit: Deposit| Deposited {
             deposit: Deposit { version: deposit.version + ERA_BUMP, ..deposit },

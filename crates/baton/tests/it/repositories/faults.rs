@@ -299,8 +299,14 @@ fn an_unmounted_repository_is_missed_though_its_backups_have_left_no_snapshot() 
     cluster.api.snapshot("monday", &["db"]);
     site.back_up(&cluster, "--snapshot monday");
     fs::rename(site.path("folder"), site.path("away")).unwrap();
-    for verb in ["create db --snapshot monday", "serve"] {
-        site.run(&cluster, &format!("backup {verb} --host h1")).failed(4, "mounted?");
+    for loses_catalog in [false, true] {
+        if loses_catalog {
+            crate::half_done::lose_catalog(&cluster);
+            crate::half_done::rebuild(&cluster);
+        }
+        for verb in ["create db --snapshot monday", "serve"] {
+            site.run(&cluster, &format!("backup {verb} --host h1")).failed(4, "mounted?");
+        }
     }
     assert!(!site.path("folder").exists());
 }
