@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use baton_proto::{Connection, EndedMigration, Generation, GrantLabel, MigrationLabel, VolumeId};
+use baton_proto::{
+    Connection, EndedMigration, Generation, GrantLabel, MigrationLabel, State, VolumeId,
+};
 
 use super::{Socket, Sockets, Standing, Volume, Volumes, rename_duplicates};
 
@@ -82,24 +84,36 @@ struct Part<'a> {
     /// Of its owner, or else of the grant that it is offered to.
     holder: &'a GrantLabel,
     is_claimed: bool,
+    /// The source of its held migration has been released, ahead of the switch.
+    is_fenced: bool,
     /// Of a migration that has been offered, or has switched and whose source can still read.
     under_way: Option<&'a GrantLabel>,
 }
 
 impl<'a> Part<'a> {
-    fn of(id: VolumeId, volume: &'a Volume) -> Option<Self> {
-        let (ownership, labels) = (&volume.state.ownership, &volume.state.labels);
+    fn of(id: VolumeId, volumes: &'a Volumes) -> Option<Self> {
+        let State { ownership, labels, .. } = &volumes[&id].state;
         let [owner, offered] = [&ownership.owner, &ownership.offered]
             .map(|holder| labels.grant(holder.as_ref()?.grant.generation));
         let is_unfinished = |label: &&GrantLabel| {
             label.migration.as_ref().is_some_and(|it| labels.grant(it.source).is_some())
         };
-        let under_way = offered.filter(is_unfinished).or(owner.filter(is_unfinished));
+        let is_aborted = |label: &GrantLabel| {
+            let lead = ownership.hold().and_then(|hold| volumes.get(&hold.disks.first()?.0));
+            lead.is_some_and(|Volume { state, .. }| {
+                state.ownership.highest >= label.generation
+                    && state.labels.grant(label.generation).is_none()
+            })
+        };
+        let fenced =
+            offered.filter(|it| owner.is_none() && ownership.hold().is_some() && !is_aborted(it));
+        let under_way = fenced.or(offered.filter(is_unfinished)).or(owner.filter(is_unfinished));
         // A later attachment's offer has yet to displace an owner that is over.
         let attaching = offered.filter(|label| label.migration.is_none());
-        let holder = attaching.or(owner)?;
+        let holder = attaching.or(owner).or(fenced)?;
         let connections = &labels.connections.connections;
-        Some(Self { id, connections, holder, is_claimed: attaching.is_none(), under_way })
+        let (is_claimed, is_fenced) = (attaching.is_none(), fenced.is_some());
+        Some(Self { id, connections, holder, is_claimed, is_fenced, under_way })
     }
 
     /// The label of this migration, if the volume has been offered to it.
@@ -116,7 +130,7 @@ pub(super) fn gather(
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for (&id, volume) in volumes {
         let is_deleted = volume.state.labels.is_deleted;
-        let Some(part) = Part::of(id, volume).filter(|_| !is_deleted) else { continue };
+        let Some(part) = Part::of(id, volumes).filter(|_| !is_deleted) else { continue };
         // A copy that is behind may name an owner of long ago. So may the log of a volume that a salvage
         // has replaced, which is detached without it.
         let is_attached = match sockets.exports(part.holder, id) {
@@ -188,14 +202,15 @@ fn assemble(
     let is_unclaimed = |generation| {
         parts.iter().any(|part| part.holder.generation == generation && !part.is_claimed)
     };
+    let is_fenced = parts.iter().any(|part| part.is_fenced);
     let disk = |part: &Part| {
         let (_, generation) = source_of(part, under_way);
         let (socket, is_claimed) = (sockets.of(host, generation), !is_unclaimed(generation));
         let mut connections = if is_claimed { part.connections.to_vec() } else { Vec::new() };
         for connection in &mut connections {
-            // A migration's end closes them, with no word to the volumes.
+            // A migration's end or its source's fence closes them, with no word to the volumes.
             let is_destination = under_way.is_some_and(|it| it.host == connection.host);
-            connection.is_closed |= connection.host != host && !is_destination;
+            connection.is_closed |= (is_fenced || connection.host != host) && !is_destination;
         }
         Disk {
             volume: part.id,

@@ -140,6 +140,37 @@ fn a_migration_is_recovered_with_its_lead_and_its_source_wherever_each_disk_was_
     }
 }
 
+/// L190.
+#[test]
+fn a_held_migration_is_recovered_whole_though_its_source_is_fenced() {
+    let disk = |name, position, ends: &[Record]| {
+        let (label, disks) = (grant(9, "h2", position, Some(4)), [1, 2].map(VolumeId));
+        let handoff = crate::handoff::Handoff { to: label.grant(), is_held: true };
+        let offer =
+            handoff.offer(&disks.map(|it| (it, Generation(4))), position.into(), Some(label));
+        let connections = ["h1", "h2"].map(|it| baton_proto::Connection {
+            name: it.into(),
+            host: it.into(),
+            is_closed: false,
+        });
+        let label = baton_proto::ConnectionsLabel { version: 1, connections: connections.into() };
+        let begun = [offer, Record::Label(Label::Connections(label).into())];
+        log(name, [&own(grant(4, "h1", position, None))[..], &begun, ends].concat())
+    };
+    let ends = [Record::Release(Generation(4)), Record::Withdraw(Generation(9))];
+    for (lead, other) in [(1, 1), (1, 0), (0, 1)] {
+        let states = [disk("a", 0, &ends[..lead]), disk("b", 1, &ends[..other])];
+        let [found] = &conclude(survey(&states)).attachments[..] else { panic!("not just one") };
+        assert!(found.host == "h1" && found.migration.as_ref().is_some_and(|it| !it.is_finished));
+        assert!(found.disks.iter().map(|it| (it.volume.0, it.generation.0)).eq([(1, 4), (2, 4)]));
+        for disk in &found.disks {
+            assert!(disk.connections.iter().map(|it| it.is_closed).eq([true, false]));
+        }
+    }
+    let aborted = [disk("a", 0, &ends), disk("b", 1, &ends[..1])];
+    assert_eq!(conclude(survey(&aborted)).attachments, []);
+}
+
 #[test]
 fn a_migration_goes_on_without_a_lead_that_no_node_has() {
     let offer = Record::LabelledOffer(grant(9, "h2", 1, Some(4)).into());
