@@ -86,7 +86,13 @@ impl Snapshots {
             }
             return Ok(shown(taken.clone(), &HashMap::new()));
         }
-        let mut volumes = subjects(&mut transaction, &new.volumes).await?;
+        let mut volumes = match (subjects(&mut transaction, &new.volumes).await, &earlier) {
+            // An earlier try may have taken it, and it must not appear after a refusal.
+            (Err(_), Some(pending)) => {
+                return self.resume(transaction, pending.clone()).await.and(Err(CONTENDED));
+            }
+            (volumes, _) => volumes?,
+        };
         let states = self.keepers.states(&volumes).await?;
         let taker = self.taker(&volumes, &states);
         let snapshot = match earlier {
@@ -342,5 +348,37 @@ fn shown(snapshot: Snapshot, held: &HeldAlone) -> api::Snapshot {
         disks: snapshot.disks.iter().map(disk).collect(),
         exported: snapshot.exports.iter().map(|it| exports::shown(&snapshot, it)).collect(),
         name: snapshot.name,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::repeat::repeat;
+    use crate::rig::Rig;
+
+    /// W240. A call that is contended starts again, just as a repeat does.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_snapshot_whose_volume_is_deleted_meanwhile_is_refused_only_if_it_is_undone() {
+        for is_marked in [false, true] {
+            let rig = Rig::new().await;
+            rig.add_volume("a").await;
+            let snapshots = &rig.calls.snapshots;
+            let new = api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()] };
+            rig.members.lock().delay_next = Some(|it| matches!(it, Record::Snapshot(_)));
+            tokio::select! {
+                ended = snapshots.take(&new) => panic!("{ended:?}"),
+                () = rig.until_a_record_is_delayed() => {}
+            }
+            if is_marked {
+                rig.members.lock().deliver_delayed();
+            }
+            let intent = Intent::new(Meant::default(), Caller::new(|| true));
+            repeat(|| rig.calls.volume_deletions.delete("a", &intent)).await.unwrap();
+            let answer = repeat(|| snapshots.take(&new)).await;
+            rig.members.lock().deliver_delayed();
+            snapshots.finish("s").await.unwrap();
+            assert_eq!([answer.is_ok(), snapshots.get("s").await.is_ok()], [is_marked; 2]);
+        }
     }
 }
