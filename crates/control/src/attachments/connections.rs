@@ -47,6 +47,8 @@ use crate::intent::Caller;
 use crate::members::Targets;
 use crate::part::part;
 
+/// Of the migrations that a connection begins.
+const MIGRATION_PREFIX: &str = "connection-";
 /// A migration needs two. The rest is for those that an orchestrator has yet to clear away.
 const CONNECTIONS_PER_VOLUME_MAX: usize = 8;
 /// How long a source is watched for a write, which shows that the VM is still there.
@@ -80,8 +82,9 @@ impl Connections {
         if position(&attachment, volume, &new.name).is_none() {
             self.record_connection(transaction, attachment, wanted.clone(), new).await?;
         }
-        self.disks.label_connections(volume).await?;
         let (generation, socket) = self.ready_export(&new.attachment, &wanted).await?;
+        // Before its migration's offer, a rebuild would take a destination's connection for closed.
+        self.disks.label_connections(volume).await?;
         let device = match new.device {
             true => Some(self.hosts.device(grant(&new.host, generation), volume).await?),
             false => None,
@@ -103,6 +106,7 @@ impl Connections {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = transaction.get(&vm).await?.ok_or(CONTENDED)?;
         let Some(index) = position(&attachment, volume, name) else {
+            self.abort_if_unconnected(&attachment).await?;
             // A copy of this call may have stopped half-way.
             let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
             return match is_unneeded && attachment.migration.is_none() {
@@ -164,6 +168,22 @@ impl Connections {
         // What the call saw before its fence is lost, so only the hypervisor's word may abort.
         let wish = self.migration_holds.fence_source(&migration, Unyielded::Written).await?;
         self.migrations.wish(id, wish).await.map(drop)
+    }
+
+    /// A rebuild may find a migration without the unanswered connection that began it. If so, that ends,
+    /// and the call starts again.
+    async fn abort_if_unconnected(&self, attachment: &Attachment) -> Result<()> {
+        let id = attachment.migration.as_ref().filter(|it| it.starts_with(MIGRATION_PREFIX));
+        let Some(id) = id else { return Ok(()) };
+        let migration: Migration = self.catalog.get(id).await?.ok_or(CONTENDED)?;
+        let is_open = |host| is_open_on(&attachment.connections, host);
+        if migration.state == MigrationState::Open
+            && is_open(&migration.from)
+            && !is_open(&migration.to)
+        {
+            return self.stay_open(&migration, Wish::Abort).await.and(Err(CONTENDED));
+        }
+        Ok(())
     }
 
     async fn is_source_writing(&self, migration: &Migration) -> Result<bool> {
@@ -228,6 +248,7 @@ impl Connections {
             let open = self.stay_open(&migration, Wish::Look).await?;
             // The source's exports are about to be fenced, if the VM has moved and is to come back.
             if !is_disk || open.to != new.host {
+                self.abort_if_unconnected(&attachment).await?;
                 return Err(Failure::Migrating(id));
             }
             // The kernel's client outlives QEMU, and may still have a write of the last attempt's guest.
@@ -245,7 +266,7 @@ impl Connections {
                 return Err(Failure::Elsewhere(attachment.name, attachment.host));
             }
             let (vm, to) = (attachment.name.clone(), new.host.clone());
-            let id = format!("connection-{:016x}", rand::random::<u64>());
+            let id = format!("{MIGRATION_PREFIX}{:016x}", rand::random::<u64>());
             // From a host with no open connection the disks move first, and the connection is made
             // afterwards. So the old host is fenced before any guest can start on the new one.
             let hold_writes = if is_in_use { asked.hold_writes } else { Some(false) };
@@ -502,6 +523,29 @@ mod tests {
             matches!(claim, Answer::Committed { outcome: Outcome::Applied, .. }),
             "neither host can write"
         );
+    }
+
+    /// W242. A rebuild takes a connection that it finds with no offer for a closed one.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_destinations_connection_is_logged_after_its_offer_which_does_not_outlast_it() {
+        let rig = Rig::new().await;
+        rig.add_volume("a").await;
+        connect(&rig, "a", "h1").await;
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Label(_)));
+        tokio::select! {
+            () = connect(&rig, "a", "h2") => panic!("it was not logged"),
+            () = rig.until_a_record_is_delayed() => {}
+        }
+        let is_offered = || rig.members.lock().volumes[&VolumeId(1)].ownership.offered.is_some();
+        assert!(is_offered());
+        // That is all that a rebuild would find.
+        let mut transaction = rig.catalog.transaction();
+        let mut vm: Attachment = transaction.get("vm").await.unwrap().unwrap();
+        vm.connections.pop();
+        transaction.put(&vm);
+        transaction.commit().await.unwrap();
+        repeat(|| rig.calls.connections.disconnect("a", "h2")).await.unwrap();
+        assert!(!is_offered());
     }
 
     /// H182
