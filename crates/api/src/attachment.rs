@@ -164,13 +164,17 @@ pub fn is_standbys(name: &str) -> bool {
     name.starts_with(STANDBY_PREFIX) && is_scaffolding(name)
 }
 
-/// From the history of a standby's volume: the last generation under which it may have changed, and
-/// whether that was a VM's. An event's reason ends with its attachment's or snapshot's name.
+/// From the history of a standby's volume: the generation up to which its last writer is known, and
+/// whether that was a VM. An event's reason ends with its attachment's or snapshot's name.
 pub fn last_writer(history: &[crate::Event]) -> Option<(u64, bool)> {
     let owners = history.iter().filter(|it| it.change == crate::Change::Owner);
-    owners
+    let (written, is_vm) = owners
+        .clone()
         .filter_map(|it| Some((it.number, it.reason.rsplit(' ').next()?)))
         .filter(|(_, name)| is_standbys(name) || !is_scaffolding(name))
         .map(|(generation, name)| (generation, !is_standbys(name)))
-        .max()
+        .max()?;
+    // Later owners have only read, but a rebuild of the catalog may have forgotten some.
+    let known = owners.map(|it| it.number).filter(|&it| it < written + baton_proto::ERA_BUMP);
+    Some((known.max()?, is_vm))
 }

@@ -4,6 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// How far a rebuild of the catalog moves the counters on: more than expelled nodes can have seen given out.
+pub const ERA_BUMP: u64 = 1 << 32;
+
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident = $format:literal;)*) => {$(
         $(#[$doc])*

@@ -22,6 +22,7 @@ pub mod v18;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use baton_proto::ERA_BUMP;
 use baton_proto::admin::{Command, Deletion, Done, HeldExport};
 use baton_proto::with_suffix;
 use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ReplicaId, ShardId, State, VolumeId};
@@ -32,9 +33,6 @@ pub use self::snapshots::{Export, Snapshot, Snapshots};
 use self::standing::Copies;
 pub use self::standing::Standing;
 use crate::salvage::Replaced;
-
-/// How far a rebuild moves the counters on: more than expelled nodes can have seen given out.
-pub const ERA_BUMP: u64 = 1 << 32;
 
 /// All that has been gathered. Shards are heard first, then targets, and then erasures are traced.
 pub struct Survey {
