@@ -400,3 +400,33 @@ fn no_node_that_a_rebuild_has_just_asked_is_shown_as_down() {
     let status: baton_api::Status = cluster.api.get("status").ok();
     assert_eq!((status.nodes.iter().filter(|it| it.up).count(), status.volumes), (3, 1));
 }
+
+/// Makes `data` such that the nodes returned are a majority of it, and have nothing of `root`.
+fn two_disks_apart(cluster: &TestCluster) -> Vec<String> {
+    let nodes = |name| {
+        cluster.baton(&format!("volume create {name} --size 1M")).ok();
+        Vec::from_iter(cluster.api.volume(name).replicas.into_iter().map(|it| it.node))
+    };
+    let (root, mut data) = (nodes("root"), Vec::new());
+    wait_until("two volumes were placed apart", || {
+        cluster.api.delete("volumes/data").ok::<Value>();
+        data = nodes("data");
+        data.retain(|it| !root.contains(it));
+        data.len() >= 2
+    });
+    data
+}
+
+/// W241.
+#[test]
+fn an_attach_that_had_reached_one_disk_can_be_repeated_after_a_rebuild() {
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let vm = json!({ "name": "vm", "host": "h1", "volumes": ["root", "data"] });
+    let away = two_disks_apart(&cluster);
+    kill(&cluster, &Vec::from_iter(away.iter().map(String::as_str)));
+    assert_eq!(cluster.api.send("POST", "attachments", &vm.to_string()).status, 503);
+    lose_catalog(&cluster);
+    away.iter().for_each(|it| cluster.process(it).start().unwrap());
+    rebuild(&cluster);
+    assert_eq!(cluster.api.post("attachments", vm.clone()).ok::<Value>()["volumes"], vm["volumes"]);
+}

@@ -75,6 +75,55 @@ fn a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes() {
     pair.boot(2, 2);
 }
 
+/// H200.
+#[test]
+fn a_standby_that_the_last_release_has_only_exported_goes_on() {
+    let pair = Pair::at_version_19();
+    pair.update(1);
+    pair.detach();
+    let file = pair.folder.path().join("disk.raw");
+    pair.run(&format!("volume export disk {} --host h1", file.display())).ok();
+    pair.upgrade();
+    pair.update(2);
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 3);
+}
+
+/// H240. The attach is what a follower sends next, after the save.
+#[test]
+fn an_overtaken_follower_attaches_nothing() {
+    let pair = Pair::new();
+    let (api, name) = (&pair.second.api, "standby-0123456789abcdef");
+    pair.update(1);
+    let update = json!({ "backup": "", "volumes": ["disk"], "name": name });
+    save_next(api, pair.record(), "applying", update);
+    for verb in ["promote", "delete"] {
+        pair.run(&format!("standby {verb} vm")).ok();
+        let late = json!({ "name": name, "host": "h1", "volumes": ["disk"] });
+        assert_ne!(api.post("attachments", late).status, 200);
+    }
+    pair.boot(1, 2);
+}
+
+/// H241.
+#[test]
+fn a_volume_that_a_follower_had_just_made_is_its_own_after_a_rebuild() {
+    let pair = Pair::new();
+    let api = &pair.second.api;
+    pair.update(1);
+    pair.first.baton("volume create data --size 1M").ok();
+    pair.first.baton("attachment add-disk vm data").ok();
+    let name = "standby-0123456789abcdef";
+    let update = json!({ "backup": "", "volumes": ["disk", "data"], "name": name });
+    save_next(api, pair.record(), "applying", update);
+    let volume = json!({ "name": "data", "size_bytes": MIB, "creator": pair.record()["id"] });
+    api.post("volumes", volume).ok::<Value>();
+    lose_catalog(&pair.second);
+    rebuild(&pair.second);
+    pair.update(2);
+    assert!(pair.record()["volumes"]["data"].is_number());
+}
+
 /// W176.
 #[test]
 fn a_standby_goes_on_from_a_backup_that_was_dated_in_the_future() {
@@ -140,8 +189,12 @@ fn deleting_a_standby_that_is_half_promoted_leaves_its_volumes_whole() {
     let pair = Pair::new();
     pair.update(1);
     pair.detach();
-    let update = json!({ "name": "standby-0123456789abcdef", "host": "h1", "volumes": ["disk"] });
+    let name = "standby-0123456789abcdef";
+    let applying = json!({ "backup": "", "volumes": ["disk"], "name": name });
+    save_next(&pair.second.api, pair.record(), "applying", applying);
+    let update = json!({ "name": name, "host": "h1", "volumes": ["disk"] });
     let update: baton_api::Attachment = pair.second.api.post("attachments", update).ok();
+    save_next(&pair.second.api, pair.record(), "applying", Value::Null);
     Client::connect(&update.exports["disk"]).unwrap().write(0, &[2; 4096]).unwrap();
     save_next(&pair.second.api, pair.record(), "state", json!("promoting"));
     pair.detach();

@@ -90,7 +90,9 @@ impl Disks {
                     return Err(Failure::Attached { volume: volume.name, attachment });
                 }
                 None if volume.founders.is_some() => return Err(volume.unfounded()),
-                None => self.standby_guard.check_joining(&volume, &attachment.name).await?,
+                None => {
+                    self.standby_guard.check_joining(transaction, &volume, &attachment.name).await?
+                }
             }
             volumes.push(volume);
         }
@@ -180,7 +182,7 @@ impl Disks {
         let is_connected = !connections.is_empty();
         let volumes = volumes_of(transaction, disks).await?;
         let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
-        let claim = |(position, disk): (u8, &Disk)| {
+        let offer = |(position, disk): (u8, &Disk)| {
             let Disk { generation, slot, serial, .. } = disk.clone();
             let (host, attachment) = (host.clone(), name.clone());
             let label = GrantLabel {
@@ -192,10 +194,10 @@ impl Disks {
                 migration: None,
                 serial,
             };
-            self.offer_and_claim(&volumes[usize::from(position)], label, is_connected)
+            (&volumes[usize::from(position)], label)
         };
-        let claims: Vec<_> = joining.map(claim).collect();
-        let outcomes = try_join_all(claims).await?;
+        let outcomes =
+            self.offer_and_claim(&Vec::from_iter(joining.map(offer)), is_connected).await?;
         if outcomes.iter().any(|it| matches!(it, Outcome::Fenced | Outcome::Forgotten)) {
             return Err(Failure::Fenced(name.clone()));
         }
@@ -229,23 +231,26 @@ impl Disks {
         Ok(())
     }
 
+    /// No claim comes before all of the offers, since a rebuild knows a call that was cut short only by
+    /// an offer that is not claimed.
     async fn offer_and_claim(
         &self,
-        volume: &Volume,
-        label: GrantLabel,
+        disks: &[(&Volume, GrantLabel)],
         is_connected: bool,
-    ) -> Result<Outcome> {
-        let grant = label.grant();
-        match self.targets.commit(volume, Record::LabelledOffer(Box::new(label))).await? {
-            Outcome::Fenced => Ok(Outcome::Fenced),
-            _ => {
+    ) -> Result<Vec<Outcome>> {
+        let (mut offers, mut claims) = (Vec::new(), Vec::new());
+        for (volume, label) in disks {
+            offers.push(self.targets.commit(volume, Record::LabelledOffer(label.clone().into())));
+            claims.push(async move {
                 // A rebuild keeps a disk that is claimed, and it could not leave without this.
                 if is_connected {
                     self.label_connections(&volume.name).await?;
                 }
-                self.targets.commit(volume, Record::Claim(grant)).await
-            }
+                self.targets.commit(volume, Record::Claim(label.grant())).await
+            });
         }
+        let offered = try_join_all(offers).await?;
+        if offered.contains(&Outcome::Fenced) { Ok(offered) } else { try_join_all(claims).await }
     }
 
     async fn settle_leaving(

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use baton_api::{Change, Standby, StandbyState, is_standbys, last_writer};
+use baton_plan::rebuild::{Contents, Standing};
 use baton_proto::VolumeId;
 
 use super::PAUSE_MIN;
 use crate::catalog::rows::{Happening, Volume};
-use crate::catalog::{Catalog, Row, path};
+use crate::catalog::{Catalog, Row, Transaction, path};
 use crate::failure::{Failure, Result};
 use crate::members::Targets;
 use crate::part::part;
@@ -29,9 +30,16 @@ part! {
 }
 
 impl StandbyGuard {
-    pub async fn check_joining(&self, volume: &Volume, attachment: &str) -> Result<()> {
-        if !is_standbys(attachment)
-            && let Some(standby) = self.standby_of(volume).await?
+    pub async fn check_joining(
+        &self,
+        transaction: &mut Transaction,
+        volume: &Volume,
+        attachment: &str,
+    ) -> Result<()> {
+        if is_standbys(attachment) {
+            return check_update(transaction, volume, attachment).await;
+        }
+        if let Some(standby) = self.standby_of(volume).await?
             && standby.state != StandbyState::Promoted
             && !self.is_outdated(&standby, volume).await?
         {
@@ -44,7 +52,7 @@ impl StandbyGuard {
         let creator = volume.creator.as_deref();
         let may_lack_mark = !self.has_marked_all.load(Ordering::Relaxed)
             && creator.map_or(volume.id.0 <= self.catalog.era().await?, is_standbys);
-        let candidates = match creator.and_then(|it| it.strip_prefix(&path::<Standby>(""))) {
+        let candidates = match marked(volume) {
             Some(name) => Vec::from_iter(self.catalog.get(name).await?),
             None if may_lack_mark => self.catalog.all::<Standby>("").await?,
             None => Vec::new(),
@@ -104,10 +112,42 @@ impl StandbyGuard {
     }
 }
 
-/// For a rebuild of the catalog.
-pub fn creators(standbys: &[Standby]) -> HashMap<VolumeId, String> {
-    let pairs = standbys.iter().flat_map(|it| it.volumes.values().map(move |&id| (id, it)));
-    pairs.map(|(id, standby)| (VolumeId(id), creator(standby))).collect()
+/// Refuses an update that another, or a promotion, has overtaken.
+async fn check_update(transaction: &mut Transaction, volume: &Volume, update: &str) -> Result<()> {
+    let Some(name) = marked(volume) else { return Ok(()) };
+    let applying = transaction.get::<Standby>(name).await?.and_then(|it| it.applying);
+    match applying {
+        Some(applying) if applying.name == update => Ok(()),
+        _ => Err(Failure::Changed("standby", name.into())),
+    }
+}
+
+/// For a rebuild of the catalog. An update records the volumes that it has made before it attaches
+/// them, so one that it has yet to record is blank.
+pub fn creators(standbys: &[Standby], contents: &Contents) -> HashMap<VolumeId, String> {
+    let blank = contents.volumes.iter().filter(|(_, it)| {
+        it.state.ownership.highest.0 == 0
+            && it.state.labels.volume.from.is_none()
+            && it.state.labels.volume.lineage.0.replaces.is_empty()
+            && it.state.salvages() == 0
+            && !it.state.labels.is_deleted
+            && (it.standing.is_sure() || it.standing == Standing::Unfounded)
+    });
+    let blank = HashMap::<_, _>::from_iter(blank.map(|(&id, it)| (&it.name, id)));
+    let mut creators = HashMap::new();
+    for standby in standbys {
+        let wanted = standby.applying.iter().flat_map(|it| &it.volumes);
+        creators.extend(wanted.filter_map(|name| Some((*blank.get(name)?, standby.id.clone()))));
+    }
+    for standby in standbys {
+        creators.extend(standby.volumes.values().map(|&id| (VolumeId(id), creator(standby))));
+    }
+    creators
+}
+
+/// The name of the standby that the volume points to.
+fn marked(volume: &Volume) -> Option<&str> {
+    volume.creator.as_deref()?.strip_prefix(&path::<Standby>(""))
 }
 
 /// It has a slash, so no call can give it.

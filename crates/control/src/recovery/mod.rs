@@ -156,7 +156,7 @@ impl Parts {
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
         surveyed.mustered.promise(&self.links).await?;
-        let creators = crate::backups::guard::creators(&backups.standbys);
+        let creators = crate::backups::guard::creators(&backups.standbys, &surveyed.contents);
         backups.write(&mut rewrite).await?;
         rows::write(&mut rewrite, links, targets, &surveyed, creators, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;

@@ -42,7 +42,7 @@ fn a_schedule_that_is_deleted_just_after_finalising_stays_deleted() {
 /// H171. The promotion is cut short before it deletes the snapshot.
 #[test]
 fn an_updates_attachment_that_comes_again_after_a_promotion_is_not_believed() {
-    let pair = unfinalised();
+    let pair = Pair::at_version_19();
     pair.update(1);
     pair.back_up_catalog();
     let (api, mut record) = (&pair.second.api, pair.record());
@@ -53,6 +53,7 @@ fn an_updates_attachment_that_comes_again_after_a_promotion_is_not_believed() {
     api.post("standbys", record).ok::<Value>();
     pair.boot(1, 2);
     pair.run(&format!("attachment create {name} --host h1 disk")).ok();
+    pair.upgrade();
     pair.restore_catalog();
     assert_eq!(pair.items("standbys"), json!([]));
 }
