@@ -1,9 +1,11 @@
 //! Rebuilds around the end of version 19, whose schedules and standbys are in the catalog alone.
 
+use baton_known_bug::known_bug;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{NODES, Pair, unfinalised};
-use crate::harness::{MIB, wait_until};
+use crate::harness::{Background, MIB, wait_until};
 
 /// While a file has their folder's name, the nodes can save no deposits.
 fn without_deposits(pair: &Pair, act: impl FnOnce()) {
@@ -80,4 +82,72 @@ fn each_schedule_in_doubt_is_named_until_it_is_seen_to() {
     see_to_both("backup schedule y.z --every 1h");
     pair.lose_catalog();
     see_to_both("backup unschedule y.z");
+}
+
+#[test]
+fn a_schedule_outlasts_the_catalog_before_finalising() {
+    known_bug!("L81" fails with "it is forgotten");
+    let pair = unfinalised();
+    pair.run("backup schedule --all --every 1d").ok();
+    pair.lose_catalog();
+    assert_ne!(pair.schedules(), json!([]), "it is forgotten");
+}
+
+#[test]
+fn a_standbys_guard_outlasts_the_catalog_before_finalising() {
+    known_bug!("W145" fails with "a VM has got it");
+    let pair = unfinalised();
+    pair.update(1);
+    pair.detach();
+    pair.lose_catalog();
+    assert_ne!(pair.run("attachment create vm --host h2 disk").code, Some(0), "a VM has got it");
+}
+
+#[test]
+fn an_unmounted_repository_that_has_left_no_snapshot_is_missed_before_finalising() {
+    known_bug!("L132" fails with "it was begun afresh");
+    let pair = unfinalised();
+    pair.second.api.vm("own", "h1", &["own"], MIB);
+    pair.second.api.snapshot("monday", &["own"]);
+    let back_up = || pair.run("backup create own --host h1 --snapshot monday");
+    back_up().ok();
+    let [here, away] = ["repository", "away"].map(|it| pair.folder.path().join(it));
+    std::fs::rename(here, away).unwrap();
+    assert_ne!(back_up().code, Some(0), "it was begun afresh");
+}
+
+fn job(pair: &Pair) -> Value {
+    pair.items("backup-jobs")[0].clone()
+}
+
+fn with_a_scheduled_backup() -> Pair {
+    let pair = unfinalised();
+    pair.second.api.vm("own", "h1", &["own"], MIB);
+    pair.run("backup schedule --all --every 1w").ok();
+    let worker = Background::spawn(&mut pair.command(&pair.second, "backup serve --host h2"));
+    wait_until("it had a backup", || job(&pair)["last"].is_string());
+    worker.end_with(Signal::TERM);
+    pair
+}
+
+#[test]
+fn a_job_knows_its_last_backups_volumes_without_its_snapshot_before_finalising() {
+    known_bug!("W173" fails with "a backup without that volume counts");
+    let pair = with_a_scheduled_backup();
+    let snapshot = pair.items("snapshots")[0]["name"].take();
+    pair.run(&format!("snapshot delete {}", snapshot.as_str().unwrap())).ok();
+    pair.run("volume create new --size 1M").ok();
+    pair.run("attachment add-disk own new").ok();
+    assert_eq!(job(&pair)["last"], Value::Null, "a backup without that volume counts");
+}
+
+#[test]
+fn a_job_keeps_its_times_through_a_detach_before_finalising() {
+    known_bug!("W174" fails with "its backup's age is forgotten");
+    let pair = with_a_scheduled_backup();
+    pair.run("attachment delete own").ok();
+    wait_until("it was let go of", || job(&pair).is_null());
+    pair.run("attachment create own --host h1 own").ok();
+    wait_until("it was covered again", || !job(&pair).is_null());
+    assert!(job(&pair)["last"].is_string(), "its backup's age is forgotten");
 }
