@@ -6,6 +6,7 @@ connector only once the driver has answered. So it never asks to undo a call tha
 
 Nor does Cinder say which attachment a call is for. So each has a connection of its own, whose name the
 driver adds to the connector. Cinder records that, and hands it back when the attachment is deleted.
+The records of an earlier driver share their host's connection, so each is given its own id instead.
 """
 
 import contextlib
@@ -13,7 +14,7 @@ import uuid
 from collections.abc import Callable
 from typing import Any
 
-from cinder import context, objects
+from cinder import context, exception, objects
 from cinder.objects.fields import VolumeAttachStatus
 from oslo_log import log
 from oslo_utils import excutils
@@ -23,6 +24,10 @@ from baton_cinder.client import BatonError
 LOG = log.getLogger(__name__)
 # The connector's key for its connections' names, by volume. Cinder uses one connector for both ends of a copy.
 NAMES = "baton_connections"
+# Its key for the id of a record that names no connection.
+RECORD = "baton_record"
+# Its key for the mark of a record that has been disconnected, and that Cinder is about to delete.
+ENDED = "baton_ended"
 
 Json = dict[str, Any]
 
@@ -50,6 +55,7 @@ class Connections:
         except BatonError:
             with excutils.save_and_reraise_exception():
                 self._delete(new)
+        connector.pop(ENDED, None)
         connector[NAMES] = {**connector.get(NAMES, {}), volume.name: new["name"]}
         # Of those that no record names, the first may be an older record's, and any may be a reservation's.
         older = [it for it in existing if it["host"] == host]
@@ -79,11 +85,18 @@ class Connections:
         # and so must not be taken for the VM's, nor for one in the making.
         host, records = connector["host"], _records_of_users(volume)
         there = [it for it in records if _host(it) == host]
-        if name := _name(connector, volume):
+        name = _name(connector, volume)
+        own = [it for it in there if (_name(it.connector, volume) == name if name else it.id == connector.get(RECORD))]
+        if own and len(there) > 1:
+            # Each call marks its record before it reads the others again, so one of them finds itself the last.
+            _add_to_connector(own[0], {ENDED: True})
+        if name:
             self._end_named(volume, host, name)
+        elif own:
+            self._end_unnamed(volume, own[0])
         elif not there:
             self._end_unrecorded(volume, host)
-        elif len(there) == 1 and {**there[0].connector, NAMES: None} == {**connector, NAMES: None}:
+        elif len(there) == 1 and RECORD not in connector and _as_given(there[0].connector) == _as_given(connector):
             if name := _name(there[0].connector, volume):
                 self._end_named(volume, host, name)
             else:
@@ -99,7 +112,7 @@ class Connections:
         there = [it for it in _records_of(volume) if _host(it) == host]
         own = [it.id for it in there if _name(it.connector, volume) == name]
         # The host's last record takes the earlier connections with it. A later one may be of the next.
-        ended = names[: names.index(name) + 1] if len(own) == len(there) == 1 else [name]
+        ended = names[: names.index(name) + 1] if own and _is_last(own[0], there) else [name]
         self._end(volume, vm, ended, own)
 
     def _end_unnamed(self, volume: "objects.Volume", record: "objects.VolumeAttachment") -> None:
@@ -107,10 +120,11 @@ class Connections:
         vm = self._of(volume)[0] or self._client.find(f"attachments/{_vm(volume, record.instance_uuid)}")
         host = _host(record)
         # A repeat may have overtaken this call, and what was read may be of the next attachment.
-        if vm and [it.id for it in _records_of(volume) if _host(it) == host] == [record.id]:
+        if vm and _is_last(record.id, [it for it in _records_of(volume) if _host(it) == host]):
             # A salvage adds a suffix to the old volume's name.
             its = [it for it in vm["connections"] if it["volume"].partition(".")[0] == volume.name]
-            self._end(volume, vm, [it["name"] for it in its if it["host"] == host], [record.id])
+            # An earlier call may have left the fence undone. The deletion of any name completes that.
+            self._end(volume, vm, [it["name"] for it in its if it["host"] == host] or [record.id], [record.id])
 
     def _end_unrecorded(self, volume: "objects.Volume", host: str) -> None:
         vm, existing = self._of(volume)
@@ -181,6 +195,27 @@ class Connections:
     def _delete(self, connection: Json, is_patient: bool = True) -> None:
         path = "volumes/{volume}/connections/{name}".format(**connection)
         self._client.call("DELETE", path, is_patient=is_patient)
+
+
+def identify_old_records(volume: "objects.Volume") -> None:
+    """Comes before any call. Two records may have the same connector, and a call gets nothing else."""
+    for record in _records_of(volume):
+        if _host(record) and not _name(record.connector, volume) and record.connector.get(RECORD) != record.id:
+            _add_to_connector(record, {RECORD: record.id})
+
+
+def _add_to_connector(record: "objects.VolumeAttachment", keys: Json) -> None:
+    record.connector = {**record.connector, **keys}
+    with contextlib.suppress(exception.VolumeAttachmentNotFound):
+        record.save()
+
+
+def _as_given(connector: Json) -> Json:
+    return {key: it for key, it in connector.items() if key not in (NAMES, RECORD, ENDED)}
+
+
+def _is_last(id: str, records: list["objects.VolumeAttachment"]) -> bool:
+    return [it.id for it in records if it.id == id or ENDED not in it.connector] == [id]
 
 
 def _vm(volume: "objects.Volume", instance: str | None) -> str:

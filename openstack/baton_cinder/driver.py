@@ -2,13 +2,13 @@
 
 import time
 
-from cinder import exception, interface
+from cinder import exception, interface, objects
 from cinder.volume import configuration, driver, volume_utils
 from oslo_config import cfg
 from oslo_utils import units
 
 from baton_cinder.client import PAUSE_S, BatonError, Client
-from baton_cinder.connections import Connections
+from baton_cinder.connections import Connections, identify_old_records
 
 REPLICAS = 3
 
@@ -49,6 +49,14 @@ class BatonDriver(driver.VolumeDriver):
             if not self.configuration.safe_get(option):
                 raise exception.InvalidConfigurationValue(option=option, value="")
         self._client.call("GET", "status")
+
+    def update_provider_info(
+        self, volumes: "objects.VolumeList", snapshots: "objects.SnapshotList",
+    ) -> tuple[None, None]:
+        """Cinder calls this as it starts, before it takes any call for these volumes."""
+        for volume in volumes:
+            identify_old_records(volume)
+        return None, None
 
     def _update_volume_stats(self):
         options = self.configuration

@@ -9,16 +9,20 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.cloud import Cloud, Refused, wait_until
+from tests.cloud import Attachment, Cloud, Refused, wait_until
 from tests.known_bugs import known_bug
 from tests.load import writes
 from tests.test_outages import SLOW_S, RelayedCloud
 
 
+def execute(cloud: Cloud, statement: str) -> None:
+    with contextlib.closing(sqlite3.connect(Path(cloud._folder.name, "cinder.sqlite"), timeout=60)) as db, db:
+        db.execute(statement)
+
+
 def forget_names(cloud: Cloud) -> None:
     """Makes the records as the driver of 0.2.0 left them."""
-    with contextlib.closing(sqlite3.connect(Path(cloud._folder.name, "cinder.sqlite"), timeout=60)) as db, db:
-        db.execute("update volume_attachment set connector = json_remove(connector, '$.baton_connections')")
+    execute(cloud, "update volume_attachment set connector = json_remove(connector, '$.baton_connections')")
 
 
 def reserve(cloud: Cloud, volume: str, vm: str) -> None:
@@ -55,20 +59,42 @@ class Detaches(unittest.TestCase):
         forget_names(self.cloud)
         self.overtake_a_detach()
 
-    def detach_two_at_once(self, are_old: bool) -> None:
-        both = [self.attachment, self.cloud.attach_destination(self.volume, "h1", self.vm)]
-        if are_old:
-            forget_names(self.cloud)
+    def upgrade_driver(self) -> None:
+        forget_names(self.cloud)
+        self.cloud.restart_cinder()
+
+    def attach_again(self) -> Attachment:
+        return self.cloud.attach_destination(self.volume, "h1", self.vm)
+
+    def detach_at_once_with(self, second: Attachment) -> None:
         with ThreadPoolExecutor() as threads:
-            list(threads.map(lambda it: it.delete(), both))
+            list(threads.map(lambda it: it.delete(), [self.attachment, second]))
         self.assertFalse(writes(self.attachment.uri), "a detached volume can be written")
 
     def test_two_detaches_at_once_leave_no_writer(self) -> None:
-        self.detach_two_at_once(are_old=False)
+        self.detach_at_once_with(self.attach_again())
 
-    @known_bug("W164", "a detached volume can be written", race=True)
     def test_two_detaches_of_old_records_at_once_leave_no_writer(self) -> None:
-        self.detach_two_at_once(are_old=True)
+        second = self.attach_again()
+        self.upgrade_driver()
+        self.detach_at_once_with(second)
+
+    def test_the_last_detach_leaves_no_writer_though_cinder_has_yet_to_delete_the_other_records(self) -> None:
+        other = self.cloud.volume()
+        old = [self.attachment, self.attach_again()]
+        mixed = [self.cloud.attach(other, "h1", self.vm)]
+        self.upgrade_driver()
+        mixed.append(self.cloud.attach_destination(other, "h1", self.vm))
+        # Each deletion fails in the database, after the driver has answered.
+        execute(self.cloud, """create trigger late before update of deleted on volume_attachment
+                               begin select raise(ignore); end""")
+        self.addCleanup(execute, self.cloud, "drop trigger late")
+        for first, last in (old, mixed):
+            for _ in range(2):
+                self.assertRaises(Refused, first.delete)
+            self.assertTrue(writes(last.uri), "a repeat has ended another attachment")
+            self.assertRaises(Refused, last.delete)
+            self.assertFalse(writes(last.uri), "a detached volume can be written")
 
     def test_either_of_two_attachments_on_a_host_keeps_the_volume(self) -> None:
         forget_names(self.cloud)
@@ -143,6 +169,14 @@ class LostNodes(unittest.TestCase):
         forget_names(self.cloud)
         self.salvage_and_detach()
 
+    def test_a_repeated_detach_of_an_old_record_waits_for_its_fence(self) -> None:
+        forget_names(self.cloud)
+        [connection] = self.cloud.baton("GET", f"attachments/{self.vm}.admin")["connections"]
+        for node in sorted(self.nodes(self.volume))[:2]:
+            self.cloud.kill(node)
+        self.assertRaises(Refused, self.cloud.baton, "DELETE", "volumes/{volume}/connections/{name}".format(**connection))
+        self.assertRaises(Refused, self.attachment.delete)
+
     def move_after_giving_up_a_volume(self, was_plugged: bool) -> None:
         own = self.nodes(self.volume)
         other = next(it for it in (self.cloud.volume() for _ in range(40)) if len(self.nodes(it) - own) >= 2)
@@ -166,6 +200,5 @@ class LostNodes(unittest.TestCase):
     def test_a_server_moves_though_a_hot_plug_of_an_unavailable_volume_has_failed(self) -> None:
         self.move_after_giving_up_a_volume(was_plugged=False)
 
-    @known_bug("H146", "DELETE")
     def test_a_server_moves_though_an_unavailable_volume_is_being_unplugged(self) -> None:
         self.move_after_giving_up_a_volume(was_plugged=True)
