@@ -1,17 +1,29 @@
-# H156: a guest stays paused if both processes of `volume grow` are killed
+# H156: a guest stayed paused if both processes of `volume grow` were killed
 
-This bug is open. It is what the fix of [H95](H95-a-killed-grow-leaves-a-guest-paused.md) leaves, and that fix's author found it.
+## How it showed
+
+It is what the fix of [H95](H95-a-killed-grow-leaves-a-guest-paused.md) left, and that fix's author found it. SIGKILL to the command's whole cgroup left the guest paused, even after a second run.
 
 ## Cause
 
-Only the command and its child know who paused the guest. SIGKILL to their whole cgroup ends both. So does the loss of their machine, if libvirt is on another.
-The guest also stays paused if libvirt can't be reached when the pause is to end; the command then fails. A second run can't tell the pause from an operator's, and leaves it.
+Only the command and its child knew who had paused the guest. A second run could not tell the pause from an operator's.
 
-## Options
+## Fix
 
-QEMU has no pause that ends by itself. The agent could own the pause, but it has only a read-only connection to libvirt, and none to a bare QEMU.
-A note in the domain's metadata would serve a second run, which is no less work than `virsh resume`.
+QEMU itself keeps a note, the object `baton-pause`, from before the pause until after it. Every run ends a pause that has the note.
+Once the guest has stopped, the note gets a digest of its registers and its counts of requests. If they differ later, the guest has run since, and the pause is somebody else's.
 
-## Test
+| Option | Why not |
+| --- | --- |
+| A pause that ends by itself | QEMU has none. |
+| The agent owns the pause | It has only a read-only connection to libvirt, and none to a bare QEMU. |
+| A note in the domain's metadata | A bare QEMU has none. |
 
-`a_second_growth_resumes_a_guest_whose_first_had_both_its_processes_killed` is expected to fail.
+## Tests
+
+`a_second_growth_resumes_a_guest_whose_first_had_both_its_processes_killed`, and `a_second_growth_leaves_a_guest_that_an_operator_has_resumed_and_paused_since`.
+
+## Cost
+
+The pause is three calls of the monitor longer. The guest waits for the second run.
+If the kill came before the digest was written, or the guest has since run without changing it, the next run ends whatever pause it finds.

@@ -1,6 +1,7 @@
 //! Showing a running guest that its disk has grown (journal/growing-under-a-guest.md).
 
 use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,8 @@ const QEMU_PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
 const PROBE_NODE: &str = "baton-probe";
+/// An object that QEMU has while a growth keeps its guest paused, so that any later one can end the pause.
+const PAUSE_NOTE: &str = "baton-pause";
 
 #[derive(clap::Args)]
 #[group(id = "guest", multiple = false)]
@@ -142,6 +145,10 @@ impl Options {
     }
 }
 
+fn text_of_note() -> Value {
+    json!({ "path": format!("/objects/{PAUSE_NOTE}"), "property": "identity" })
+}
+
 fn inserted(disks: &Value) -> impl Iterator<Item = &Value> {
     disks.as_array().into_iter().flatten().map(|it| &it["inserted"])
 }
@@ -166,6 +173,23 @@ impl GuestDisk {
         // QEMU can't be told only to grow a disk, so no other growth may come between a look and an order.
         // Nor may that of another disk end this one's pause.
         let turn = take_turn(("grow", &self.vm), || ()).await?;
+        let mut interruptions = None;
+        let resized = self.resize(volume, &turn, &mut interruptions).await;
+        let resumed = async { self.guest.connect().await?.end_pause().await }.await;
+        resized.and(resumed)?;
+        match interruptions {
+            Some(mut interruptions) => interruptions.pause(RETRY).await,
+            None => Ok(()),
+        }
+    }
+
+    /// It begins to catch `interruptions` if it must pause the guest.
+    async fn resize(
+        &self,
+        volume: &Volume,
+        turn: &UnixDatagram,
+        interruptions: &mut Option<Interruptions>,
+    ) -> Result<(), Error> {
         let (nodes, size) = (&self.nodes, volume.size_bytes - self.header_bytes);
         let mut monitor = self.guest.connect().await?;
         let Some(socket) = &self.socket else {
@@ -174,9 +198,8 @@ impl GuestDisk {
         if monitor.resize(nodes, size, AGENT_PATIENCE).await.is_ok() {
             return Ok(());
         }
-        let mut interruptions = Interruptions::catch()?;
+        *interruptions = Some(Interruptions::catch()?);
         monitor.check_reach(socket, &volume.name).await?;
-        let was_running = monitor.status().await? == "running";
         // A QMP socket takes one client at a time.
         drop(monitor);
 
@@ -195,10 +218,7 @@ impl GuestDisk {
         redial.process_group(0).stdin(OwnedFd::from(turn.try_clone()?));
         let ended = redial.output().await?;
         if ended.status.success() {
-            return interruptions.pause(RETRY).await;
-        }
-        if was_running {
-            self.guest.connect().await?.resume().await?;
+            return Ok(());
         }
         let said = String::from_utf8_lossy(&ended.stderr);
         let why = said.trim().strip_prefix("error: ").map_or(ended.status.to_string(), Into::into);
@@ -215,7 +235,7 @@ impl Redial {
             let redial = async {
                 // This QEMU may fail the requests that meet a closed connection, so the guest must make none.
                 if was_running {
-                    monitor.order("stop", "suspend").await?;
+                    monitor.pause().await?;
                 }
                 for length in KNOCK_BYTES {
                     monitor.read(&self.nodes, length).await?;
@@ -225,9 +245,7 @@ impl Redial {
                 })
             };
             let resized = redial.await;
-            if was_running {
-                monitor.resume().await?;
-            }
+            if was_running { monitor.resume().await? } else { monitor.end_pause().await? }
             resized
         })
     }
@@ -245,12 +263,54 @@ impl Monitor {
         Ok(self.ask("query-status", json!({})).await?["status"].clone())
     }
 
+    async fn pause(&mut self) -> Result<(), Error> {
+        self.drop_note().await;
+        // This type does nothing unless it is used, and holds a string.
+        let note = json!({ "qom-type": "authz-simple", "id": PAUSE_NOTE, "identity": "" });
+        self.ask("object-add", note).await?;
+        self.order("stop", "suspend").await?;
+        let mut text = text_of_note();
+        text["value"] = self.progress().await?.into();
+        self.ask("qom-set", text).await.map(drop)
+    }
+
     /// In any other state than a plain pause, such as after a migration, it is no longer ours to resume.
     async fn resume(&mut self) -> Result<(), Error> {
         if self.status().await? == "paused" {
             self.order("cont", "resume").await?;
         }
+        self.drop_note().await;
         Ok(())
+    }
+
+    /// There may be none.
+    async fn drop_note(&mut self) {
+        self.ask("object-del", json!({ "id": PAUSE_NOTE })).await.ok();
+    }
+
+    /// Ends a pause that another process has left. If the guest has run since, the pause is somebody else's.
+    async fn end_pause(&mut self) -> Result<(), Error> {
+        let objects = self.ask("qom-list", json!({ "path": "/objects" })).await?;
+        if objects.as_array().into_iter().flatten().all(|it| it["name"] != PAUSE_NOTE) {
+            return Ok(());
+        }
+        let noted = self.ask("qom-get", text_of_note()).await?;
+        if noted == "" || noted == self.progress().await? {
+            return self.resume().await;
+        }
+        self.drop_note().await;
+        Ok(())
+    }
+
+    /// A digest of the guest's registers and of its counts of requests, which change as it runs.
+    async fn progress(&mut self) -> Result<String, Error> {
+        let registers = json!({ "command-line": "info registers -a" });
+        let mut all = vec![self.ask("human-monitor-command", registers).await?];
+        let disks = self.ask("query-blockstats", json!({})).await?;
+        for stats in disks.as_array().into_iter().flatten().map(|it| &it["stats"]) {
+            all.extend(["rd_operations", "wr_operations"].map(|it| stats[it].clone()));
+        }
+        Ok(baton_proto::checksum(Value::from(all).to_string().as_bytes()).to_string())
     }
 
     /// Whether it worked is not told. It goes straight to the NBD client, since a filter may split it, or add requests.

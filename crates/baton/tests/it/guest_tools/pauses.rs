@@ -9,7 +9,6 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use baton_known_bug::known_bug;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tempfile::TempDir;
@@ -51,6 +50,12 @@ impl Scene {
 
     /// The fault comes just as the guest has been paused. It is given the command, and who paused it.
     fn grow_with(&self, fault: impl FnOnce(Pid, Pid)) -> Background {
+        self.grow_until("stop", fault)
+    }
+
+    /// The same, but the fault follows this order of the pause's.
+    fn grow_until(&self, last_order: &str, fault: impl FnOnce(Pid, Pid)) -> Background {
+        let last_order = format!("{last_order:?}");
         let [relay, spare] = ["relay", "spare"].map(|it| format!("{}.{it}", self.monitor));
         let listener = UnixListener::bind(&relay).unwrap();
         let ((tell, paused), (go_on, told)) = (mpsc::channel(), mpsc::channel::<()>());
@@ -61,10 +66,12 @@ impl Scene {
                 (&client).write_all(b"{\"return\": {}}\n").ok();
                 thread::scope(|scope| {
                     scope.spawn(|| io::copy(&mut &qemu, &mut io::LineWriter::new(&client)));
-                    let mut order = [0; 4096];
+                    let (mut order, mut has_stopped) = ([0; 4096], false);
                     while let Ok(length @ 1..) = (&client).read(&mut order) {
                         (&qemu).write_all(&order[..length]).ok();
-                        if String::from_utf8_lossy(&order[..length]).contains("\"stop\"") {
+                        let order = String::from_utf8_lossy(&order[..length]);
+                        has_stopped |= order.contains("\"stop\"");
+                        if has_stopped && order.contains(&last_order) {
                             tell.send(socket_peercred(&client).unwrap().pid).unwrap();
                             told.recv().ok();
                         }
@@ -102,15 +109,36 @@ fn a_guest_runs_on_though_the_process_that_paused_it_is_killed() {
     wait_until("the guest ran again", || scene.is_running());
 }
 
+/// H156.
 #[test]
 fn a_second_growth_resumes_a_guest_whose_first_had_both_its_processes_killed() {
-    known_bug!("H156" fails with "the guest stays paused");
+    for last_order in ["stop", "qom-set"] {
+        let scene = Scene::start(0, |home| home);
+        let _grow = scene.grow_until(last_order, kill_both);
+        scene.cluster.baton(&format!("volume grow disk --size 128M --qmp {}", scene.monitor)).ok();
+        assert!(scene.is_running(), "the guest stays paused");
+        assert_eq!(size_in_guest(&scene.monitor), 128 * MIB);
+
+        ask(&scene.monitor, "stop");
+        scene.cluster.baton(&format!("volume grow disk --size 192M --qmp {}", scene.monitor)).ok();
+        assert!(!scene.is_running(), "an operator's pause was ended");
+    }
+}
+
+#[test]
+fn a_second_growth_leaves_a_guest_that_an_operator_has_resumed_and_paused_since() {
     let scene = Scene::start(0, |home| home);
-    let _grow = scene.grow_with(|command, pauser| {
-        [command, pauser].into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
-    });
+    let _grow = scene.grow_until("block_resize", kill_both);
+    // This guest is idle, so a reset stands for its progress.
+    for order in ["cont", "stop", "system_reset", "cont", "stop"] {
+        ask(&scene.monitor, order);
+    }
     scene.cluster.baton(&format!("volume grow disk --size 128M --qmp {}", scene.monitor)).ok();
-    assert!(scene.is_running(), "the guest stays paused");
+    assert!(!scene.is_running(), "an operator's pause was ended");
+}
+
+fn kill_both(command: Pid, pauser: Pid) {
+    [command, pauser].into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
 }
 
 /// H105.
