@@ -10,7 +10,15 @@ Nothing can say whether the destination's copy is stale, and the refusal guards 
 
 ## Fix
 
-None. An abort would be safe for the data, but would stop a guest that has arrived. Deleting the destination's attachments first works, and the guide now says so.
+None is safe. In each of these histories the source has written since `begin`, has not yielded, and is silent. So the logs, the catalog and the call are the same.
+
+1. The guest arrived, and the source died before its agent had yielded.
+2. The guest started at the destination, but the source's libvirt never heard so and resumed its own. That wrote, and then its host died.
+
+A finish lets the stale copy of the second overwrite an acknowledged write (P9). An abort fails the writes of the first's only guest, for good.
+To fence the source and answer 204 would leave them held, and the caller would think the migration done. The destination's libvirt says "running (migrated)" in both.
+
+Deleting the destination's attachments first works, as does `baton migration finish`. Each is the caller's word on which history it is.
 
 ## Tests
 

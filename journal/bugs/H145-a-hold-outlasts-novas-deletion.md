@@ -10,7 +10,8 @@ Nothing can say where the guest is. The calls are those of L75, one for one, in 
 
 ## Fix
 
-None is possible while libvirt is silent. `baton migration finish` ends the wait.
+None is safe while libvirt is silent. The two histories of [T45](T45-a-restart-leaves-writes-held.md) give the same logs, and Nova makes the same deletion in both, since the source has no guest.
+A finish loses an acknowledged write in one, and an abort stops the only guest in the other. Each repeat of the deletion asks libvirt again. `baton migration finish` ends the wait.
 
 ## Tests
 
