@@ -174,7 +174,8 @@ class LostNodes(unittest.TestCase):
         [connection] = self.cloud.baton("GET", f"attachments/{self.vm}.admin")["connections"]
         for node in sorted(self.nodes(self.volume))[:2]:
             self.cloud.kill(node)
-        self.assertRaises(Refused, self.cloud.baton, "DELETE", "volumes/{volume}/connections/{name}".format(**connection))
+        path = "volumes/{volume}/connections/{name}".format(**connection)
+        self.assertRaises(Refused, self.cloud.baton, "DELETE", path)
         self.assertRaises(Refused, self.attachment.delete)
 
     def move_after_giving_up_a_volume(self, was_plugged: bool) -> None:

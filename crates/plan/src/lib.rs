@@ -4,6 +4,7 @@
 //! Nothing here does I/O, reads a clock or draws an unseeded number, and every map is ordered. So
 //! the simulator runs the same decisions as the controller, and one seed gives one outcome.
 
+pub mod aside;
 mod balance;
 pub mod cluster;
 pub mod connections;

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::api::repeated;
+use crate::control_edges::{kill, nodes_of, revive, status};
 use crate::harness::{Answer, Api, GIB, Load, TestCluster, wait_until};
 use crate::holds::held_write;
 
@@ -561,4 +562,43 @@ fn a_disk_leaves_a_silent_host_though_another_is_waiting_to_join_it() {
     cluster.revive("h1");
     assert!(writes(&stay.connect("d")));
     assert_eq!(vm(api).volumes, ["d"]);
+}
+
+/// H146. The two disks share a generation, and so an export.
+#[test]
+fn an_unfinished_unplug_neither_pins_its_vm_nor_takes_its_export() {
+    for does_move in [false, true] {
+        let cluster = TestCluster::with(baton_local::Shape { nodes: 6, ..Default::default() });
+        let api = &cluster.api;
+        let create = |name: &str| {
+            api.post("volumes", json!({ "name": name, "size_bytes": 1 << 20 })).ok::<Value>();
+            nodes_of(api, name)
+        };
+        let own = create("root");
+        let elsewhere = (0..100).map(|it| format!("v{it}")).find_map(|name| {
+            let lost = Vec::from_iter(create(&name).into_iter().filter(|it| !own.contains(it)));
+            (lost.len() >= 2).then_some((name, lost))
+        });
+        let (other, lost) = elsewhere.unwrap();
+        let lost = Vec::from_iter(lost.iter().map(String::as_str));
+        let new = json!({ "name": "vm", "host": "h1", "volumes": ["root", other] });
+        let mut exports = api.post("attachments", new).ok::<Attachment>().exports;
+        kill(&cluster, &lost);
+        let unplug = format!("attachments/vm/volumes/{other}");
+        assert_eq!(api.send("DELETE", &unplug, "").status, 503);
+        if does_move {
+            // It comes back with an export that the catalog has forgotten.
+            kill(&cluster, &["h1"]);
+            exports = api.begin("move", "vm", "h2").exports;
+            api.step("move", "finish").ok::<Migration>();
+            cluster.revive("h1");
+        }
+        assert_eq!(api.send("DELETE", &unplug, "").status, 503, "it is confirmed with no fence");
+        let mut root = Client::connect(&exports["root"]).unwrap();
+        revive(&cluster, &lost);
+        wait_until("it had left", || api.volume(&other).attachment.is_none());
+        root.write(0, &[1; 4096]).unwrap();
+        assert_eq!(api.delete(&unplug).ok::<Attachment>().volumes, ["root"]);
+        assert_ne!(status(api).catalog, baton_api::CatalogState::Old);
+    }
 }

@@ -34,7 +34,7 @@ use baton_proto::{Generation, State};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::attachments::disks::{Disks, is_settled, record_unsettled, split_off};
+use crate::attachments::disks::{Disks, Subject, is_settled, record_unsettled, split_off};
 use crate::attachments::exports::{grant, volumes_of};
 use crate::attachments::holds::{MigrationHolds, Unyielded};
 use crate::attachments::migrations::Migrations;
@@ -111,7 +111,7 @@ impl Connections {
             let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
             return match is_unneeded && attachment.migration.is_none() {
                 true if is_settled(&attachment) => Ok(()),
-                true => self.disks.let_go(transaction, attachment).await.map(drop),
+                true => self.unplug(transaction, attachment, volume).await,
                 false => self.disks.label_connections(volume).await,
             };
         };
@@ -147,7 +147,12 @@ impl Connections {
             attachment = split_off(&mut transaction, attachment, index).await?;
         }
         record_unsettled(&mut transaction, &attachment).await?;
-        self.disks.let_go(transaction, attachment).await.map(drop)
+        self.unplug(transaction, attachment, volume).await
+    }
+
+    async fn unplug(&self, transaction: Transaction, vm: Attachment, volume: &str) -> Result<()> {
+        let (vm, _) = self.disks.let_go(transaction, vm, Subject::Connection).await?;
+        self.disks.finish_aside(&vm.name, |it| it == volume).await
     }
 
     /// Completes what was left half-done of a migration, such as the end of its source's last connection.
@@ -216,10 +221,12 @@ impl Connections {
     ) -> Result<()> {
         let row: Volume = known(transaction.get(&new.volume).await?, "volume", &new.volume)?;
         if let Some(other) = row.attachment.filter(|other| *other != attachment.name) {
-            return Err(Failure::Attached { volume: row.name, attachment: other });
+            return self.disks.refuse_taken(&attachment.name, row.name, other).await;
         }
         if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
-            return self.disks.settle(transaction, attachment).await.and(Err(CONTENDED));
+            let (_, joined) =
+                self.disks.let_go(transaction, attachment, Subject::Connection).await?;
+            return joined.and(Err(CONTENDED));
         }
         if attachment.connections.is_empty() && !attachment.disks.is_empty() {
             return Err(Failure::Exists("attachment", attachment.name));

@@ -1,23 +1,29 @@
 //! Disks that join and leave attachments. A call first marks them so in the catalog. Then `settle`
 //! commits an Offer and a Claim on each joining volume, and a Withdraw and a Release on each leaving
 //! one, and tells the host.
+//!
+//! A leaving volume may have no majority. Its disk is then set aside in an attachment of its own, and
+//! only the calls that promise its fence wait for that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_api::{Change, Meant};
+use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::{
     ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, checksum,
 };
 use futures_util::future::{join_all, try_join_all};
+use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
 use crate::backups::guard::StandbyGuard;
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
 };
-use crate::catalog::{Catalog, Transaction};
+use crate::catalog::{Catalog, Row, Transaction};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, known};
 use crate::hosts::Hosts;
@@ -25,6 +31,16 @@ use crate::intent::{Caller, Intent};
 use crate::members::{Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
+
+/// How long a fence may take before its disk is set aside. The call may have waited for a frozen host too.
+const FENCE_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// What a call that lets disks go speaks of.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Subject {
+    Attachment,
+    Connection,
+}
 
 part! {
     pub struct Disks {
@@ -47,6 +63,22 @@ impl Disks {
                 self.settle(transaction, attachment).await.map(drop)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Fences those of the VM's disks that have been set aside, and whose names are meant.
+    pub async fn finish_aside(&self, vm: &str, is_meant: impl Fn(&str) -> bool) -> Result<()> {
+        let mut all = self.catalog.all::<Attachment>(&aside::prefix(vm)).await?;
+        all.retain(|it| it.disks.iter().any(|disk| is_meant(&disk.name)));
+        try_join_all(Vec::from_iter(all.iter().map(|it| self.finish(&it.name)))).await.map(drop)
+    }
+
+    /// Refuses a volume that another attachment has. If it is leaving this VM, it does so, and the call
+    /// starts again.
+    pub async fn refuse_taken(&self, vm: &str, volume: String, attachment: String) -> Result<()> {
+        match attachment.starts_with(&aside::prefix(vm)) {
+            true => self.finish(&attachment).await.and(Err(CONTENDED)),
+            false => Err(Failure::Attached { volume, attachment }),
         }
     }
 
@@ -86,8 +118,8 @@ impl Disks {
             match volume.attachment {
                 // A copy of this call has got ahead of it.
                 Some(other) if other == attachment.name => return Err(CONTENDED),
-                Some(attachment) => {
-                    return Err(Failure::Attached { volume: volume.name, attachment });
+                Some(other) => {
+                    return self.refuse_taken(&attachment.name, volume.name, other).await;
                 }
                 None if volume.founders.is_some() => return Err(volume.unfounded()),
                 None => {
@@ -130,15 +162,18 @@ impl Disks {
         transaction: Transaction,
         attachment: Attachment,
     ) -> Result<Attachment> {
-        let (attachment, joined) = self.let_go(transaction, attachment).await?;
+        let (attachment, joined) =
+            self.let_go(transaction, attachment, Subject::Attachment).await?;
         joined.map(|()| attachment)
     }
 
     /// The same, but disks leave even if others can't join. The inner result is that of the joining.
+    /// A disk that has left is sure to be fenced only after [`finish_aside`](Self::finish_aside).
     pub async fn let_go(
         &self,
         mut transaction: Transaction,
         mut attachment: Attachment,
+        subject: Subject,
     ) -> Result<(Attachment, Result<()>)> {
         let was_settled = is_settled(&attachment);
         let (leaving, staying): (Vec<_>, _) =
@@ -157,7 +192,7 @@ impl Disks {
         if was_settled {
             return Ok((attachment, joined));
         }
-        self.settle_leaving(&mut transaction, &attachment, leaving).await?;
+        self.settle_leaving(&mut transaction, &attachment, leaving, subject).await?;
         match attachment.disks.is_empty() {
             true => transaction.delete(&attachment),
             false => transaction.put(&attachment),
@@ -258,10 +293,18 @@ impl Disks {
         transaction: &mut Transaction,
         attachment: &Attachment,
         disks: Vec<Disk>,
+        subject: Subject,
     ) -> Result<()> {
         let over = &generations(&disks) - &generations(&attachment.disks);
-        let over: Vec<_> =
+        let mut over: Vec<_> =
             over.into_iter().map(|generation| grant(&attachment.host, generation)).collect();
+        let is_aside = attachment.name.starts_with(aside::PREFIX);
+        if let (true, &[grant]) = (is_aside, &over[..]) {
+            // Its VM may still be running on that export.
+            let key = Exported { grant, attachment: String::new() }.key();
+            let row = transaction.get::<Exported>(&key).await?;
+            over.retain(|_| row.as_ref().is_none_or(|it| it.attachment == attachment.name));
+        }
         let names: Vec<_> = disks.iter().map(|disk| disk.name.clone()).collect();
         let volumes = transaction.get_each::<Volume>(&names).await?;
         let undeleted = |(disk, volume): (Disk, Option<Volume>)| {
@@ -269,15 +312,40 @@ impl Disks {
         };
         let leaving: Vec<_> = disks.into_iter().zip(volumes).filter_map(undeleted).collect();
 
-        let deletions = &self.deletions;
+        let is_alone = |disk: &Disk| {
+            let all = attachment.disks.iter().chain(leaving.iter().map(|(_, it)| it));
+            all.filter(|it| it.generation == disk.generation).count() == 1
+        };
+        // An older controller would close a shared export, and confirm an unplug without its fence.
+        let is_known = self.versions.in_force() >= Version::DISKS_ASIDE;
+        let may_go_aside = |disk: &Disk| match subject {
+            _ if is_aside => false,
+            // An attachment that is gone must mean a detach that is complete.
+            Subject::Attachment => is_known && !attachment.disks.is_empty(),
+            Subject::Connection => is_known || is_alone(disk),
+        };
         let releases: Vec<_> = leaving
             .iter()
-            .map(|(volume, disk)| deletions.end_grant(volume, disk.generation))
+            .map(|(volume, disk)| self.fence(volume, disk.generation, may_go_aside(disk)))
             .collect();
         let unexports: Vec<_> = over.iter().map(|&grant| self.hosts.unexport(grant)).collect();
-        tokio::join!(try_join_all(releases), join_all(unexports)).0?;
+        let fenced = tokio::join!(try_join_all(releases), join_all(unexports)).0?;
 
-        for (mut volume, mut disk) in leaving {
+        for &grant in &over {
+            transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
+        }
+        for ((mut volume, mut disk), is_fenced) in leaving.into_iter().zip(fenced) {
+            if !is_fenced {
+                let grant = grant(&attachment.host, disk.generation);
+                let name = aside::name(&attachment.name, disk.id);
+                transaction.put(&Work::Attachment.on(&name));
+                let aside = set_aside(transaction, attachment, volume, disk, &name);
+                transaction.put(&aside);
+                if over.contains(&grant) {
+                    transaction.put(&Exported { grant, attachment: name });
+                }
+                continue;
+            }
             record_owner(
                 transaction,
                 &mut disk,
@@ -290,10 +358,21 @@ impl Disks {
             volume.owner_changes = disk.owner_changes;
             transaction.put(&volume);
         }
-        for grant in over {
-            transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
-        }
         Ok(())
+    }
+
+    /// Says whether the fence is committed, which it must be unless the caller can go on without it.
+    async fn fence(
+        &self,
+        volume: &Volume,
+        generation: Generation,
+        can_go_on: bool,
+    ) -> Result<bool> {
+        let fence = self.deletions.end_grant(volume, generation);
+        match can_go_on {
+            true => Ok(timeout(FENCE_PATIENCE, fence).await == Ok(Ok(()))),
+            false => fence.await.map(|()| true),
+        }
     }
 
     /// Copies a volume's connections to its log. They are read after the label that they replace, so
@@ -352,11 +431,8 @@ pub async fn split_off(
     index: usize,
 ) -> Result<Attachment> {
     let disk = vm.disks.remove(index);
-    let name = format!("leaving-{:016x}", rand::random::<u64>());
-    let mut volume: Volume = transaction.get(&disk.name).await?.ok_or(CONTENDED)?;
-    volume.attachment = Some(name.clone());
-    volume.revise(None);
-    transaction.put(&volume);
+    let name = format!("{}{:016x}", aside::PREFIX, rand::random::<u64>());
+    let volume: Volume = transaction.get(&disk.name).await?.ok_or(CONTENDED)?;
     transaction
         .put(&Exported { grant: grant(&vm.host, disk.generation), attachment: name.clone() });
     match vm.disks.is_empty() {
@@ -366,7 +442,21 @@ pub async fn split_off(
     if is_settled(&vm) {
         transaction.delete(&Work::Attachment.on(&vm.name));
     }
-    Ok(Attachment { disks: vec![disk], highest: vm.highest, ..Attachment::new(&name, &vm.host) })
+    Ok(set_aside(transaction, &vm, volume, disk, &name))
+}
+
+/// Gives the volume to a new attachment, which the caller must record.
+fn set_aside(
+    transaction: &mut Transaction,
+    vm: &Attachment,
+    mut volume: Volume,
+    disk: Disk,
+    name: &str,
+) -> Attachment {
+    volume.attachment = Some(name.to_owned());
+    volume.revise(None);
+    transaction.put(&volume);
+    Attachment { disks: vec![disk], highest: vm.highest, ..Attachment::new(name, &vm.host) }
 }
 
 pub async fn record_unsettled(

@@ -199,8 +199,12 @@ impl Exports {
             // The catalog records a grant before the log does, and forgets it afterwards. So it must
             // have the row between two times at which the log has the grant.
             let row = Exported { grant, attachment: String::new() }.key();
+            let is_missing = self.catalog.get::<Exported>(&row).await?.is_none();
+            if is_missing && self.is_leaving(&name, grant.generation).await? {
+                continue;
+            }
             if grant.generation.0 > self.catalog.era().await?
-                && self.catalog.get::<Exported>(&row).await?.is_none()
+                && is_missing
                 && self.targets.describe(&volume).await?.description.state.ownership.may_read(grant)
             {
                 self.continuity.condemn(format!("it lacks an attachment of volume {name}")).await?;
@@ -208,6 +212,15 @@ impl Exports {
             return Ok(false);
         }
         Ok(are_deleted)
+    }
+
+    /// A disk that has been set aside may keep its grant for longer than its VM keeps the export.
+    async fn is_leaving(&self, volume: &str, generation: Generation) -> Result<bool> {
+        let row = self.catalog.get::<Volume>(volume).await?;
+        let Some(name) = row.and_then(|it| it.attachment) else { return Ok(false) };
+        let attachment = self.catalog.get::<Attachment>(&name).await?;
+        let mut disks = attachment.into_iter().flat_map(|it| it.disks);
+        Ok(disks.any(|it| it.generation == generation && it.stage == DiskStage::Leaving))
     }
 
     /// The exports that have been made for an attachment. Those still to be made are left to the

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use baton_api::{self as api, Page, Paging};
 use baton_proto::Generation;
 
-use self::disks::{Disks, check_meant, record_unsettled};
+use self::disks::{Disks, Subject, check_meant, record_unsettled};
 use self::exports::uris;
 use self::migrations::Migrations;
 use crate::catalog::Catalog;
@@ -82,6 +82,7 @@ impl Attachments {
     pub async fn detach(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
+            self.disks.finish_aside(name, |_| true).await?;
             return self.deletions.check_absence_is_sure().await;
         };
         self.migrations.check_not_migrating(&attachment).await?;
@@ -89,7 +90,8 @@ impl Attachments {
         attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
         attachment.connections.clear();
         record_unsettled(&mut transaction, &attachment).await?;
-        self.disks.settle(transaction, attachment).await.map(drop)
+        self.disks.settle(transaction, attachment).await?;
+        self.disks.finish_aside(name, |_| true).await
     }
 
     pub async fn add_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
@@ -128,10 +130,12 @@ impl Attachments {
         // A disk from before a salvage has another name than its caller knows.
         let has = |name: &&str| attachment.disks.iter().any(|disk| disk.name == *name);
         let earlier = self.copies.attached_before(volume).await?;
-        let names = [volume].into_iter().chain(earlier.iter().map(String::as_str));
-        let volume = Vec::from_iter(names).into_iter().find(has).unwrap_or(volume);
+        let names = Vec::from_iter([volume].into_iter().chain(earlier.iter().map(String::as_str)));
+        let volume = names.iter().copied().find(has).unwrap_or(volume);
+        let fence = self.disks.finish_aside(name, |it| names.contains(&it));
         // A migration's beginning may have completed this call's work.
         if attachment.migration.is_some() && !has(&volume) {
+            fence.await?;
             return self.get(name).await;
         }
         self.migrations.check_not_migrating(&attachment).await?;
@@ -148,7 +152,9 @@ impl Attachments {
             disk.stage = DiskStage::Leaving;
             record_unsettled(&mut transaction, &attachment).await?;
         }
-        self.disks.let_go(transaction, attachment).await.map(|(attachment, _)| shown(attachment))
+        let (attachment, _) =
+            self.disks.let_go(transaction, attachment, Subject::Attachment).await?;
+        fence.await.map(|()| shown(attachment))
     }
 
     pub async fn get(&self, name: &str) -> Result<api::Attachment> {

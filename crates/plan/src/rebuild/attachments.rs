@@ -7,6 +7,7 @@ use baton_proto::{
 };
 
 use super::{Socket, Sockets, Standing, Volume, Volumes, rename_duplicates};
+use crate::aside;
 
 #[derive(Debug, PartialEq)]
 pub struct Attachment {
@@ -26,7 +27,7 @@ pub struct Disk {
     pub serial: Option<String>,
     pub generation: Generation,
     pub socket: Socket,
-    /// If not, its attaching was cut short before any VM could have it.
+    /// If not, it must leave: its attaching was cut short before any VM could have it, or it was set aside.
     pub is_claimed: bool,
     pub connections: Vec<Connection>,
 }
@@ -152,6 +153,24 @@ pub(super) fn gather(
             !replaced.contains(&part.id) || sockets.exports(part.holder, part.id) == Some(true)
         });
         let under_way = parts.iter().filter_map(|it| it.under_way).max_by_key(|it| it.generation);
+        // Every disk is offered before the destination gets its export, so any other had been set aside.
+        if let Some(offer) = under_way
+            && (matches!(sockets.of(&offer.host, offer.generation), Socket::At(_))
+                || parts.iter().any(|it| it.holder.generation == offer.generation))
+        {
+            let has_left = |part: &mut Part| {
+                let volume = &volumes[&part.id];
+                volume.standing.is_sure() && volume.state.ownership.highest < offer.generation
+            };
+            for part in parts.extract_if(.., has_left) {
+                let (name, host) = (aside::name(name, part.id), &part.holder.host);
+                let mut left = assemble(&name, host, vec![part], None, sockets, notes);
+                left.disks[0].is_claimed = false;
+                left.disks[0].connections.clear();
+                // Before its VM, which so gets the row of an export that they share.
+                attachments.push(Attachment { migration: None, ..left });
+            }
+        }
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for part in parts {
             let (host, _) = source_of(&part, under_way);

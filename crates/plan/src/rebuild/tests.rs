@@ -140,6 +140,16 @@ fn a_migration_is_recovered_with_its_lead_and_its_source_wherever_each_disk_was_
     }
 }
 
+/// H146.
+#[test]
+fn a_disk_that_a_migration_has_left_behind_does_not_become_its_lead() {
+    let moved = [own(grant(4, "h1", 1, None)), own(grant(9, "h2", 0, Some(4)))].concat();
+    let states = [log("a", own(grant(4, "h1", 0, None))), log("b", moved)];
+    let [left, vm] = &conclude(survey(&states)).attachments[..] else { panic!("not two") };
+    assert!(left.name.starts_with(&crate::aside::prefix(&vm.name)) && !left.disks[0].is_claimed);
+    assert_eq!(Vec::from_iter(vm.disks.iter().map(|it| it.volume.0)), [2]);
+}
+
 /// L190.
 #[test]
 fn a_held_migration_is_recovered_whole_though_its_source_is_fenced() {
