@@ -1,6 +1,6 @@
 # W200: after a promotion, the undone update keeps the cluster full
 
-A tester of backups found it, in H103's fix. It is fixed in part, and stays open.
+A tester of backups found it, in H103's fix.
 
 ## How it showed
 
@@ -14,17 +14,18 @@ A revert keeps its snapshot until it has copied the old blocks back. That copyin
 
 Once its snapshot is deleted, as a promotion's is, a revert fills an extent on a full node if each block goes where there is a unit already.
 
-## What is left
+Three things still held it up:
 
-A replica that filled first has missed some of the update's writes. It seems to need room to catch up, and the revert waits for it. That was so in 1 of 7 runs on real processes,
-where one node held 2 MiB less than the others. Copying back blocks that the update had zeroed takes room too. In both cases the revert ends only once room is added.
+- **A replica that had filled first** had missed some of the update, and waited for room to catch up. The revert now ends without it, as without one that is away. It then frees the snapshot's room, and repairs from its peers.
+- **Blocks that the update had zeroed** need new room to be copied back. An update now zeroes nothing until all of its writes, to all of its disks, have fitted.
+- **Blocks that the guest trimmed after the revert** were thought to need room, and no longer are.
 
-Letting those fetches use a node's last margin was not tried: it could exhaust the node, and so stop other volumes' overwrites.
+Letting those fetches use a node's last margin was not tried: it could exhaust the node, and so stop other volumes' overwrites. [W225](W225-a-revert-undoes-a-trim-on-full-nodes.md) is what is left.
 
 ## Tests
 
-`a_revert_to_a_deleted_snapshot_ends_on_full_nodes`. The same with `_though_one_has_missed_a_write` is expected to fail.
+The three tests that begin with `a_revert_to_a_deleted_snapshot_ends_on_full_nodes`, and have no mark, fail without their fixes. The tester's case passed three times in three.
 
 ## Cost
 
-None.
+No format has changed. The replica that is left behind lacks the reverted blocks until it has repaired them. A follower keeps 16 bytes in memory for each range that an update zeroes.

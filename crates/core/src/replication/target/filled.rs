@@ -2,7 +2,8 @@
 //!
 //! A clone waits for all of its members, since its source may be erased afterwards. A revert waits
 //! only for those in touch, so that an absent node doesn't bar the next revert. A member that was
-//! away gets the blocks from its peers, as it does any write that it has missed.
+//! away gets the blocks from its peers, as it does any write that it has missed. So does one that has no
+//! room to catch up, if the snapshot is deleted: only the revert's end can then free that room.
 
 use baton_proto::{Index, Member, Record, ReplicaId, is_quorum};
 
@@ -28,7 +29,9 @@ impl Target {
         version: Index,
     ) {
         let origin = group.state(cx).snapshots.origin().filter(|origin| origin.version == version);
-        let Some(is_revert) = origin.map(|origin| origin.source.is_none()) else { return };
+        let Some(origin) = origin else { return };
+        let is_revert = origin.source.is_none();
+        let frees_room = group.state(cx).snapshots.get(origin.snapshot).is_none();
         if self.filled.version != version {
             self.filled = Filled { version, ..Filled::default() };
         }
@@ -38,7 +41,10 @@ impl Target {
         }
         let is_filled = |member: &Member| members.contains(&member.id);
         let is_excused = |member: &Member| {
-            is_revert && member.id != group.me && cx.peers.reach(member).is_none()
+            let follower = self.followers.get(member.id);
+            let waits_for_room = follower.map_or(group.waits_for_room, |it| it.waits_for_room);
+            let is_away = member.id != group.me && cx.peers.reach(member).is_none();
+            is_revert && (is_away || (frees_room && waits_for_room))
         };
         let is_over = is_quorum(&group.members, is_filled)
             && group.members.iter().all(|member| is_filled(member) || is_excused(member));

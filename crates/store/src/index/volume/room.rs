@@ -93,7 +93,11 @@ impl Volume {
             return false;
         }
         let (version, needed) = self.needed_of_origin(extent);
-        (0..=u8::MAX).all(|it| !needed.contains(it) || self.has_unit_for(extent, it, version))
+        let top = self.map.extent(self.row_for(extent, version));
+        // Without reading its page, a block is known to have been trimmed since only by these.
+        let blank = if top.row.page.is_none() { top.row.version } else { 0 };
+        let is_later = |block| top.delta(block).map_or(blank, |it| it.version) > version;
+        needed.iter().all(|it| top.row.data.has_any_of_group(unit_of(it)) || is_later(it))
     }
 
     /// About how many more units it would take once it was reverted to a snapshot. It goes over the

@@ -26,7 +26,7 @@ pub struct Follower {
     applied: Index,
     repaired: bool,
     is_whole: bool,
-    waits_for_room: bool,
+    pub waits_for_room: bool,
     /// It has erased its replica.
     gone: bool,
     /// It has said that it follows nobody, and has answered no append since.

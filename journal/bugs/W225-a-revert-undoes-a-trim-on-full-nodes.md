@@ -1,0 +1,27 @@
+# W225: on full nodes, a revert that undoes a trim never ends
+
+## Status
+
+Open. It loses no data, and reads are right.
+
+## How it showed
+
+The author of [W200](W200-an-undone-update-keeps-the-cluster-full.md)'s fix built it in the simulator. The revert keeps its deleted snapshot's room, so writes get ENOSPC until room is added.
+
+Only a standby is reverted on full nodes. Its update must have begun to zero blocks, after all of its writes had fitted, and then have failed: its follower died, or its snapshot was refused. An update that 0.2.0 left may have zeroed at any time.
+By reading, a promoted guest's trim of part of a MiB does the same, if it is folded into a page before the revert reaches it.
+
+## Cause
+
+A revert copies the old blocks into the top layer, and frees nothing until it has copied them all. Trimmed blocks have no unit there.
+
+## Fix
+
+W200's fix took away the usual trigger. Two cures were considered, and neither was built:
+
+- Free each extent's old blocks as soon as it is filled. But other replicas read the snapshot from this one, and a new replica could take the freed blocks for zeros.
+- Revert by dropping the top layer's blocks. That takes a new kind of entry, and so a new cluster version.
+
+## Tests
+
+`a_revert_to_a_deleted_snapshot_ends_on_full_nodes_though_it_undoes_a_trim` is expected to fail.
