@@ -52,6 +52,7 @@ pub enum Purpose {
     Job(usize),
     WriteBack(usize),
     Fold(usize),
+    Compaction(usize),
     Probe,
     /// A write beyond the header, to see whether a drive still refuses data.
     Trial(crate::layout::Slab),

@@ -34,6 +34,7 @@
 
 mod bits;
 mod checkpoint;
+mod compaction;
 mod config;
 pub mod drive;
 mod engine;

@@ -13,7 +13,7 @@ use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
-use crate::jobs::{Jobs, Permit, Task};
+use crate::jobs::{Jobs, Permit, Route, Task};
 use crate::layout::{ExtentKey, RowId, Unit, blocks, bytes};
 
 const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -134,7 +134,11 @@ impl Scrub {
                 fold.request(key);
             }
             if !homes.is_empty() {
-                jobs.start(engine, key, Task::Vacate(self.draining.clone(), homes));
+                jobs.start(
+                    engine,
+                    key,
+                    Task::Vacate(self.draining.clone(), homes, Route::ByCommit),
+                );
             }
         }
         Some(now)

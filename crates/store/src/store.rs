@@ -18,6 +18,7 @@ use roaring::RoaringBitmap;
 
 use crate::bits::Bits;
 use crate::checkpoint::Checkpointer;
+use crate::compaction::Compaction;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
@@ -51,6 +52,7 @@ pub struct ShardStore<Q: Queue> {
     jobs: Jobs,
     write_back: WriteBack,
     fold: Fold,
+    compaction: Compaction,
     checkpointer: Checkpointer,
     rotation: Rotation,
     scrub: Scrub,
@@ -89,6 +91,7 @@ impl<Q: Queue> ShardStore<Q> {
             jobs: Jobs::default(),
             write_back: WriteBack::default(),
             fold: Fold::default(),
+            compaction: Compaction::default(),
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
             rotation: Rotation::new(&mut engine),
             scrub,
@@ -178,6 +181,7 @@ impl<Q: Queue> ShardStore<Q> {
                 self.write_back.finish(self.engine.sum_key(), number, done)
             }
             Purpose::Fold(number) => self.fold.finish(number, &done),
+            Purpose::Compaction(number) => self.compaction.finish(number, &done),
             Purpose::Probe => self.probes.finish(engine, &done),
             Purpose::Trial(slab) => self.probes.finish_trial(engine, slab),
         }
@@ -206,6 +210,7 @@ impl<Q: Queue> ShardStore<Q> {
             layer_merger.step(now, engine, jobs),
             fold.step(now, engine, jobs),
             write_back.step(now, engine, jobs),
+            self.compaction.step(now, engine, jobs),
             probes.step(now, engine),
             checkpointer.step(
                 now,
@@ -650,10 +655,11 @@ impl<Q: Queue> Capacity for ShardStore<Q> {
     fn health(&self, now: Time) -> Health {
         let blocked_for = self.blocked_since.map(|since| now - since).unwrap_or_default();
         let flush_us = self.engine.log().flush_time(now).max(blocked_for).as_micros();
+        let is_pinned = blocked_for >= REST && self.engine.is_pinned_by_entries();
         Health {
             flush_us: flush_us.try_into().unwrap_or(u32::MAX),
             late_ms: self.engine.log().latency(now).as_millis().try_into().unwrap_or(u16::MAX),
-            space: self.engine.space(),
+            space: if is_pinned { Space::Exhausted } else { self.engine.space() },
         }
     }
 

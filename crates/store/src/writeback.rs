@@ -28,7 +28,7 @@ use crate::drive::{Buffer, DEVICE_BYTES_MAX, Device, Queue};
 use crate::engine::{BLOCK_COST, EXTENT_COST, Engine, scan_cost};
 use crate::index::{Change, Logged, Place, Slot, unit_of};
 use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose, WriteBatch, run_length};
-use crate::jobs::{Jobs, Permit, Task};
+use crate::jobs::{Jobs, Permit, Route, Task};
 use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, blocks, bytes};
 use crate::space::ADMISSION_SLABS;
 use crate::sums::SumKey;
@@ -383,7 +383,7 @@ impl WriteBack {
             .find(|it| it.data.is_some() && !it.is_written && it.cold.is_none())
             .and_then(|it| it.home);
         if let Some(home) = failed.filter(|_| self.checks.lent() < VACATES_MAX) {
-            jobs.start(engine, key, Task::Vacate(self.checks.clone(), vec![home]));
+            jobs.start(engine, key, Task::Vacate(self.checks.clone(), vec![home], Route::ByCommit));
         }
     }
 }

@@ -569,6 +569,16 @@ impl<Q: Queue> Engine<Q> {
         self.live_segments() > u64::from(self.is_referred_to(head))
     }
 
+    /// Whether unapplied entries hold a full node's last slabs, which write-back can't free. To be committed
+    /// they may need further writes, and so wait for ever.
+    pub fn is_pinned_by_entries(&self) -> bool {
+        let tally = self.index.tally();
+        self.space() != Space::Ample
+            && !self.has_spare_slabs(ADMISSION_SLABS)
+            && (tally.logged == 0 && tally.unapplied > 0)
+            && !self.io.is_any_late()
+    }
+
     /// Homes for blocks in the log, beside the extent's others.
     pub fn take_units(&mut self, key: ExtentKey, count: usize) -> Vec<Unit> {
         self.lease.take_units(count, self.drive_of(key), true)
@@ -605,6 +615,11 @@ impl<Q: Queue> Engine<Q> {
     /// For a page that was never recorded.
     pub fn free_page(&mut self, page: PagePointer) {
         self.garbage.push_back((Position(0), Freed::Index(Garbage::Page(page))));
+    }
+
+    /// For a unit that was never recorded.
+    pub fn free_unit(&mut self, unit: Unit) {
+        self.garbage.push_back((Position(0), Freed::Index(Garbage::Unit(unit))));
     }
 
     /// For a slab that was never recorded.

@@ -40,6 +40,7 @@ use self::pages::Pages;
 use self::prefetch::Prefetch;
 use self::unreadable::Unreadable;
 use crate::bits::Bits;
+use crate::compaction::Lifted;
 use crate::drive::Queue;
 use crate::engine::{Engine, Source};
 use crate::index::{
@@ -68,15 +69,23 @@ pub enum Task {
     /// Reads these blocks for the sake of finding damage. All of them verify the extent.
     Check(Permit, Bits),
     /// Moves the blocks out of these homes, and lets the homes go.
-    Vacate(Permit, Vec<Unit>),
+    Vacate(Permit, Vec<Unit>, Route),
     /// The second half of that, once the blocks have been read.
-    Rewrite(Permit, Vec<Unit>),
+    Rewrite(Permit, Vec<Unit>, Route),
     /// Gives the row's blocks to the row below.
     MergeDown(Permit),
     /// The second half of that, once those that must be copied have been read.
     MergedDown(Permit),
     /// Ends in [`Jobs::take_loaded`].
     Load(Permit),
+}
+
+/// How the blocks of a home that is vacated reach their next one.
+#[derive(Clone, Copy)]
+pub enum Route {
+    ByCommit,
+    /// By way of [`Jobs::take_lifted`].
+    Direct,
 }
 
 /// Each clone counts as one job under way until it is dropped.
@@ -182,6 +191,7 @@ pub struct Jobs {
     uptime: Duration,
     events: VecDeque<StoreEvent>,
     loaded: Vec<(ExtentKey, Option<PagePointer>, Option<Page>)>,
+    lifted: Vec<Lifted>,
 }
 
 impl Default for Jobs {
@@ -202,6 +212,7 @@ impl Default for Jobs {
             uptime,
             events,
             loaded,
+            lifted: Vec::new(),
         }
     }
 }
@@ -231,6 +242,10 @@ impl Jobs {
     pub fn merges(&self) -> u64 {
         let jobs = self.reading.values().chain(&self.held);
         jobs.filter(|job| matches!(job.task, Task::Merge(..))).count() as u64
+    }
+
+    pub fn take_lifted(&mut self) -> Vec<Lifted> {
+        std::mem::take(&mut self.lifted)
     }
 
     /// For reads alone, in place of a merge.
@@ -575,7 +590,17 @@ impl Jobs {
             Task::Load(_) => {
                 self.loaded.push((key, engine.index().extent(key).and_then(|it| it.row.page), page))
             }
-            Task::Rewrite(_, homes) => vacate(engine, key, page.as_ref(), &homes, job.blocks),
+            Task::Rewrite(_, homes, route) => {
+                for (at, blocks) in movable(engine, key, page.as_ref(), &homes, job.blocks) {
+                    match route {
+                        Route::Direct => self.lifted.extend(Lifted::new(engine, key, at, &blocks)),
+                        Route::ByCommit if engine.takes_data() => {
+                            engine.put_unit(key, blocks, true, Some(at))
+                        }
+                        Route::ByCommit => {}
+                    }
+                }
+            }
             Task::MergedDown(_) => self.merge_down(engine, key, page.as_ref(), &job.blocks),
             _ => self.choose(engine, job),
         }
@@ -694,7 +719,7 @@ impl Jobs {
                 chosen
             }
             Task::Check(_, blocks) => vec![(row, *blocks & volume.map().extent(row).row.data)],
-            Task::Vacate(_, homes) => {
+            Task::Vacate(_, homes, _) => {
                 let view = job.pages.view(volume, row);
                 let is_there = |it: &u8| view.home(*it).is_some_and(|home| homes.contains(&home));
                 vec![(row, view.extent.at_home().iter().filter(is_there).collect())]
@@ -894,8 +919,8 @@ impl Jobs {
                 engine.stats_mut().scrubbed_blocks += job.blocks.len() as u64;
                 self.note_checked(engine, key, blocks);
             }
-            Task::Vacate(permit, homes) => {
-                self.resume(engine, Job { task: Task::Rewrite(permit, homes), ..job })
+            Task::Vacate(permit, homes, route) => {
+                self.resume(engine, Job { task: Task::Rewrite(permit, homes, route), ..job })
             }
             Task::MergeDown(permit) => {
                 self.resume(engine, Job { task: Task::MergedDown(permit), ..job })
@@ -1062,15 +1087,18 @@ fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {
     engine.takes_data() || engine.space() == Space::Exhausted
 }
 
-/// Lets go of each of those homes whose blocks have all been read, and have not changed since. A damaged
+/// A unit of an extent, with the blocks that are in its home.
+type ReadUnit = (usize, Vec<(u8, Slot, Bytes)>);
+
+/// Those of the homes whose blocks have all been read, and have not changed since. A damaged
 /// block may be the last copy, and yet read right. So it keeps its home until it does, or is replaced.
-fn vacate<Q: Queue>(
-    engine: &mut Engine<Q>,
+fn movable<Q: Queue>(
+    engine: &Engine<Q>,
     key: ExtentKey,
     page: Option<&Page>,
     homes: &[Unit],
     read: Vec<Block>,
-) {
+) -> Vec<ReadUnit> {
     let view = engine.index().volume(key.0).view(key.1, page);
     let chosen = view
         .extent
@@ -1093,11 +1121,7 @@ fn vacate<Q: Queue>(
         };
         Some((at, needed.map(with_data).collect::<Option<Vec<_>>>()?))
     });
-    for (at, blocks) in moves.collect::<Vec<_>>() {
-        if engine.takes_data() {
-            engine.put_unit(key, blocks, true, Some(at));
-        }
-    }
+    moves.collect()
 }
 
 fn join(mut blocks: Vec<Block>) -> Payload {

@@ -11,6 +11,7 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 
 use super::discards::Discards;
+use super::emptying::Emptying;
 use crate::bits::Bits;
 use crate::drive::{DEVICE_BYTES_MAX, Provisioning};
 use crate::layout::{Geometry, header};
@@ -41,6 +42,7 @@ pub struct Allocator {
     free: RoaringBitmap,
     /// The free units of each slab that has both free and used ones.
     partial: BTreeMap<u32, Bits>,
+    emptying: Emptying,
     /// Where the search for a unit goes on, so that runs are handed out whole.
     cursor: u32,
     /// In each half, nothing is backed from here on.
@@ -83,6 +85,7 @@ impl Allocator {
             backing: 0,
             free: RoaringBitmap::new(),
             partial: BTreeMap::new(),
+            emptying: Emptying::default(),
             cursor: 0,
             frontiers: [first, middle],
             holes: RoaringBitmap::new(),
@@ -217,7 +220,7 @@ impl Allocator {
             let slab = self.take_whole(Half::Homes)?;
             self.partial.insert(slab, self.all_units());
         }
-        self.cursor = *self.partial.range(self.cursor..).chain(&self.partial).next()?.0;
+        self.cursor = self.next_staying_slab().or_else(|| self.partial.keys().next().copied())?;
         let free = self.partial.remove(&self.cursor).expect("it was just found");
         let unit = free.first().expect("a partial slab has a free unit");
         self.set_free_units(self.cursor, free & !Bits::from_iter([unit]));
@@ -231,6 +234,33 @@ impl Allocator {
         assert!(!free.contains(unit) && !self.free.contains(slab), "a unit is freed twice");
         self.set_free_units(slab, free | Bits::from_iter([unit]));
         self.used_units -= 1;
+        self.emptying.note_unit_freed(slab);
+    }
+
+    // Compaction.
+
+    /// Sets out to empty this many slabs, as far as the others have room for their units.
+    pub fn compact(&mut self, slabs: u64) {
+        let slabs = slabs.min(self.scattered_units() / self.geometry.slab_units());
+        self.emptying.review(slabs, &self.partial);
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        self.emptying.is_under_way()
+    }
+
+    pub fn should_move(&self, unit: u32) -> bool {
+        self.emptying.contains(self.geometry.split(unit).0)
+    }
+
+    /// One in a slab that is in use, and is not being emptied.
+    pub fn take_staying_unit(&mut self) -> Option<u32> {
+        self.next_staying_slab().and_then(|_| self.take_unit(false))
+    }
+
+    fn next_staying_slab(&self) -> Option<u32> {
+        let slabs = self.partial.range(self.cursor..).chain(&self.partial);
+        slabs.map(|(slab, _)| *slab).find(|slab| !self.emptying.contains(*slab))
     }
 
     // At start-up, each shard claims what it points to.
@@ -372,6 +402,7 @@ impl Allocator {
     fn set_free_units(&mut self, slab: u32, free: Bits) {
         if free.len() == self.geometry.slab_units() {
             self.free.insert(slab);
+            self.emptying.note_slab_freed(slab);
             self.discards.iter_mut().for_each(|it| it.note_freed(slab));
         } else if !free.is_empty() {
             self.partial.insert(slab, free);

@@ -375,6 +375,17 @@ impl<D: Device> Lease<D> {
         })
     }
 
+    /// Those of them whose slabs are being emptied.
+    pub fn units_to_move(&self, units: impl Iterator<Item = Unit>) -> Vec<Unit> {
+        let ledger = self.ledger.lock();
+        units.filter(|unit| ledger.should_move(*unit)).collect()
+    }
+
+    /// A new place for one of those.
+    pub fn take_unit_for(&mut self, unit: Unit) -> Option<Unit> {
+        self.change(|ledger, _| ledger.take_unit_for(unit))
+    }
+
     pub fn free_units(&mut self, units: impl IntoIterator<Item = Unit>) {
         self.change(|ledger, _| units.into_iter().for_each(|unit| ledger.free_unit(unit)));
     }

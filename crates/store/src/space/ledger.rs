@@ -67,6 +67,8 @@ const LOG_STOCK_SLABS: u64 = 2;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(20);
 /// A thin device gets back the stock that has not been needed for this long.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
+/// Compaction gives up on slabs that no unit has left for this long. Even an idle shard looks sooner.
+const COMPACTION_PERIOD: Duration = Duration::from_secs(2);
 /// A thick device is sent a discard of at most this many bytes, this often.
 const TRIM_PACE: (u64, Duration) = (64 << 20, Duration::from_millis(100));
 /// A drive is failing once this many allocations in a row have, other than for want of room,
@@ -198,6 +200,8 @@ pub struct Outlook {
     pub stock_slabs: Option<u64>,
     /// The logs take from their stock faster than it is backed, and will soon have to hold writes back.
     pub is_stock_low: bool,
+    /// Some units are to be [moved together](crate::compaction).
+    pub is_compacting: bool,
 }
 
 /// An operation that keeps a thin device's stock, or tells a thick one what is free.
@@ -247,6 +251,7 @@ pub struct Ledger<D> {
     written_off: u64,
     measured_at: Time,
     period_began: Time,
+    compacted_at: Time,
 }
 
 impl<D> Drive<D> {
@@ -303,6 +308,7 @@ impl<D: Device> Ledger<D> {
             written_off,
             measured_at,
             period_began,
+            compacted_at: Time(0),
         }
     }
 
@@ -506,6 +512,7 @@ impl<D: Device> Ledger<D> {
             borrowed_slabs: self.allocators(None).map(Allocator::borrowed_slabs).sum(),
             stock_slabs,
             is_stock_low: stock_slabs.is_some_and(|it| it < self.low_stock_slabs()),
+            is_compacting: self.allocators(None).any(Allocator::is_compacting),
         }
     }
 
@@ -721,6 +728,17 @@ impl<D: Device> Ledger<D> {
         }
     }
 
+    pub fn should_move(&self, unit: Unit) -> bool {
+        let drive = self.drives.get(&{ unit.drive }).filter(|drive| drive.is_active());
+        drive.is_some_and(|drive| drive.allocator.should_move(unit.number))
+    }
+
+    /// A place on the same drive for a unit that [should move](Self::should_move).
+    pub fn take_unit_for(&mut self, unit: Unit) -> Option<Unit> {
+        let drive = self.should_move(unit).then(|| self.drives.get_mut(&{ unit.drive }))??;
+        Some(Unit { number: drive.allocator.take_staying_unit()?, ..unit })
+    }
+
     pub fn claim_slab(&mut self, shard: u16, slab: Slab) -> bool {
         let is_claimed = self.allocator_of(slab).is_some_and(|it| it.claim_slab(slab.number));
         *self.accounts[usize::from(shard)].log_slabs.entry(slab.drive).or_default() +=
@@ -749,6 +767,10 @@ impl<D: Device> Ledger<D> {
             self.weigh_drives();
             self.stand_in();
             self.shrink();
+        }
+        if now - self.compacted_at >= COMPACTION_PERIOD {
+            self.compacted_at = now;
+            self.compact();
         }
         if now - self.period_began >= DISCARD_AFTER {
             self.period_began = now;
@@ -935,6 +957,17 @@ impl<D: Device> Ledger<D> {
             .label
             .number;
         self.drives.get_mut(&number)
+    }
+
+    /// Has slabs emptied while the logs lack whole ones for their floors, and free units lie unneeded among
+    /// used ones. It asks for twice as many, since some can't be emptied.
+    fn compact(&mut self) {
+        let lacked = (self.floor_slabs() + ADMISSION_SLABS).saturating_sub(self.whole_slabs(None));
+        let scattered: u64 = self.allocators(None).map(Allocator::scattered_units).sum();
+        let spare = scattered.saturating_sub(self.owed_units()) / self.geometry.slab_units();
+        for drive in self.drives.values_mut().filter(|drive| drive.is_active()) {
+            drive.allocator.compact(if drive.is_suspect { 0 } else { spare.min(2 * lacked) });
+        }
     }
 
     fn weigh_drives(&mut self) {

@@ -5,6 +5,7 @@
 
 mod allocator;
 mod discards;
+mod emptying;
 mod label;
 mod lease;
 mod ledger;
