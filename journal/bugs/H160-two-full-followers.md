@@ -1,9 +1,5 @@
 # H160: a volume hangs when both of its followers fill at once
 
-## Status
-
-Open. No fix has been tried.
-
 ## How it showed
 
 A tester who recorded clients' requests filled two nodes of 200 MiB, beside a larger third. A write had no answer in 213 s, nor had a later read or trim of that disk.
@@ -16,8 +12,18 @@ The entry can then neither commit nor be refused.
 
 ## Fix
 
-Untried: bound what all targets have in flight by the follower's margin, or let a target withdraw a write that no majority can take.
+A target whose log has waited for a second, behind a write that only exhausted followers could commit, [withdraws it](../withdrawn-writes.md) and ends its epoch. The host sends it again, and gets ENOSPC.
+
+A test with restarts found a second cause. Unapplied entries held the last slabs of a follower that was only `Scarce`. It took no write until they were applied, and they were not committed until it took one.
+A store that has been blocked in that way for a second now says that it is exhausted.
 
 ## Tests
 
-`writes_that_overfill_both_followers…`, in `full_followers.rs`. With one such follower it passes.
+Three tests in `full_followers.rs` fail without the fix: with both followers full, with all nodes restarted besides, and with one follower full and the other dead.
+The tester's case passed three times in three, and so did its control, once.
+
+## Cost
+
+No format or message has changed. Each withdrawal costs an election.
+
+One wait stays, since it guards a write. If the target restarts within those seconds, one follower is exhausted and the other is down, the one that is down may have helped to commit the entry.

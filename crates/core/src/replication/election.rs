@@ -470,6 +470,7 @@ impl Election {
             self.target(cx, group).is_none() || (group.repaired && self.wants_target(cx, group));
         !group.leads()
             && may_stand
+            && cx.now >= group.stands_aside_until
             && group.is_eligible()
             && group.log().last() >= group.recovery_point
             && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))

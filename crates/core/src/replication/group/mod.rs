@@ -57,6 +57,8 @@ pub struct Group {
     /// Since when it has got no further with the origin of this version.
     pub fill_stalled_since: Option<(Index, Time)>,
     pub fate: Fate,
+    /// Until then it lets the others elect a target without it.
+    pub stands_aside_until: Time,
     /// While it is in doubt: the longest log that it may have acknowledged. It backs no shorter one.
     pub recovery_point: Stamp,
     /// The sender of the message in hand, who may be a member too new for us to know.
@@ -100,6 +102,7 @@ impl Group {
             waits_for_room: false,
             fill_stalled_since: None,
             fate: Fate::Lives,
+            stands_aside_until: Time(0),
             recovery_point: Stamp::default(),
             sender: None,
             logged_at: flushed_at,

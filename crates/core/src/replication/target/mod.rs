@@ -15,6 +15,7 @@ mod queries;
 mod shortage;
 mod stuck;
 mod transfer;
+mod withdrawal;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -270,6 +271,9 @@ impl Target {
         if !working && group.member(group.me).is_some_and(|me| !me.is_old_voter()) {
             // The voters that it still reaches may be a majority, and elect nobody while they follow it.
             return group.follow_nobody(cx, group.epoch());
+        }
+        if self.is_overfilled(cx, group) && self.withdraw(cx, group) {
+            return;
         }
         self.watch_transfer(cx, group);
         if self.shortage.has_dropped() || self.pending.waiting() > 0 {

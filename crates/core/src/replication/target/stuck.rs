@@ -4,6 +4,8 @@
 //! wait for a replica that is away. A few such volumes would take all the memory that the shard has
 //! for requests. So when memory is short their requests are dropped, for the hosts to send again.
 
+use std::time::Duration;
+
 use super::Target;
 use crate::context::Context;
 use crate::replication::group::Group;
@@ -23,6 +25,9 @@ impl Target {
             self.queries.drop_stale(cx);
         }
         self.shed_if_stuck(cx, group);
+        if self.is_overfilled(cx, group) {
+            group.wake_now(cx);
+        }
         // A VM whose requests all wait sends no other that would make us look.
         if self.has_work(group) {
             self.leave_if_full(cx, group);
@@ -31,8 +36,11 @@ impl Target {
     }
 
     pub(super) fn is_stuck(&self, cx: &Context, group: &Group) -> bool {
-        self.awaited
-            .is_some_and(|(index, since)| index > group.applied && cx.now - since >= STUCK_AFTER)
+        self.has_waited(cx, group, STUCK_AFTER)
+    }
+
+    pub(super) fn has_waited(&self, cx: &Context, group: &Group, time: Duration) -> bool {
+        self.awaited.is_some_and(|(index, since)| index > group.applied && cx.now - since >= time)
     }
 
     pub(super) fn shed_if_stuck(&mut self, cx: &mut Context, group: &Group) {

@@ -1,0 +1,52 @@
+//! What a target does with logged writes that its followers turn out to have no room for.
+//!
+//! It logs a write by its peers' last heartbeats, and their room may be gone when the write arrives. The
+//! entry could then be neither committed nor refused, and would hold up all that comes after it. So the
+//! target ends its epoch in such a way that the next one's log lacks the entry. The hosts then send their
+//! requests again, and the writes among those are refused. `journal/withdrawn-writes.md` has the argument.
+
+use baton_proto::peer::Body;
+use baton_proto::{Index, Member, Record, is_quorum};
+use roaring::RoaringBitmap;
+
+use super::Target;
+use super::need::Need;
+use crate::context::Context;
+use crate::replication::Fate;
+use crate::replication::group::Group;
+use crate::tuning::{LASTING, STUCK_AFTER};
+
+impl Target {
+    /// Whether the log has long waited for a write that only exhausted followers could commit.
+    pub(super) fn is_overfilled(&self, cx: &Context, group: &Group) -> bool {
+        let is_write = |index: Index| {
+            let record = group.log().get(index).map(|entry| &entry.record);
+            matches!(record, Some(Record::Write { is_edge: false, .. }))
+        };
+        self.has_waited(cx, group, LASTING)
+            && group.applied == group.committed()
+            && group.is_in_touch(cx)
+            && !group.reaches_majority(cx, |peer| Need::Overwrite.is_met_at(peer.health().space))
+            && (group.committed() + 1..=group.log().last().index).any(is_write)
+    }
+
+    /// Ends the epoch if that can help, and says so.
+    pub(super) fn withdraw(&self, cx: &mut Context, group: &mut Group) -> bool {
+        let is_other = |it: &Member| it.id != group.me && cx.peers.reach(it).is_some();
+        if self.is_ready(group) {
+            // All that is left is of this epoch, so nobody else can have counted our copy of it.
+            let (vote, state) = (cx.store.vote(group.volume), group.state(cx).clone());
+            cx.store.install(group.volume, vote, state, &RoaringBitmap::new());
+            group.fate = Fate::Reload;
+        } else if is_quorum(&group.members, is_other) {
+            // An earlier target may have committed it. If so, whoever the others elect has it too.
+            group.stands_aside_until = cx.now + STUCK_AFTER;
+            group.follow_nobody(cx, group.epoch());
+        } else {
+            return false;
+        }
+        tracing::warn!(volume = %group.volume, "withdrawing writes that too few replicas have room for");
+        group.other_voters().for_each(|it| group.tell(cx, it.id, Body::Resigned));
+        true
+    }
+}
