@@ -28,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
+use crate::nodes::link_tests::LinkTests;
 use crate::nodes::losses::Losses;
 use crate::nodes::modes::NodeModes;
 use crate::nodes::racks::Racks;
@@ -155,6 +156,7 @@ impl Controller {
             &drives,
             &node_views,
             &remnants,
+            &LinkTests::new(&links, &targets, &versions),
         );
         let racks = Racks::new(&catalog, &fleet, &registrar, &versions, &node_views, &node_modes);
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
@@ -314,7 +316,7 @@ impl Controller {
             &stakes,
             &leftovers,
         );
-        let votes = Votes::new(&catalog, &links, &fleet, &write_offs, &approvals, &losses);
+        let votes = Votes::new(&catalog, &links, &fleet, &write_offs, &stakes, &approvals, &losses);
         let leadership = Leadership::new(
             &name,
             &catalog,

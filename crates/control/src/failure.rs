@@ -193,6 +193,11 @@ pub enum Failure {
     )]
     WouldLoseMajority { node: String, volume: String, obstacles: String },
     #[error(
+        "host {host} reaches volume {volume} only by way of node {node}: mend its links to the \
+         volume's other nodes, or move the VM to another host"
+    )]
+    WouldStrandHost { node: String, volume: String, host: String },
+    #[error(
         "{node} has a remnant of volume {volume}, which a salvaged volume, a clone or an export still \
          reads: wait until that has its own copies, or close the export"
     )]
@@ -451,6 +456,7 @@ impl Failure {
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. }
+            | WouldStrandHost { .. }
             | RemnantIsRead { .. }
             | Irreplaceable(_)
             | BeingRemoved(_) => Code::Unsafe,

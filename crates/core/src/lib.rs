@@ -12,6 +12,7 @@
 //!  agenda              what is due, and when
 //!  peers   identity    who is in touch; whether the disk is old
 //!  absences outlook    how long each peer has been away; whether a full shard could catch up
+//!  probes              testing a link on request
 //!  health  flow        a verdict from measurements; credit and the fair queue
 //!  store  need  tuning what a shard needs of its drives, and a replica of others; budgets and timers
 //! ```
@@ -27,6 +28,7 @@ mod identity;
 mod need;
 mod outlook;
 mod peers;
+mod probes;
 mod replication;
 pub mod shard;
 mod silence;

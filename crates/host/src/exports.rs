@@ -128,6 +128,9 @@ impl Exports {
             Command::Waits { attachment } => {
                 Ok(Done::Waits(frontend.read_meters(now).waits(agent, &attachment)))
             }
+            Command::Probe { shard, within_us } => {
+                Ok(Done::Reaches(agent.probe(now, shard, within_us)))
+            }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
             Command::HeldExports => {
                 let held = |export: Export| HeldExport {

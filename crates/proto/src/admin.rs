@@ -608,6 +608,9 @@ pub enum Command {
     Reconnect { volume: VolumeId, generation: Generation },
     /// To a node, as any of its shards.
     Deposit(DepositCommand),
+    /// To a shard or a host: whether that shard has returned a [`Probe`](crate::Probe) that was sent
+    /// within this time. If not, it is sent another. Since version 20.
+    Probe { shard: ShardId, within_us: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -652,6 +655,7 @@ pub enum Done {
     Waits(Vec<crate::usage::DiskWaits>),
     Receipts(std::collections::BTreeMap<u16, Receipt>),
     Deposit(Option<Box<SignedDeposit>>),
+    Reaches(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

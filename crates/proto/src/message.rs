@@ -28,6 +28,16 @@ pub enum Message {
     Admin(AdminMessage),
     Forwarded(Box<Forwarded>),
     Gossip(Box<Gossip>),
+    Probe(Box<Probe>),
+}
+
+/// Tests the link to a shard, which sends it back. Since version 20.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    /// By its first sender's clock.
+    pub sent: crate::Time,
+    pub is_echo: bool,
+    pub padding: Vec<u8>,
 }
 
 #[derive(Debug, thiserror::Error)]

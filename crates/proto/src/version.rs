@@ -52,6 +52,8 @@ impl Version {
     pub const DEPOSITS: Self = Self(20);
     /// Every controller vouches for each volume of a rebooted disk, and nodes for their rosters.
     pub const SURE_WITNESSES: Self = Self(20);
+    /// Nodes and hosts can be asked to test a link.
+    pub const PROBES: Self = Self(20);
     /// A backup's job has its VM's volumes, and outlasts a detach.
     pub const JOB_HISTORY: Self = Self(20);
     /// A disk can leave from an attachment of its own, though its VM has the same generation.

@@ -4,7 +4,6 @@ use std::thread;
 use std::time::Duration;
 
 use baton_api::{CanStop, Node, NodeMode};
-use baton_known_bug::known_bug;
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::Value;
@@ -105,9 +104,9 @@ fn attach_disk(cluster: &TestCluster) -> (Client, String, Vec<String>) {
     (disk.unwrap(), target, rest)
 }
 
+/// W215.
 #[test]
 fn the_only_node_that_a_host_reaches_may_not_stop() {
-    known_bug!("W215" fails with "it was allowed to stop");
     if has_run_isolated("racks::the_only_node_that_a_host_reaches_may_not_stop") {
         return;
     }
@@ -115,12 +114,16 @@ fn the_only_node_that_a_host_reaches_may_not_stop() {
     let (mut disk, target, rest) = attach_disk(&cluster);
     rest.iter().for_each(|node| cut(&cluster, "h1", node));
     disk.write(0, &[1; 4096]).unwrap();
+    cluster.baton(&format!("node drain {target}")).failed(4, "host h1 reaches volume disk only");
     assert_needed(&cluster, &target);
+    cluster.baton(&format!("node can-stop {}", rest[0])).ok();
+    kill(&cluster, &["h1"]);
+    cluster.baton(&format!("node can-stop {target}")).ok();
 }
 
+/// W215.
 #[test]
 fn a_target_may_not_stop_while_no_large_packet_passes_between_its_followers() {
-    known_bug!("W215" fails with "it was allowed to stop");
     if has_run_isolated(
         "racks::a_target_may_not_stop_while_no_large_packet_passes_between_its_followers",
     ) {

@@ -342,7 +342,6 @@ fn a_vm_that_was_detached_while_the_old_volume_was_away_is_fenced_when_that_retu
 
 #[test]
 fn a_remnant_that_is_read_holds_up_a_drain_though_the_old_volume_has_a_majority_again() {
-    baton_known_bug::known_bug!("W216" fails with "the remnant's node was allowed to stop");
     let cluster = TestCluster::with(Shape { nodes: 5, racks: 5, ..Shape::default() });
     fill(&cluster, "disk");
     wait_until_level(&cluster.api, "disk");

@@ -54,7 +54,7 @@ fn screen_answer(result: Result<Done, CommandError>) -> Result<Done, CommandErro
     };
     let is_disk = |it: &DiskWaits| is_path(&it.volume) && it.shards.len() <= DISKS_MAX;
     let fits = match &done {
-        Done::Ok | Done::Whereabouts(_) => true,
+        Done::Ok | Done::Whereabouts(_) | Done::Reaches(_) => true,
         Done::Generations(all) => all.len() <= EXPORTS_MAX,
         Done::Exported { socket: path } | Done::Device { path } => is_path(path),
         Done::HeldExports(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_export),

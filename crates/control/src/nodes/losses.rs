@@ -80,7 +80,7 @@ impl Losses {
             }
         }
         // This comes last, since a salvage may just have frozen a copy.
-        at_risk.extend(self.approvals.remnants_on(node).await?);
+        at_risk.extend(self.stakes.remnants_on(node).await?);
         Ok(named(&self.catalog, &at_risk.into()).await)
     }
 }

@@ -3,6 +3,7 @@
 pub mod catch_up;
 pub mod doubts;
 pub mod drives;
+pub mod link_tests;
 pub mod losses;
 pub mod modes;
 pub mod racks;

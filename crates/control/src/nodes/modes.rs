@@ -8,17 +8,18 @@ use baton_api::{self as api, NodeMode};
 use baton_plan::drain::{self, Fitness};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::peer::Space;
-use baton_proto::{NodeId, ShardId, Since, VolumeId};
-use futures_util::future::try_join_all;
+use baton_proto::{Member, NodeId, Pin, Reader, ShardId, Since, VolumeId};
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, Volume};
 use crate::failure::{Failure, Result, known};
 use crate::members::enrolments;
-use crate::members::{Fleet, Registrar, Roster, Targets};
+use crate::members::{Described, Fleet, Registrar, Roster, Targets};
 use crate::nodes::drives::Drives;
-use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
+use crate::nodes::link_tests::LinkTests;
+use crate::nodes::stakes::{ASKED_AT_ONCE, Stakes};
 use crate::nodes::views::NodeViews;
 use crate::part::part;
 use crate::problems::STUCK_FLUSH_US;
@@ -51,6 +52,7 @@ part! {
         drives: Arc<Drives>,
         node_views: Arc<NodeViews>,
         remnants: Arc<Remnants>,
+        link_tests: Arc<LinkTests>,
     }
     owns {
         unfinished: Mutex<BTreeMap<(NodeId, BTreeSet<NodeId>), Progress>>,
@@ -148,34 +150,70 @@ impl NodeModes {
                 _ => None,
             }
         };
+        let name_cut = |ends: [ShardId; 2]| {
+            let [a, b] = ends.map(|it| roster.node_name(it));
+            format!(". It is on {a} and {b} too, which can't reach each other")
+        };
         let cut = |rest: &[ShardId]| {
             let &[a, b] = rest else { return None };
             let is_cut = self.fleet.is_up(a) && self.fleet.is_up(b) && self.fleet.is_cut(a, b);
-            let [a, b] = [a, b].map(|it| roster.node_name(it));
-            is_cut.then(|| format!(". It is on {a} and {b} too, which can't reach each other"))
+            is_cut.then(|| name_cut([a, b]))
         };
-        let check = async |stake: &Stake| {
+        let round = self.link_tests.begin();
+        // Returns the cuts between the voters that stay, and a host that reaches none of those.
+        let test_links = async |volume: &Volume, described: &Described| {
+            let state = &described.description.state;
+            let (stopping, mut staying): (Vec<Member>, Vec<_>) =
+                state.members.iter().partition(|it| it.shard.node == node.id());
+            staying.retain(|it| it.is_voter() && !fitness(it.shard).may_stop);
+            let mut hosts = BTreeSet::from_iter(state.snapshots.hosts());
+            hosts.extend(state.ownership.owner.as_ref().map(|it| it.grant.host));
+            hosts.extend(state.ownership.offered.as_ref().map(|it| it.grant.host));
+            let asked =
+                Vec::from_iter(hosts.iter().map(|&it| round.strands(it, &stopping, &staying)));
+            let (cuts, stranded) =
+                tokio::join!(round.cuts(volume, described, &staying), join_all(asked));
+            (cuts, hosts.into_iter().zip(stranded).find_map(|(host, is)| is.then_some(host)))
+        };
+        let remnants = self.stakes.remnants_on(node).await?;
+        let check = async |(id, name): &(VolumeId, Option<String>)| {
+            if remnants.contains(id) {
+                self.check_remnants(node, *id).await?;
+            }
             let deadline = Instant::now() + SETTLING_TIME;
-            while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
-                && volume.id == stake.id
+            while let Some(name) = name
+                && let Some(volume) = self.catalog.get::<Volume>(name).await?
+                && volume.id == *id
+                // That has no majority to lose.
+                && !self.targets.is_dormant(&volume).await
             {
                 let is_last_look = Instant::now() >= deadline;
-                if self.targets.is_dormant(&volume).await {
-                    return self.check_remnants(node, volume).await;
-                }
-                let described = self.targets.describe(&volume).await;
-                let target = described.as_ref().ok().map(|it| it.target);
+                let described = self.targets.describe(&volume).await.ok();
+                let target = described.as_ref().map(|it| it.target);
                 // With no report from either end, nothing is known of a link between followers.
                 let are_linked = |a, b| {
                     target.is_some_and(|it| it == a || it == b)
                         || ((self.fleet.is_up(a) || self.fleet.is_up(b))
                             && !self.fleet.is_cut(a, b))
                 };
-                let replicas = described.map(|it| it.description.replicas).unwrap_or_default();
-                let (placed, leaving) = (volume.placement.shards, &Vec::from_iter(volume.leaving));
-                let found = drain::Volume { replicas: &replicas, placed, leaving };
+                let replicas = described.as_ref().map_or(&[][..], |it| &it.description.replicas);
+                let (placed, leaving) =
+                    (volume.placement.shards, &Vec::from_iter(volume.leaving.clone()));
+                let found = drain::Volume { replicas, placed, leaving };
                 if found.can_spare(node.id(), fitness, are_linked) {
-                    break;
+                    let Some(described) = &described else { break };
+                    let (cuts, stranded) = test_links(&volume, described).await;
+                    let passed = |a, b| !cuts.contains(&[a, b]) && !cuts.contains(&[b, a]);
+                    let has_majority = cuts.is_empty()
+                        || found
+                            .can_spare(node.id(), fitness, |a, b| are_linked(a, b) && passed(a, b));
+                    let (node, volume) = (node.name.clone(), volume.name);
+                    if !has_majority {
+                        let obstacles = cuts.into_iter().map(name_cut).collect();
+                        return Err(Failure::WouldLoseMajority { node, volume, obstacles });
+                    }
+                    let Some(host) = stranded.map(|it| roster.host_name(it)) else { break };
+                    return Err(Failure::WouldStrandHost { node, volume, host });
                 }
                 if is_last_look {
                     let rest = Vec::from_iter(placed.into_iter().filter(|it| it.node != node.id()));
@@ -196,9 +234,12 @@ impl NodeModes {
             .retain(|_, it| it.cluster == cluster && it.at.elapsed() < RESUMED_WITHIN);
         let first = self.unfinished.lock().remove(&key).map(|it| it.next).unwrap_or_default();
         let (stakes, began) = (self.stakes.of(node).await?, Instant::now());
-        for some in stakes[stakes.partition_point(|it| it.id < first)..].chunks(ASKED_AT_ONCE) {
+        // A volume that has left the node may still have a remnant there. Only the others are named.
+        let mut volumes = BTreeMap::from_iter(remnants.iter().map(|&id| (id, None)));
+        volumes.extend(stakes.into_iter().map(|it| (it.id, Some(it.name))));
+        for some in Vec::from_iter(volumes.split_off(&first)).chunks(ASKED_AT_ONCE) {
             if began.elapsed() > ASKING_TIME {
-                let progress = Progress { next: some[0].id, at: Instant::now(), cluster };
+                let progress = Progress { next: some[0].0, at: Instant::now(), cluster };
                 self.unfinished.lock().insert(key, progress);
                 return Err(Failure::TimedOut);
             }
@@ -208,12 +249,15 @@ impl NodeModes {
         Ok(())
     }
 
-    /// A dormant volume has no majority to lose. But nothing stands in for a remnant that is being read.
-    async fn check_remnants(&self, node: &Node, volume: Volume) -> Result<()> {
+    /// Nothing stands in for a remnant that is being read.
+    async fn check_remnants(&self, node: &Node, id: VolumeId) -> Result<()> {
+        let Some(volume) = self.catalog.volume(id).await? else { return Ok(()) };
         for shard in node.running_shards().filter(|&it| self.fleet.is_up(it)) {
-            for remnant in self.remnants.on(shard, volume.id).await? {
+            for remnant in self.remnants.on(shard, id).await? {
                 for pin in remnant.state.snapshots.pins() {
-                    if self.remnants.is_wanted(volume.id, pin).await? {
+                    if self.remnants.is_wanted(id, pin).await?
+                        && !self.reads_replicas(&volume, pin).await?
+                    {
                         let (node, volume) = (node.name.clone(), volume.name);
                         return Err(Failure::RemnantIsRead { node, volume });
                     }
@@ -221,6 +265,15 @@ impl NodeModes {
             }
         }
         Ok(())
+    }
+
+    /// A remnant keeps the pins that it had as a replica. Their clones fill from the volume itself,
+    /// while that is served.
+    async fn reads_replicas(&self, volume: &Volume, pin: &Pin) -> Result<bool> {
+        let Reader::Clone(clone) = pin.reader else { return Ok(false) };
+        let source = self.catalog.volume(clone).await?.and_then(|it| it.source);
+        Ok(source.is_some_and(|it| it.placement.remnant().is_none())
+            && self.targets.is_served(volume).await)
     }
 
     /// Three nodes must be left, and as many racks, up to three, unless the node is dead anyway.

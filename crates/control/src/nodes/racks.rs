@@ -40,9 +40,11 @@ impl Racks {
             together.insert(known(found, "node", other)?.id());
         }
         let reason = match self.node_modes.check_spare_with(&node, &together, &roster).await {
-            Err(why @ (Failure::WouldLoseMajority { .. } | Failure::RemnantIsRead { .. })) => {
-                Some(why.to_string())
-            }
+            Err(
+                why @ (Failure::WouldLoseMajority { .. }
+                | Failure::WouldStrandHost { .. }
+                | Failure::RemnantIsRead { .. }),
+            ) => Some(why.to_string()),
             checked => checked.map(|()| None)?,
         };
         Ok(CanStop { can_stop: reason.is_none(), reason })

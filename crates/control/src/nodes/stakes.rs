@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use baton_proto::{ShardId, VolumeId};
 
-use crate::catalog::rows::{Left, Move, Node, Placed, RosterVersion, Volume, VolumeName};
+use crate::catalog::rows::{
+    Left, Move, Node, Placed, RemnantOn, RosterVersion, Volume, VolumeName,
+};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Result};
 use crate::members::{Fleet, Registrar, Roster};
@@ -68,6 +70,15 @@ impl Stakes {
         }
         let is_own = |stake: &Stake| stake.shards.iter().any(|shard| shard.node == node.id());
         Ok(stakes.into_values().filter(is_own).collect())
+    }
+
+    /// No other copy stands in for a remnant, so only an operator may give that up. The
+    /// reports tell of those that a restored catalog has forgotten.
+    pub async fn remnants_on(&self, node: &Node) -> Result<BTreeSet<VolumeId>> {
+        let rows = self.catalog.all::<RemnantOn>(&format!("{}/", node.id())).await?;
+        let sightings = node.running_shards().filter_map(|shard| self.fleet.sighting(shard));
+        let reported = sightings.flat_map(|it| it.report.remnants.first.clone());
+        Ok(reported.chain(rows.iter().map(|it| it.id)).collect())
     }
 
     /// Comes before the check that a node's copies can go. That counts on other nodes' copies, which a

@@ -18,6 +18,7 @@ use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result, known};
 use crate::members::{Fleet, Links, WriteOffs};
 use crate::nodes::losses::{Awaited, Losses};
+use crate::nodes::stakes::Stakes;
 use crate::part::part;
 use crate::problems::named;
 use crate::upkeep::write_offs::Approvals;
@@ -28,6 +29,7 @@ part! {
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         write_offs: Arc<WriteOffs>,
+        stakes: Arc<Stakes>,
         approvals: Arc<Approvals>,
         losses: Arc<Losses>,
     }
@@ -73,7 +75,7 @@ impl Votes {
         }
         let wanted = self.write_offs.of(node.id());
         if wanted.is_some() {
-            at_risk.extend(self.approvals.remnants_on(node).await?);
+            at_risk.extend(self.stakes.remnants_on(node).await?);
         }
         let mut at_risk = named(&self.catalog, &at_risk.into()).await;
         if let Some(wanted) = wanted.filter(|_| at_risk.count == 0) {

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Node, Rebuilt, RemnantOn};
+use crate::catalog::rows::{Node, Rebuilt};
 use crate::failure::{Result, known};
 use crate::members::{Fleet, Links, Targets, Wanted, WriteOffs};
 use crate::nodes::drives::Drives;
@@ -58,21 +58,12 @@ impl Approvals {
             return Ok(());
         }
         // This comes last, since a salvage may just have frozen a copy.
-        if !self.remnants_on(node).await?.is_empty() {
+        if !self.stakes.remnants_on(node).await?.is_empty() {
             return Ok(());
         }
         self.stakes.give_up(transaction).await?;
         tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
         self.drives.approve(&node.name, &wanted).await.map(drop)
-    }
-
-    /// No other copy stands in for a remnant, so only an operator may give that up. The
-    /// reports tell of those that a restored catalog has forgotten.
-    pub async fn remnants_on(&self, node: &Node) -> Result<BTreeSet<VolumeId>> {
-        let rows = self.catalog.all::<RemnantOn>(&format!("{}/", node.id())).await?;
-        let sightings = node.running_shards().filter_map(|shard| self.fleet.sighting(shard));
-        let reported = sightings.flat_map(|it| it.report.remnants.first.clone());
-        Ok(reported.chain(rows.iter().map(|it| it.id)).collect())
     }
 
     /// The other nodes that are members, and whose drives all work. A clone's origin may be on any.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
+use baton_proto::{ControlId, Message, Party, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
@@ -29,6 +29,13 @@ impl<S: Store + 'static> Shard<S> {
             }
             AdminMessage::Salvaged(news) => {
                 news.into_iter().for_each(|it| self.hear_of_salvage(it))
+            }
+            // It waits for no flush, or a slow drive would pass for a broken link.
+            AdminMessage::Command { tag, command: Command::Probe { shard, within_us } } => {
+                let probe = self.probes.due(self.cx.now, shard, within_us);
+                let done = AdminMessage::Done { tag, result: Ok(Done::Reaches(probe.is_none())) };
+                probe.into_iter().for_each(|it| self.cx().send(Party::Shard(shard), it));
+                self.cx().send(Party::Control(control), Message::Admin(done));
             }
             AdminMessage::Command { tag, command } => {
                 let done = AdminMessage::Done { tag, result: self.obey(command) };

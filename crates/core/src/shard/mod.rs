@@ -41,6 +41,7 @@ pub use crate::context::Stats;
 use crate::context::{AfterFlush, Caller, Context};
 pub use crate::flow::Memory;
 pub use crate::identity::Bookmark;
+use crate::probes::Probes;
 use crate::replication::{self, Replica};
 use crate::store::prelude::*;
 use crate::store::{Poisonable, Store, StoreEvent};
@@ -56,6 +57,7 @@ pub struct Shard<S> {
     remnant_reads: RemnantReads,
     fills: Fills,
     fetcher: Fetcher,
+    probes: Probes,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -95,6 +97,7 @@ impl<S: Store + 'static> Shard<S> {
             remnant_reads: RemnantReads::default(),
             fills: Fills::default(),
             fetcher: Fetcher::default(),
+            probes: Probes::default(),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -128,6 +131,11 @@ impl<S: Store + 'static> Shard<S> {
         self.observe(now);
         match (from, message) {
             (Party::Shard(shard), Message::Peer(message)) => self.handle_peer(shard, message),
+            (party, Message::Probe(mut probe)) if !probe.is_echo => {
+                probe.is_echo = true;
+                self.cx().send(party, Message::Probe(probe));
+            }
+            (Party::Shard(shard), Message::Probe(it)) => self.probes.handle_echo(now, shard, &it),
             (Party::Shard(_), _) => {}
             (party, Message::Request(request)) => {
                 if self.cx.scheduler().is_any_congested() {

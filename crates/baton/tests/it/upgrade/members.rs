@@ -57,13 +57,11 @@ fn keys_that_version_18_has_replaced_or_was_about_to_stay_out_of_the_roster_and_
     }
 }
 
-#[test]
-fn a_target_may_not_stop_beside_a_cut_link_before_finalising() {
-    baton_known_bug::known_bug!("W150" fails with "it was allowed to stop");
+/// Cuts the links that `ends` makes of the two followers' nodes, once `upgraded` run this build.
+fn assert_target_is_needed(test: &str, upgraded: &[&str], ends: fn([&str; 2]) -> Vec<[&str; 2]>) {
     // The old release may have to be built, which needs the network.
     run(&format!("{}/../../scripts/last-release {OLD}", env!("CARGO_MANIFEST_DIR"))).ok();
-    let name = "upgrade::members::a_target_may_not_stop_beside_a_cut_link_before_finalising";
-    if has_run_isolated(name) {
+    if has_run_isolated(&format!("upgrade::members::{test}")) {
         return;
     }
     allow_cuts();
@@ -71,15 +69,41 @@ fn a_target_may_not_stop_beside_a_cut_link_before_finalising() {
     let site = Site::start(folder.path(), &etcd);
     let (cluster, api) = (&site.cluster, &site.apis[0]);
     site.install(NEW);
-    cluster.processes().iter().for_each(|it| site.restart(it));
+    let processes = cluster.processes().iter();
+    let is_upgraded = |name: &str| upgraded.iter().any(|it| name.starts_with(it));
+    processes.filter(|it| is_upgraded(it.name())).for_each(|it| site.restart(it));
     api.vm("vm", "h1", &["disk"], GIB);
     api.wait_healthy("disk");
     let target = api.volume("disk").target.unwrap();
+    let can_stop = || api.get(&format!("nodes/{target}/can-stop")).body["can_stop"].clone();
+    wait_until("it could be spared", || can_stop() == true);
     let rest = Vec::from_iter(["n1", "n2", "n3"].into_iter().filter(|it| *it != target));
-    cut(cluster, rest[0], rest[1]);
+    ends([rest[0], rest[1]]).into_iter().for_each(|[a, b]| cut(cluster, a, b));
     let cut_at = Instant::now();
     wait_until("it was needed", || {
         assert!(cut_at.elapsed() < Duration::from_secs(10), "it was allowed to stop");
-        api.get(&format!("nodes/{target}/can-stop")).body["can_stop"] == false
+        can_stop() == false
+    });
+}
+
+/// W150.
+#[test]
+fn a_target_may_not_stop_beside_a_cut_link_before_finalising() {
+    let test = "a_target_may_not_stop_beside_a_cut_link_before_finalising";
+    assert_target_is_needed(test, &["c", "n", "h"], |followers| vec![followers]);
+}
+
+#[test]
+fn a_target_may_not_stop_beside_a_cut_link_between_old_nodes() {
+    let test = "a_target_may_not_stop_beside_a_cut_link_between_old_nodes";
+    assert_target_is_needed(test, &["c"], |followers| vec![followers]);
+}
+
+#[test]
+fn the_only_node_that_a_host_reaches_may_not_stop_before_finalising() {
+    baton_known_bug::known_bug!("W231" fails with "it was allowed to stop");
+    let test = "the_only_node_that_a_host_reaches_may_not_stop_before_finalising";
+    assert_target_is_needed(test, &["c", "n", "h"], |followers| {
+        followers.map(|it| ["h1", it]).into()
     });
 }

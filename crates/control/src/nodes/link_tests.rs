@@ -1,0 +1,165 @@
+//! Testing the links that a volume would need once a node has stopped. Until then they may be idle.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_proto::admin::{Command, Done};
+use baton_proto::{HostId, Member, Party, ShardId, Version};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use crate::catalog::rows::Volume;
+use crate::members::{Described, Links, Targets, Versions};
+use crate::part::part;
+
+/// A link is asked about after each of these pauses. They are counted, and not timed, so that a
+/// controller's own stall condemns none.
+const PAUSES_MS: [u64; 9] = [0, 2, 8, 30, 100, 200, 300, 400, 500];
+/// By now a host has usually shown that it can do without the node.
+const HEAD_START: Duration = Duration::from_millis(200);
+
+part! {
+    pub struct LinkTests {
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        versions: Arc<Versions>,
+    }
+}
+
+/// One call's tests. Each link is tested once, for all the volumes that use it.
+pub struct Round<'a> {
+    tests: &'a LinkTests,
+    began: Instant,
+    verdicts: Mutex<HashMap<(Party, ShardId), Verdict>>,
+}
+
+type Verdict = Arc<OnceCell<bool>>;
+
+impl LinkTests {
+    pub fn begin(&self) -> Round<'_> {
+        Round { tests: self, began: Instant::now(), verdicts: Mutex::default() }
+    }
+}
+
+impl Round<'_> {
+    /// The pairs of these members that can't reach each other.
+    pub async fn cuts(
+        &self,
+        volume: &Volume,
+        described: &Described,
+        members: &[Member],
+    ) -> Vec<[ShardId; 2]> {
+        let mut asked = Vec::new();
+        for &a in members {
+            for &b in members.iter().filter(|b| a.shard.node < b.shard.node) {
+                let are_linked = self.are_linked(volume, described, [a, b]);
+                asked.push(async move { (!are_linked.await).then_some([a.shard, b.shard]) });
+            }
+        }
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// Whether the host reaches some of the `stopping` shards, and none of the `staying`. One that
+    /// doesn't answer holds nothing up, since it may be gone for good.
+    pub async fn strands(&self, host: HostId, stopping: &[Member], staying: &[Member]) -> bool {
+        let reaches_any = async |members: &[Member]| {
+            let asked = FuturesUnordered::new();
+            members.iter().for_each(|it| asked.push(self.reaches(Party::Host(host), it.shard)));
+            asked.any(std::future::ready).await
+        };
+        let has_no_other = async { (!reaches_any(staying).await).then_some(()).ok_or(()) };
+        let has_this = async {
+            sleep(HEAD_START).await;
+            reaches_any(stopping).await.then_some(()).ok_or(())
+        };
+        self.tests.versions.in_force() >= Version::PROBES
+            && self.tests.links.is_up(Party::Host(host))
+            && tokio::try_join!(has_no_other, has_this).is_ok()
+    }
+
+    async fn are_linked(&self, volume: &Volume, described: &Described, pair: [Member; 2]) -> bool {
+        let ([a, b], version) = (pair.map(|it| it.shard), self.tests.versions.in_force());
+        if version >= Version::PROBES {
+            return self.reaches(Party::Shard(a), b).await;
+        }
+        // Version 19's reports tell of cuts, and a target knows of its own.
+        if version >= Version::DEMOTION || [a, b].contains(&described.target) {
+            return true;
+        }
+        // The answers are long, so one pair of shards stands for their nodes.
+        let [a, b] = [a, b].map(|it| ShardId { index: 0, ..it });
+        let test = || v18::are_linked(self.tests, volume, described, pair);
+        *self.verdict(Party::Shard(a), b).get_or_init(test).await
+    }
+
+    async fn reaches(&self, from: Party, to: ShardId) -> bool {
+        let ask = async |from, shard| {
+            let within_us = self.began.elapsed().as_micros() as u64;
+            self.tests.links.command_if_alive(from, Command::Probe { shard, within_us }).await
+        };
+        let has_echo = || async {
+            let answer = match (ask(from, to).await, from) {
+                (None, Party::Shard(from)) => ask(Party::Shard(to), from).await,
+                (answer, _) => answer,
+            };
+            answer == Some(Ok(Done::Reaches(true)))
+        };
+        *self.verdict(from, to).get_or_init(|| comes_true(has_echo)).await
+    }
+
+    fn verdict(&self, from: Party, to: ShardId) -> Verdict {
+        self.verdicts.lock().entry((from, to)).or_default().clone()
+    }
+}
+
+async fn comes_true<F: Future<Output = bool>>(ask: impl Fn() -> F) -> bool {
+    for pause in PAUSES_MS.map(Duration::from_millis) {
+        sleep(pause).await;
+        if ask().await {
+            return true;
+        }
+    }
+    false
+}
+
+/// A shard can't be asked whom it hears. But it can be asked how far its peers' disks have flushed, and
+/// one follower hears that of another only by its heartbeats.
+mod v18 {
+    use baton_proto::{Mark, Record};
+
+    use super::*;
+    use crate::failure::Failure;
+
+    pub async fn are_linked(
+        LinkTests { links, targets, .. }: &LinkTests,
+        volume: &Volume,
+        described: &Described,
+        [a, b]: [Member; 2],
+    ) -> bool {
+        let marks = || async { tokio::try_join!(mark(links, a, b), mark(links, b, a)) };
+        let before = OnceCell::new();
+        comes_true(|| async { before.get_or_try_init(marks).await.is_ok() }).await;
+        let Some(before) = before.get() else { return false };
+        // Both must flush this record, which changes nothing.
+        let placement = described.description.state.placement.clone();
+        if let Err(Failure::Refused(..)) = targets.commit(volume, Record::Place(placement)).await {
+            // It takes no writes as it is.
+            return true;
+        }
+        let have_moved =
+            || async { marks().await.is_ok_and(|now| now.0 != before.0 && now.1 != before.1) };
+        comes_true(have_moved).await
+    }
+
+    async fn mark(links: &Links, witness: Member, of: Member) -> Result<Option<Mark>, ()> {
+        match links.command_if_alive(Party::Shard(witness.shard), Command::Marks).await {
+            Some(Ok(Done::Marks(all))) => Ok(all.iter().find(|it| it.0 == of.disk).map(|it| it.1)),
+            _ => Err(()),
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# W231: before finalising, `can-stop` and `drain` test no host's links and no large packets
+
+This bug is open. It is what is left of [W215](W215-a-drain-strands-a-host.md) at versions 18 and 19.
+
+## How it shows
+
+A host reaches only one of a volume's nodes, or the link between the other two drops large packets. That node is allowed to stop, and the volume then waits for it. No data is lost.
+
+## Cause
+
+No message of those versions has a host speak to a follower, or a follower send much to another. No other may be sent until the cluster is finalised.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Go by flush marks, as for [W150](W150-a-cut-link-in-version-18.md) | They travel in small packets, and never to hosts. |
+| Move the target, and see whether the host's I/O goes on | It does, since the drained node relays it. |
+| Say no whenever the links are untested | No rolling upgrade could begin. |
+
+## Tests
+
+`upgrade::members::the_only_node_that_a_host_reaches_may_not_stop_before_finalising` is expected to fail.
