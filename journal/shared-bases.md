@@ -35,7 +35,7 @@ moves, write-offs, remnants and the catalog's rebuild have no new rule, and "who
   The index alone would do, but for trusted old disks, after which it can recur.
 - **Placement** sends a base's clones to one shard of each node until those have 64 each, and then to the next. That is about a shard's share of the target
   fleet. A move prefers a shard with the same index, as it always has.
-- **Room** is reserved once for each base on a shard. The planner counts a clone with all of its base, so no move lands where that doesn't fit.
+- **Room** is reserved once for each base on a shard. The planner counts a clone's base only on [a shard that lacks it](bugs/H99-clones-are-not-rebuilt.md).
 
 A clone of a remnant, which includes every salvage, takes a full copy: a remnant may lack blocks for good. So does a clone that version 18 made.
 
@@ -62,7 +62,7 @@ Plain volumes took 335, 346 and 334 µs of CPU for a request at 888f33a9, and 34
 - A clone of a clone's snapshot has a base of its own, and shares nothing with its parent. A revert copies the blocks that it brings back.
 - Clones of one snapshot get a second base if its volume was detached for some of them and has been attached since.
 - A read of both own and inherited blocks waits for the drive twice.
-- The planner overrates what moving a clone frees and needs. On nearly full nodes a move may wait that would have fitted.
+- The planner overrates what moving a clone frees.
 
 ## What went wrong
 

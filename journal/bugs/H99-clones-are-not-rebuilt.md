@@ -1,21 +1,29 @@
-# H99: clones stay at two copies on half-empty nodes
+# H99: clones stayed at two copies on half-empty nodes
 
-## Status
-
-Open. No fix has been tried.
+A tester of the store found it in 0.2.0.
 
 ## How it showed
 
-A tester of the store lost one of four nodes of 512 MiB. Each held an image of 200 MiB once, for eight clones. Clones were not rebuilt. With a small image, on nodes as full, they were.
+One of four nodes of 512 MiB was lost. Each held an image of 200 MiB once, for eight clones. Some clones were never rebuilt (C20). A removal waited likewise (O2).
 
 ## Cause
 
-From reading: the planner asks for room for a clone's whole footprint (`replan`, in `plan/moves.rs`), even of a node that has its base.
+The planner asked for room for a clone's whole footprint, even of a shard that had its base. So did `status` and the capacity report. The nodes themselves already counted a base once.
 
 ## Fix
 
-Untried: charge a base once for each node, in the planner and in the room that a new replica asks for. The planner must then learn which bases each node has.
+Shards report the bases that their replicas share, and targets report each clone's. A copy's `Size` leaves its base out wherever that is present or on its way.
+The planner, the room that is kept for waiting volumes, `status` and the capacity report all go by it.
+
+A base is kept once for each shard. So a clone that moves to a node goes to a shard that has its base, if there is one. Balancing still counts a clone in full, so that it can spread them again.
+
+Version 19's reports have no place for this. There, once some volume waits for room, the leading controller lists each shard's replicas instead, once a minute.
 
 ## Tests
 
-`clones_of_a_large_image_are_rebuilt_on_half_empty_nodes_that_have_it`. It runs on real processes, since it must not assume how the planner learns that, and waits for a minute.
+In `shared_images.rs`: `clones_of_a_large_image_are_rebuilt_on_half_empty_nodes_that_have_it`, and `a_node_with_clones_of_a_large_image_can_be_removed_as_the_capacity_report_says`.
+`upgrade::room::clones_are_rebuilt_on_half_empty_nodes_before_finalising` has nodes of 0.2.0.
+
+## Cost
+
+Two fields in version 20's reports. At version 19 such a rebuild begins about 6 s later, and the capacity report may still expect a wait that won't come.

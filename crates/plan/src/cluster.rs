@@ -1,16 +1,16 @@
 //! The cluster at one moment, and where it has a place for a replica.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::admin::Activity;
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Condition, Description, NodeId, RackId, ShardId};
+use baton_proto::{BaseId, Condition, Description, NodeId, RackId, ShardId};
 
 use crate::balance::is_worth_moving;
 use crate::placement::{FULL, Load, Placer, Site};
-use crate::room::{Account, Forecast, footprint_bytes};
+use crate::room::{Account, Forecast, Size};
 
 /// A full node gives a replica only to one that is then this much emptier than it was itself. So
 /// nodes that are all about to be full don't pass replicas around.
@@ -61,6 +61,8 @@ pub struct ShardState {
     pub missing_extents: u64,
     /// In the second of its last report.
     pub activity: Activity,
+    /// Those that its clones share.
+    pub bases: BTreeSet<BaseId>,
 }
 
 /// Why a replica should move, the most urgent first.
@@ -148,11 +150,14 @@ impl Cluster {
             || self.nodes.values().map(|(node, space)| (node, RackId::named(&node.rack), space));
         let takers = nodes().filter(|(node, ..)| node.shards.iter().any(|it| it.load.up));
         let racks = nodes().filter(|_| self.racks >= REPLICAS);
+        let bases =
+            self.shards().flat_map(|(on, it)| it.bases.iter().map(move |&it| (on.node, it)));
         Forecast::new(
             takers
                 .map(|(it, rack, space)| (it.id, rack, space.reported.reserving(space.incoming)))
                 .collect(),
             racks.map(|(node, rack, _)| (node.id, rack)).collect(),
+            bases.collect(),
         )
     }
 
@@ -167,9 +172,7 @@ impl Cluster {
             let cause = self.trouble(shard, description)?;
             let is_up = self.is_up(shard);
             if (is_up && !self.is_starved(shard, description))
-                || self
-                    .place(cause, shard, &shards, footprint_bytes(description), |_| true)
-                    .is_some()
+                || self.place(cause, shard, &shards, Size::of(description), |_| true).is_some()
             {
                 return None;
             }
@@ -184,9 +187,9 @@ impl Cluster {
 
     /// Whether the volume has no replica placed on this node, or another node could take that.
     pub fn can_leave(&self, node: NodeId, description: &Description) -> bool {
-        let (shards, bytes) = (description.state.placement.shards, footprint_bytes(description));
+        let (shards, size) = (description.state.placement.shards, Size::of(description));
         let has_place =
-            |shard| self.place(Cause::Removed, shard, &shards, bytes, |_| true).is_some();
+            |shard| self.place(Cause::Removed, shard, &shards, size, |_| true).is_some();
         shards.into_iter().filter(|shard| shard.node == node).all(has_place)
     }
 
@@ -232,26 +235,39 @@ impl Cluster {
         }
     }
 
-    /// The shard that should take a replica of `bytes` off `from`, one of the volume's `shards`.
+    /// The shard that should take a replica of this size off `from`, one of the volume's `shards`.
     pub(crate) fn place(
         &self,
         cause: Cause,
         from: ShardId,
         shards: &[ShardId; REPLICAS],
-        bytes: u64,
+        size: Size,
         is_allowed: impl Fn(ShardId) -> bool,
     ) -> Option<ShardId> {
         let kept: Vec<_> = shards.iter().copied().filter(|&shard| shard != from).collect();
         let suits = |to: ShardId| {
-            let (giver, taker) = self.weigh(from, to);
+            let ((giver, taker), bytes) = (self.weigh(from, to), self.cost(to, size));
             let is_relief =
                 || taker.reserving(bytes).settled().fullness() < giver.fullness() - RELIEF_GAP;
             let fits = bytes <= taker.free_bytes() && (cause != Cause::Full || is_relief());
             to != from && fits && is_allowed(to) && self.is_apart(to, &kept)
         };
-        let to = self.placer.borrow_mut().replacement(&kept, suits)?;
+        let mut to = self.placer.borrow_mut().replacement(&kept, suits)?;
+        // Each shard of that node would keep a copy of the base for itself.
+        let is_cheaper =
+            |it: ShardId| it.node == to.node && self.cost(it, size) < self.cost(to, size);
+        let indexes = 0..self.nodes[&to.node].0.shards.len() as u16;
+        if indexes.map(|index| ShardId { index, ..to }).any(is_cheaper) {
+            let suits = |it| is_cheaper(it) && suits(it);
+            to = self.placer.borrow_mut().replacement(&kept, suits).unwrap_or(to);
+        }
         let (giver, taker) = self.weigh(from, to);
-        (cause != Cause::Uneven || is_worth_moving(bytes, giver, taker)).then_some(to)
+        (cause != Cause::Uneven || is_worth_moving(size.bytes, giver, taker)).then_some(to)
+    }
+
+    /// What a replica of this size would add to the shard.
+    pub(crate) fn cost(&self, shard: ShardId, size: Size) -> u64 {
+        size.beside(|base| self.shard(shard).is_some_and(|it| it.bases.contains(&base)))
     }
 
     /// The space on each side of a move, once the moves under way are over. It is that of the two
@@ -269,11 +285,18 @@ impl Cluster {
 
     /// Counts a move's bytes ahead of the reports. Reports that already show some of them make a
     /// giver seem emptier and a taker fuller, which only delays further moves.
-    pub(crate) fn expect(&mut self, from: &[ShardId], to: &[ShardId], bytes: u64) {
-        for shard in from.iter().chain(to) {
-            let Some((_, space)) = self.nodes.get_mut(&shard.node) else { continue };
-            let sum = if from.contains(shard) { &mut space.outgoing } else { &mut space.incoming };
-            *sum = sum.saturating_add(bytes);
+    pub(crate) fn expect(&mut self, from: &[ShardId], to: &[ShardId], size: Size) {
+        for &shard in from.iter().chain(to) {
+            let cost = self.cost(shard, size);
+            let Some((node, space)) = self.nodes.get_mut(&shard.node) else { continue };
+            if from.contains(&shard) {
+                space.outgoing = space.outgoing.saturating_add(size.bytes);
+                continue;
+            }
+            space.incoming = space.incoming.saturating_add(cost);
+            if let Some(state) = node.shards.get_mut(usize::from(shard.index)) {
+                state.bases.extend(size.base.map(|it| it.id));
+            }
         }
     }
 

@@ -20,7 +20,7 @@ use baton_proto::{Condition, Description, NodeId, Placement, RackId, ShardId, Ti
 
 use crate::balance::overfull;
 use crate::cluster::{Cause, Cluster, Policy, condition};
-use crate::room::{Need, Queue, Urgency, footprint_bytes};
+use crate::room::{Need, Queue, Size, Urgency, footprint_bytes};
 use crate::spread::{Spreader, Step};
 
 /// The most shards whose volumes a round reads, for each cause.
@@ -84,7 +84,7 @@ pub enum Decision {
 /// What has been seen of a move.
 struct Progress {
     shards: Move,
-    bytes: u64,
+    size: Size,
     /// Of a slot.
     parts: usize,
     /// Since when it has had something to copy, and a shard to copy to.
@@ -200,7 +200,7 @@ impl Planner {
             let load = self.cluster.load(shard);
             let bytes = load.room.used_bytes / u64::from(load.replicas.max(1));
             for &(volume, shards) in volumes {
-                self.queue.join_unasked(volume, Need { from: shard, shards, bytes });
+                self.queue.join_unasked(volume, Need { from: shard, shards, size: bytes.into() });
             }
         }
         // Only a volume's target knows its size, so this finds where the smallest would go.
@@ -213,7 +213,7 @@ impl Planner {
             if self.listed.contains(&volume) {
                 continue;
             }
-            let Some(to) = self.cluster.place(cause, shard, &shards, least, |_| true) else {
+            let Some(to) = self.cluster.place(cause, shard, &shards, least.into(), |_| true) else {
                 continue;
             };
             let free = self.free_slots(cause, shard, to);
@@ -289,7 +289,6 @@ impl Planner {
         let avoided: Vec<_> = starved.map(|&(shard, _)| shard).chain(placement.shards).collect();
         let (mut shards, mut first) = (placement.shards, None);
         let is_borrowed_from = description.state.snapshots.clones().next().is_some();
-        let bytes = footprint_bytes(description);
         self.queue.leave(volume);
         for (cause, from) in due {
             // A clone must still find the volume if it hears nothing of this step.
@@ -297,9 +296,14 @@ impl Planner {
                 break;
             }
             let urgency = Urgency::of(cause, description);
+            // Balancing is not to gather clones on the shards that have their base.
+            let size = match cause {
+                Cause::Uneven => footprint_bytes(description).into(),
+                _ => Size::of(description),
+            };
             let onward = || {
-                let is_allowed = |to| !avoided.contains(&to) && self.may_take(urgency, to, bytes);
-                let to = self.cluster.place(cause, from, &shards, bytes, is_allowed);
+                let is_allowed = |to| !avoided.contains(&to) && self.may_take(urgency, to, size);
+                let to = self.cluster.place(cause, from, &shards, size, is_allowed);
                 to.filter(|&to| self.free_slots(cause, from, to) > 0)
             };
             let ways_back = || self.ways_back(from, shards, moving);
@@ -315,7 +319,7 @@ impl Planner {
                 .or_else(|| ways_back().find(|&old| gives_way && has_voted(description, old)));
             let Some(to) = to else {
                 if self.cluster.is_leaving(from) {
-                    self.queue.join(volume, urgency, Need { from, shards, bytes });
+                    self.queue.join(volume, urgency, Need { from, shards, size });
                 }
                 continue;
             };
@@ -341,7 +345,7 @@ impl Planner {
         {
             return Decision::Wait;
         }
-        let (shards, bytes) = (placement.shards, footprint_bytes(description));
+        let (shards, size) = (placement.shards, footprint_bytes(description).into());
         // Lent out, since the search for a place reads the rest of the planner.
         let mut spreader = std::mem::take(&mut self.spreader);
         let step = spreader.step(volume, &shards, |from, suits| {
@@ -349,9 +353,9 @@ impl Planner {
                 suits(to)
                     && !shards.contains(&to)
                     && self.free_slots(Cause::Hot, from, to) > 0
-                    && self.may_take(Urgency::Balancing, to, bytes)
+                    && self.may_take(Urgency::Balancing, to, size)
             };
-            self.cluster.place(Cause::Hot, from, &shards, bytes, is_allowed)
+            self.cluster.place(Cause::Hot, from, &shards, size, is_allowed)
         });
         self.spreader = spreader;
         match step {
@@ -374,7 +378,7 @@ impl Planner {
         (cause, from, to): (Cause, ShardId, ShardId),
         description: &Description,
     ) -> Decision {
-        let (bytes, parts) = (footprint_bytes(description), self.parts(description));
+        let (size, parts) = (Size::of(description), self.parts(description));
         let mut next = moving.cloned().unwrap_or_default();
         let left: Vec<_> = placement.shards.into_iter().filter(|it| !shards.contains(it)).collect();
         let new: Vec<_> = shards.into_iter().filter(|it| !placement.shards.contains(it)).collect();
@@ -383,8 +387,8 @@ impl Planner {
         next.from.extend(&left);
         next.to.extend(&new);
         new.iter().for_each(|&shard| self.cluster.count_replica(shard));
-        self.count(&Move { from: left, to: new }, bytes, Some(parts));
-        let progress = Progress { bytes, parts, ..Progress::new(next.clone(), self.now) };
+        self.count(&Move { from: left, to: new }, size, Some(parts));
+        let progress = Progress { size, parts, ..Progress::new(next.clone(), self.now) };
         self.moves.insert(volume, progress);
         let racks =
             shards.map(|shard| self.cluster.rack(shard).map(RackId::named).unwrap_or_default());
@@ -434,9 +438,9 @@ impl Planner {
     }
 
     /// Whether a copy leaves enough room on `to` for the volumes that are at more risk.
-    fn may_take(&self, urgency: Urgency, to: ShardId, bytes: u64) -> bool {
+    fn may_take(&self, urgency: Urgency, to: ShardId, size: Size) -> bool {
         let free = self.cluster.once_filled(to).free_bytes();
-        bytes <= free.saturating_sub(self.queue.kept_from(urgency, to.node))
+        self.cluster.cost(to, size) <= free.saturating_sub(self.queue.kept_from(urgency, to.node))
     }
 
     /// How many more copies like the last from that shard may begin. What can wait leaves slots free for what can't.
@@ -499,7 +503,7 @@ impl Planner {
         let (now, stands_still) = (self.now, moving.to.iter().all(|&to| self.has_stood_still(to)));
         let (new, parts) = (|| Progress::new(moving.clone(), now), self.parts(description));
         let progress = self.moves.entry(volume).or_insert_with(new);
-        (progress.bytes, progress.parts) = (footprint_bytes(description), parts);
+        (progress.size, progress.parts) = (Size::of(description), parts);
         progress.copying_since = is_copying.then(|| progress.copying_since.unwrap_or(now));
         let is_long = progress.copying_since.is_some_and(|since| now - since >= STALL);
         progress.is_stalled = is_copying && (progress.is_stalled || (is_long && stands_still));
@@ -524,14 +528,14 @@ impl Planner {
         self.giving.clear();
         for progress in moves.values().filter(|progress| progress.is_active(now)) {
             let parts = progress.copying_since.map(|_| progress.parts);
-            self.count(&progress.shards, progress.bytes, parts);
+            self.count(&progress.shards, progress.size, parts);
         }
         self.moves = moves;
     }
 
     /// It takes `parts` of a slot only while it is copying.
-    fn count(&mut self, Move { from, to }: &Move, bytes: u64, parts: Option<usize>) {
-        self.cluster.expect(from, to, bytes);
+    fn count(&mut self, Move { from, to }: &Move, size: Size, parts: Option<usize>) {
+        self.cluster.expect(from, to, size);
         if let Some(parts) = parts {
             self.copies += to.len();
             self.giving.extend(from);
@@ -584,8 +588,8 @@ impl Planner {
 impl Progress {
     /// Until its volume has been described, a move takes a whole slot.
     fn new(shards: Move, now: Time) -> Self {
-        let (bytes, parts) = (0, SLOT_PARTS);
-        Self { shards, bytes, parts, copying_since: Some(now), active_at: now, is_stalled: false }
+        let (size, parts) = (Size::default(), SLOT_PARTS);
+        Self { shards, size, parts, copying_since: Some(now), active_at: now, is_stalled: false }
     }
 
     fn is_active(&self, now: Time) -> bool {

@@ -349,6 +349,8 @@ pub struct Served {
     pub is_filling: bool,
     /// The room that a whole copy takes.
     pub footprint_bytes: u64,
+    /// The part of that which it shares with other clones.
+    pub base: Since<20, Option<crate::Base>>,
 }
 
 /// A time by a shard's own clock, which means nothing in another boot.
@@ -380,6 +382,10 @@ impl Report {
             Some(awaited) => awaited.members.extend(new.members),
             None => self.awaited_voters.0.push(new),
         }
+    }
+
+    pub fn bases(&self) -> impl Iterator<Item = crate::BaseId> {
+        self.room.0.iter().flat_map(|it| &it.bases.0).copied()
     }
 
     pub fn moment(&self) -> Moment {

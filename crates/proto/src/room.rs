@@ -32,4 +32,6 @@ pub struct RoomReport {
     pub headroom_bytes: u64,
     /// Replicas here whose copying has stopped for want of room.
     pub waiting: Sample,
+    /// Those that replicas here share. Another clone of one needs no room for it.
+    pub bases: crate::Since<20, std::collections::BTreeSet<crate::BaseId>>,
 }

@@ -54,6 +54,8 @@ impl Version {
     pub const SURE_WITNESSES: Self = Self(20);
     /// Nodes and hosts can be asked to test a link.
     pub const PROBES: Self = Self(20);
+    /// Shards report the bases of their clones.
+    pub const REPORTED_BASES: Self = Self(20);
     /// A backup's job has its VM's volumes, and outlasts a detach.
     pub const JOB_HISTORY: Self = Self(20);
     /// A disk can leave from an attachment of its own, though its VM has the same generation.

@@ -108,10 +108,14 @@ fn clones_by_way_of_a_snapshot_each_share_a_detached_volumes_image_until_that_ch
     wait_until("each node held it and four bases", || used_bytes(api) / IMAGE_BYTES == 3 * 5);
 }
 
-/// Eight clones leave four nodes about half full, and one node is lost.
-fn lose_a_node_of_clones(image_mib: u64, own_mib: u64) {
+fn four_small_nodes() -> TestCluster {
     let shape = Shape { nodes: 4, racks: 4, capacity_bytes: Some(512 * MIB), ..Shape::default() };
-    let cluster = TestCluster::with(Shape { repair_grace_s: Some(3), ..shape });
+    TestCluster::with(Shape { repair_grace_s: Some(3), ..shape })
+}
+
+/// Eight clones leave four nodes of 512 MiB about half full, and one node is lost.
+pub fn lose_a_node_of_clones(cluster: &TestCluster, lose: impl FnOnce(&str)) {
+    let (image_mib, own_mib) = (200, 9);
     let (api, names) = (&cluster.api, Vec::from_iter((0..8).map(|it| format!("c{it}"))));
     let fill = |volume: &str, mib: u64| {
         let mut disk = open(api, volume);
@@ -131,15 +135,29 @@ fn lose_a_node_of_clones(image_mib: u64, own_mib: u64) {
     wait_until("all of it was reported", || used_bytes(api) >= all_bytes - 4 * own_mib * MIB);
 
     let lost = &api.volume("c0").replicas[0].node;
-    cluster.process(lost).kill().unwrap();
+    lose(lost);
     wait_until("every clone had left the lost node", || {
         names.iter().all(|name| api.volume(name).replicas.iter().all(|it| it.node != *lost))
     });
     names.iter().for_each(|name| api.wait_healthy(name));
 }
 
+/// H99.
 #[test]
 fn clones_of_a_large_image_are_rebuilt_on_half_empty_nodes_that_have_it() {
-    baton_known_bug::known_bug!("H99" fails with "every clone had left the lost node");
-    lose_a_node_of_clones(200, 9);
+    let cluster = four_small_nodes();
+    lose_a_node_of_clones(&cluster, |node| cluster.process(node).kill().unwrap());
+}
+
+#[test]
+fn a_node_with_clones_of_a_large_image_can_be_removed_as_the_capacity_report_says() {
+    let cluster = four_small_nodes();
+    lose_a_node_of_clones(&cluster, |node| {
+        wait_until("each node could be spared", || {
+            let racks = cluster.api.get("capacity").ok::<baton_api::Capacity>().racks;
+            let mut nodes = racks.iter().flat_map(|it| &it.nodes);
+            nodes.all(|it| it.if_lost.outlook == baton_api::Outlook::Repairable)
+        });
+        cluster.baton(&format!("node remove {node} --timeout 60")).ok();
+    });
 }

@@ -9,7 +9,7 @@ use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report};
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
+use baton_proto::{Base, ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::{Reports, Roster};
@@ -39,6 +39,8 @@ struct Inner {
     sightings: HashMap<ShardId, Sighting>,
     /// For each shard that has not been sighted: the longest that a peer has missed it, as of when.
     missed: HashMap<ShardId, (Duration, Instant)>,
+    /// Each shard's clones, as it has last listed them. Version 19's reports don't tell of bases.
+    clones: HashMap<ShardId, HashMap<VolumeId, Base>>,
     placer: Placer,
     started: Instant,
     /// When a shard last came or went, or a target last failed.
@@ -77,6 +79,7 @@ impl Fleet {
             roster: Arc::default(),
             sightings: HashMap::new(),
             missed: HashMap::new(),
+            clones: HashMap::new(),
             placer: Placer::new(&[], 0),
             started: Instant::now(),
             unsettled: Instant::now(),
@@ -114,8 +117,20 @@ impl Fleet {
         MutexGuard::map(self.inner.lock(), |inner| &mut inner.placer)
     }
 
-    pub fn note_report(&self, shard: ShardId, report: Arc<Report>) {
+    /// Later reports are completed from these.
+    pub fn note_clones(&self, clones: HashMap<ShardId, HashMap<VolumeId, Base>>) {
+        self.inner.lock().clones = clones;
+    }
+
+    pub fn note_report(&self, shard: ShardId, mut report: Arc<Report>) {
         let (mut inner, now) = (self.inner.lock(), Instant::now());
+        if let Some(clones) = inner.clones.get(&shard) {
+            let Report { room, served, .. } = Arc::make_mut(&mut report);
+            room.0.get_or_insert_default().bases.0.extend(clones.values().map(|it| it.id));
+            for it in &mut served.0 {
+                it.base.0 = it.base.0.or(clones.get(&it.volume).copied());
+            }
+        }
         let last = inner.sightings.get(&shard).filter(|last| last.up);
         // A node that is changing its gateway reports through both.
         if last.is_some_and(|it| it.report.boot == report.boot && it.report.sent >= report.sent) {
@@ -411,6 +426,7 @@ impl Inner {
                 away: self.away_for(shard).map(|it| if is_excused { Duration::ZERO } else { it }),
                 missing_extents: sighting.map_or(0, |it| it.report.incomplete_extents),
                 activity: sighting.map(|it| it.report.activity.clone()).unwrap_or_default(),
+                bases: sighting.into_iter().flat_map(|it| it.report.bases()).collect(),
             }
         };
         // A shard is dropped once it is empty, but a replica may have been placed there and never built.

@@ -180,6 +180,7 @@ mod tests {
                 snapshots: 2,
                 is_filling: volume.0 < 7,
                 footprint_bytes: 0,
+                base: Default::default(),
             });
         });
         let Service { served, snapshots, filling, .. } = reports.service(BTreeSet::new());
@@ -196,6 +197,7 @@ mod tests {
                     snapshots: 0,
                     is_filling: false,
                     footprint_bytes: 0,
+                    base: Default::default(),
                 });
             }
             _ => report.leaderless.add(volume),

@@ -62,17 +62,17 @@ impl Room {
     /// With how many of them no target has reported.
     async fn measured_volumes(&self) -> Result<(Vec<loss::Volume>, u64)> {
         let rows = self.catalog.all::<Volume>("").await?;
-        let sightings = self.fleet.sightings();
-        let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
-        let footprints: HashMap<_, _> = served.map(|it| (it.volume, it.footprint_bytes)).collect();
-        let unmeasured = rows.iter().filter(|it| !footprints.contains_key(&it.id)).count();
+        let sizes = self.reported_sizes();
+        let unmeasured = rows.iter().filter(|it| !sizes.contains_key(&it.id)).count();
         let mut images = HashMap::new();
         let measured = |row: Volume| {
             let (image, next) = (row.from_id.zip(row.from.map(|it| it.volume)), images.len());
+            let size = sizes.get(&row.id).copied().unwrap_or_default();
             loss::Volume {
                 shards: row.placement.shards,
                 size_bytes: row.size_blocks * BLOCK_BYTES as u64,
-                footprint_bytes: footprints.get(&row.id).copied().unwrap_or(0),
+                footprint_bytes: size.bytes,
+                base: size.base,
                 image: image.map(|it| *images.entry(it).or_insert(next)),
             }
         };

@@ -6,6 +6,7 @@
 
 mod capacity;
 mod v18;
+mod v19;
 mod waits;
 
 use std::collections::BTreeSet;

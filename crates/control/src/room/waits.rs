@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::{self as api, Problem, Severity};
-use baton_plan::room::{Need, Shortfall};
+use baton_plan::room::{Need, Shortfall, Size};
 use baton_proto::{Version, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -49,8 +49,12 @@ impl Waits {
 }
 
 impl Room {
-    /// Keeps the leader's gauges up to date.
+    /// The leader's work.
     pub async fn watch(&self, metrics: &Metrics) {
+        tokio::join!(self.update_gauges(metrics), self.survey_bases());
+    }
+
+    async fn update_gauges(&self, metrics: &Metrics) {
         let set = |volumes: u64, bytes: u64| {
             metrics.volumes_waiting_for_room.set(volumes as i64);
             metrics.room_needed_bytes.set(bytes as i64);
@@ -95,16 +99,21 @@ impl Room {
         let placed = timeout(PATIENCE, self.leaving()).await.ok().and_then(Result::ok);
         let Some(placed) = placed.filter(|it| !it.is_empty()) else { return Vec::new() };
         let sizes: HashMap<_, _> = if self.versions.in_force() >= Version::RESERVED_ROOM {
-            let sightings = self.fleet.sightings();
-            let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
-            served.map(|it| (it.volume, it.footprint_bytes)).collect()
+            self.reported_sizes()
         } else {
-            v18::sizes(&self.catalog, &self.targets, &placed, PATIENCE).await
+            let sizes = v18::sizes(&self.catalog, &self.targets, &placed, PATIENCE).await;
+            sizes.into_iter().map(|(id, bytes)| (id, bytes.into())).collect()
         };
         let need = |it: Placed| {
-            Some((it.id, Need { from: it.shard, shards: it.shards, bytes: *sizes.get(&it.id)? }))
+            Some((it.id, Need { from: it.shard, shards: it.shards, size: *sizes.get(&it.id)? }))
         };
         placed.into_iter().filter_map(need).collect()
+    }
+
+    pub(super) fn reported_sizes(&self) -> HashMap<VolumeId, Size> {
+        let sightings = self.fleet.sightings();
+        let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
+        served.map(|it| (it.volume, Size { bytes: it.footprint_bytes, base: it.base.0 })).collect()
     }
 
     async fn leaving(&self) -> Result<Vec<Placed>> {

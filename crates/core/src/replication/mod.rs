@@ -406,6 +406,8 @@ impl Replica {
         let group = &mut self.group;
         group.need_peers(cx);
         report.replicas += 1;
+        let base = group.state(cx).base();
+        report.room.0.get_or_insert_default().bases.0.extend(base.map(|it| it.id));
         if self.target.as_ref().is_some_and(|target| target.is_working()) {
             let snapshots = &group.state(cx).snapshots;
             report.add_served(Served {
@@ -413,6 +415,7 @@ impl Replica {
                 snapshots: snapshots.live().count() as u32,
                 is_filling: snapshots.origin().is_some(),
                 footprint_bytes: cx.store.footprint_bytes(group.volume),
+                base: baton_proto::Since(base),
             });
         }
         if self.is_at_rest {

@@ -244,6 +244,7 @@ impl Model {
                     away,
                     missing_extents,
                     activity: activity.cloned().unwrap_or_default(),
+                    bases: Default::default(),
                 }
             };
             let (rack, shards) = (format!("r{}", node.rack), (0..node.shards).map(shard).collect());

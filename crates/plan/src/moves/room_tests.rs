@@ -93,7 +93,7 @@ fn the_shortfall_is_just_what_ends_the_wait() {
     let volumes = add(&mut model, 0, &[200; 3]);
     model.node(3).ballast = 500;
     model.set_up(0, false);
-    let need = Need { from: shard(0), shards: [0, 1, 2].map(shard), bytes: 200 };
+    let need = Need { from: shard(0), shards: [0, 1, 2].map(shard), size: 200.into() };
     let shortfall = model.cluster().forecast().shortfall(volumes.iter().map(|&it| (it, need)));
     assert_eq!(
         (shortfall.waiting, shortfall.lacked_bytes),

@@ -319,7 +319,7 @@ fn random_fleets_come_to_rest_with_every_volume_healed_or_reported() {
                     () if cluster.is_full(shard) => Cause::Full,
                     () => continue,
                 };
-                let place = cluster.place(cause, shard, &shards, volume.bytes, |_| true);
+                let place = cluster.place(cause, shard, &shards, volume.bytes.into(), |_| true);
                 assert_eq!(place, None, "seed {seed}: volume {at} stays on {shard}");
             }
         }

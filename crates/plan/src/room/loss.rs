@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::{NodeId, RackId, ShardId};
+use baton_proto::{Base, BaseId, NodeId, RackId, ShardId};
 
-use super::{Account, Forecast, Need};
+use super::{Account, Forecast, Need, Size};
 
 pub struct Node {
     pub rack: RackId,
@@ -22,6 +22,8 @@ pub struct Volume {
     pub footprint_bytes: u64,
     /// The same for the clones of one image.
     pub image: Option<usize>,
+    /// That image, if its target has reported it.
+    pub base: Option<Base>,
 }
 
 /// Which volumes each node holds.
@@ -29,6 +31,7 @@ pub struct Holdings<'a> {
     nodes: BTreeMap<NodeId, (Node, Vec<&'a Volume>)>,
     /// Each is taken to be as large as its smallest clone.
     image_bytes: BTreeMap<usize, u64>,
+    bases: BTreeSet<(NodeId, BaseId)>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -44,17 +47,18 @@ pub struct Loss {
 impl<'a> Holdings<'a> {
     pub fn new(nodes: impl IntoIterator<Item = (NodeId, Node)>, volumes: &'a [Volume]) -> Self {
         let mut nodes = BTreeMap::from_iter(nodes.into_iter().map(|(id, it)| (id, (it, vec![]))));
-        let mut image_bytes = BTreeMap::new();
+        let (mut image_bytes, mut bases) = (BTreeMap::new(), BTreeSet::new());
         for volume in volumes {
             for node in BTreeSet::from(volume.shards.map(|it| it.node)) {
                 nodes.entry(node).and_modify(|(_, held)| held.push(volume));
+                bases.extend(volume.base.map(|it| (node, it.id)));
             }
             if let Some(image) = volume.image.filter(|_| volume.footprint_bytes > 0) {
                 let least = image_bytes.entry(image).or_insert(u64::MAX);
                 *least = volume.footprint_bytes.min(*least);
             }
         }
-        Self { nodes, image_bytes }
+        Self { nodes, image_bytes, bases }
     }
 
     pub fn provisioned_bytes(&self, node: NodeId) -> u64 {
@@ -79,10 +83,13 @@ impl<'a> Holdings<'a> {
         let (mut needs, mut clones) = (Vec::new(), BTreeMap::<_, usize>::new());
         for &node in lost {
             let mut shared_bytes = self.shared_bytes(node);
-            for &&Volume { shards, footprint_bytes: mut bytes, image, .. } in &self.nodes[&node].1 {
+            for &&Volume { shards, footprint_bytes: mut bytes, image, base, .. } in
+                &self.nodes[&node].1
+            {
+                let size = Size { bytes, base };
                 let mut gone = shards.into_iter().filter(|it| lost.contains(&it.node));
                 let Some(from) = gone.next().filter(|it| it.node == node) else { continue };
-                if gone.next().is_some() || !forecast.has_place(&Need { from, shards, bytes }) {
+                if gone.next().is_some() || !forecast.has_place(&Need { from, shards, size }) {
                     loss.unplaceable += 1;
                     continue;
                 }
@@ -94,10 +101,11 @@ impl<'a> Holdings<'a> {
                     (bytes, shared_bytes) = (bytes - saved, shared_bytes - saved);
                 }
                 loss.copied_bytes = loss.copied_bytes.saturating_add(bytes);
-                needs.push(((), Need { from, shards, bytes }));
+                let size = if base.is_some() { size } else { bytes.into() };
+                needs.push(((), Need { from, shards, size }));
             }
         }
-        needs.sort_by_key(|(_, need)| Reverse(need.bytes));
+        needs.sort_by_key(|(_, need)| Reverse(need.size.bytes));
         let shortfall = forecast.shortfall(needs);
         let lacked_bytes = shortfall.lacked_bytes.into_values().fold(0, u64::saturating_add);
         Loss { waiting: shortfall.waiting.len() as u64, lacked_bytes, ..loss }
@@ -114,6 +122,7 @@ impl<'a> Holdings<'a> {
         Forecast::new(
             takers.map(|(id, node)| (id, node.rack, node.account)).collect(),
             nodes().filter(|_| racks >= REPLICAS).map(|(id, node)| (id, node.rack)).collect(),
+            self.bases.clone(),
         )
     }
 }
@@ -132,7 +141,9 @@ mod tests {
 
     fn volumes(count: usize, footprint_bytes: u64, image: Option<usize>) -> Vec<Volume> {
         let shards = [0, 1, 2].map(|id| ShardId { node: NodeId(id), index: 0 });
-        (0..count).map(|_| Volume { shards, size_bytes: 500, footprint_bytes, image }).collect()
+        (0..count)
+            .map(|_| Volume { shards, size_bytes: 500, footprint_bytes, image, base: None })
+            .collect()
     }
 
     fn loss(used: [u64; 4], volumes: &[Volume], lost: &[u64]) -> Loss {
@@ -174,8 +185,13 @@ mod tests {
                 index: 0,
             })
         };
-        let volume =
-            |nth| Volume { shards: placed(nth), size_bytes: 0, footprint_bytes: 100, image: None };
+        let volume = |nth| Volume {
+            shards: placed(nth),
+            size_bytes: 0,
+            footprint_bytes: 100,
+            image: None,
+            base: None,
+        };
         let volumes = Vec::from_iter((0..40_000).map(volume));
         for (percent, fits) in [(77, true), (79, false)] {
             let account = Account::new(120_000 * 100 / percent, 120_000);

@@ -7,12 +7,12 @@ pub mod loss;
 mod queue;
 mod v18;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
 use baton_proto::room::{HEADROOM_PERCENT, reservable};
-use baton_proto::{Description, NodeId, RackId, ShardId};
+use baton_proto::{Base, BaseId, Description, NodeId, RackId, ShardId};
 
 pub(crate) use self::queue::{Queue, Urgency};
 
@@ -103,12 +103,37 @@ pub fn footprint_bytes(description: &Description) -> u64 {
     description.footprint_bytes.0.unwrap_or(description.used_bytes)
 }
 
+/// The room that a copy takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Size {
+    /// With all of its base.
+    pub bytes: u64,
+    pub base: Option<Base>,
+}
+
+impl Size {
+    pub fn of(description: &Description) -> Self {
+        Self { bytes: footprint_bytes(description), base: description.state.base() }
+    }
+
+    /// What it adds to a place that may have its base already.
+    pub fn beside(self, has: impl FnOnce(BaseId) -> bool) -> u64 {
+        self.bytes.saturating_sub(self.base.filter(|it| has(it.id)).map_or(0, |it| it.bytes))
+    }
+}
+
+impl From<u64> for Size {
+    fn from(bytes: u64) -> Self {
+        Self { bytes, base: None }
+    }
+}
+
 /// A replica that is to be copied off `from`, one of its volume's `shards`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Need {
     pub from: ShardId,
     pub shards: [ShardId; REPLICAS],
-    pub bytes: u64,
+    pub size: Size,
 }
 
 /// The accounts of the nodes that take replicas, in which copies can be booked ahead of time.
@@ -117,6 +142,8 @@ pub struct Forecast {
     accounts: Vec<(NodeId, RackId, Account)>,
     /// Every node's, unless there are too few racks to keep replicas apart.
     racks: BTreeMap<NodeId, RackId>,
+    /// Those that some shard of each node has. A clone that moves to the node goes to that shard.
+    bases: BTreeSet<(NodeId, BaseId)>,
 }
 
 /// The copies that don't fit, and the room that would let them.
@@ -130,8 +157,9 @@ impl Forecast {
     pub(crate) fn new(
         accounts: Vec<(NodeId, RackId, Account)>,
         racks: BTreeMap<NodeId, RackId>,
+        bases: BTreeSet<(NodeId, BaseId)>,
     ) -> Self {
-        Self { accounts, racks }
+        Self { accounts, racks, bases }
     }
 
     /// What would be left waiting, if these copies were made in turn. One that no amount of room
@@ -140,27 +168,39 @@ impl Forecast {
         let unmet: Vec<_> = needs.into_iter().filter(|it| self.book(&it.1).is_none()).collect();
         let (mut waiting, mut lacked_bytes) = (Vec::new(), BTreeMap::new());
         for (name, need) in unmet {
-            if let Some((node, _, account)) = self.roomiest(&need) {
-                *account = account.reserving(need.bytes);
-                lacked_bytes.insert(*node, account.lacked_bytes());
+            if let Some(at) = self.roomiest(&need) {
+                let node = self.charge(at, &need);
+                lacked_bytes.insert(node, self.accounts[at].2.lacked_bytes());
                 waiting.push(name);
             }
         }
         Shortfall { waiting, lacked_bytes }
     }
 
-    /// Returns the node that it was booked on, if it fits on any.
-    fn book(&mut self, need: &Need) -> Option<NodeId> {
-        let (node, _, account) =
-            self.roomiest(need).filter(|it| need.bytes <= it.2.free_bytes())?;
-        *account = account.reserving(need.bytes);
-        Some(*node)
+    /// Returns the node that it was booked on, if it fits on any, and what it takes there.
+    fn book(&mut self, need: &Need) -> Option<(NodeId, u64)> {
+        let at = self.roomiest(need)?;
+        let bytes = self.cost(at, need);
+        (bytes <= self.accounts[at].2.free_bytes()).then(|| (self.charge(at, need), bytes))
     }
 
-    fn roomiest(&mut self, need: &Need) -> Option<&mut (NodeId, RackId, Account)> {
+    fn cost(&self, at: usize, need: &Need) -> u64 {
+        need.size.beside(|base| self.bases.contains(&(self.accounts[at].0, base)))
+    }
+
+    fn charge(&mut self, at: usize, need: &Need) -> NodeId {
+        let (bytes, (node, _, account)) = (self.cost(at, need), &mut self.accounts[at]);
+        *account = account.reserving(bytes);
+        self.bases.extend(need.size.base.map(|it| (*node, it.id)));
+        *node
+    }
+
+    /// The account that would have the most left.
+    fn roomiest(&self, need: &Need) -> Option<usize> {
         let is_apart = self.apart_from_kept(need);
-        let apart = self.accounts.iter_mut().filter(|(node, rack, _)| is_apart(*node, *rack));
-        apart.min_by_key(|(.., it)| (it.lacked_bytes(), std::cmp::Reverse(it.free_bytes())))
+        let apart = self.accounts.iter().enumerate().filter(|(_, it)| is_apart(it.0, it.1));
+        let left = |at, it: &Account| i128::from(it.free_bytes()) - i128::from(self.cost(at, need));
+        Some(apart.min_by_key(|&(at, (.., it))| (it.lacked_bytes(), -left(at, it)))?.0)
     }
 
     fn has_place(&self, need: &Need) -> bool {

@@ -90,8 +90,8 @@ impl Queue {
     }
 
     fn keep_room(&mut self, urgency: Urgency, need: &Need) {
-        if let Some(node) = self.forecast.book(need) {
-            *self.kept_bytes.entry((node, urgency)).or_default() += need.bytes;
+        if let Some((node, bytes)) = self.forecast.book(need) {
+            *self.kept_bytes.entry((node, urgency)).or_default() += bytes;
         }
     }
 }

@@ -97,7 +97,8 @@ impl Overview {
             (busy.requests, busy.writes) =
                 (busy.requests * weight as u32, busy.writes * weight as u32);
         }
-        ShardState { load, away, missing_extents: report.incomplete_extents, activity }
+        let bases = report.bases().collect();
+        ShardState { load, away, missing_extents: report.incomplete_extents, activity, bases }
     }
 }
 

@@ -77,3 +77,15 @@ fn clones_that_are_deleted_or_trimmed_give_their_room_back_before_finalising() {
         });
     }
 }
+
+/// H99. The nodes still run the last release.
+#[test]
+fn clones_are_rebuilt_on_half_empty_nodes_before_finalising() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let flags = "--hosts 1 --nodes 4 --racks 4 --capacity 512M --repair-grace 3";
+    let site = Site::founded_at(LAST, folder.path(), &etcd, flags);
+    let cluster = &site.cluster;
+    site.install(NEW);
+    cluster.with_role(Role::Control).for_each(|it| site.restart(it));
+    crate::shared_images::lose_a_node_of_clones(cluster, |it| cluster.process(it).kill().unwrap());
+}
