@@ -1,6 +1,6 @@
-# H132: `node expel --revoke` ends no wait while half of the nodes are down
+# H132: `node expel --revoke` ended no wait while half of the nodes were down
 
-This bug is open. A tester of the core found it in 0.2.0.
+A tester of the core found it in 0.2.0.
 
 ## How it showed
 
@@ -8,18 +8,29 @@ Two of four nodes were down, and a volume waited for the vote of one of them. `n
 
 ## Cause
 
-A vote passes on only once a majority of the nodes has saved the revocation. Until then a lost catalog could forget it. The node could then return, and [clear an old disk that has forgotten the change](../demotion.md).
+A vote passed on only once a majority of the nodes had saved the revocation. The fear was that a lost catalog would forget it. The node could then return, and [clear an old disk that has forgotten the change](../demotion.md).
 
 ## Options
 
 | Option | Verdict |
 | --- | --- |
 | Pass the vote on at once | It ends the wait at the risk of a write. |
-| Refuse before revoking | Not built. The node could then still return, but the wait is the same. |
-| Have only the volume's other two nodes save it | Not tried. A rebuild of the catalog would have to honour a roster that no majority has. |
+| Refuse before revoking | The node could then still return, but the wait is the same. |
+| **Have the volume's other two nodes save it** | Chosen. |
 
-No write is lost. The volume should go on once enough of the other nodes are back, or are revoked too.
+## Fix
+
+The vote also passes on once the survivor's node has flushed the revocation, and so has each of the volume's nodes that the survivor reaches. The heir's is among those.
+
+That is enough, since [a rebuild](../roster.md) needs every node that it doesn't expel, and takes in each one's roster, confirmed or not. It forgets this one only if both nodes are expelled or have gone back in time.
+Those are the volume's only two voters, so no rule could then save its writes. In a cluster of three nodes, they were already the whole majority.
+
+The revocation itself still gets 503 until a majority has it. `node expel` then exits with 0, and a warning, if no volume waits any more.
 
 ## Tests
 
-`demotions::an_expulsion_ends_the_wait_though_half_of_the_nodes_are_down` is expected to fail.
+`demotions::an_expulsion_ends_the_wait_though_half_of_the_nodes_are_down`. It goes on to lose the catalog, and finds the node still revoked after the rebuild.
+
+## Cost
+
+No format changes. The command first spends its usual time on repeats, though the volumes go on within a second or two.

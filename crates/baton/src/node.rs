@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use baton_api::{CatchUp, Client, Code, Doubts, Expelled, Meant, Node, NodeMode};
+use baton_api::{CatchUp, Client, Code, Doubts, Expelled, Meant, Node, NodeMode, Revocation};
 use baton_proto::Role;
 
 use crate::error::Error;
@@ -228,7 +228,7 @@ async fn expel(
             )));
         }
         (true, false) if plan.waiting > 0 => {
-            return out.one(api.revoke(Role::Node.into(), name, accept_data_loss).await?);
+            return revoke_voter(api, out, name, accept_data_loss).await;
         }
         (false, false) if plan.waiting > 0 => {
             return Err(Error::Conflict(format!(
@@ -253,6 +253,30 @@ async fn expel(
             if node.up { "up" } else { "down" }
         ))),
         expelled => out.one(expelled),
+    }
+}
+
+/// The volumes go on even if too few nodes are up to confirm the revocation.
+async fn revoke_voter(
+    api: &Client,
+    out: Output,
+    name: &str,
+    accept_data_loss: bool,
+) -> Result<(), Error> {
+    let role = Role::Node.into();
+    let error = match api.revoke(role, name, accept_data_loss).await {
+        Err(error) if error.code() == Some(Code::Unavailable) => error,
+        answer => return out.one(answer?),
+    };
+    let is_it = |it: &Revocation| it.role == role && it.name == name;
+    match api.all().await?.into_iter().find(is_it) {
+        Some(revocation) if api.plan_expulsion(name).await?.waiting == 0 => {
+            if !out.json {
+                eprintln!("warning: no volume waits for {name} any more; {error}");
+            }
+            out.one(revocation)
+        }
+        _ => Err(error.into()),
     }
 }
 

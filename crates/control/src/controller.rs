@@ -316,7 +316,16 @@ impl Controller {
             &stakes,
             &leftovers,
         );
-        let votes = Votes::new(&catalog, &links, &fleet, &write_offs, &stakes, &approvals, &losses);
+        let votes = Votes::new(
+            &catalog,
+            &links,
+            &fleet,
+            &registrar,
+            &write_offs,
+            &stakes,
+            &approvals,
+            &losses,
+        );
         let leadership = Leadership::new(
             &name,
             &catalog,

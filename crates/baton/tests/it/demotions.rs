@@ -281,13 +281,13 @@ fn one_of_two_voters_is_not_written_off_unasked_and_a_learner_inherits_its_vote(
     write(&uri, 3);
 }
 
+/// H132.
 #[test]
 fn an_expulsion_ends_the_wait_though_half_of_the_nodes_are_down() {
-    baton_known_bug::known_bug!("H132" fails with "no majority of the nodes");
     let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
     let uri = attach(&cluster);
     let is_on_n1 = cluster.api.volume("disk").replicas.iter().any(|it| it.node == "n1");
-    let gone = if is_on_n1 { "n1" } else { "n4" };
+    let [gone, other] = if is_on_n1 { ["n1", "n4"] } else { ["n4", "n1"] };
     kill(&cluster, &["n3"]);
     wait_for_demotions(&cluster, &[gone, "n2"], 1);
     (2..5).for_each(|byte| write(&uri, byte));
@@ -298,6 +298,14 @@ fn an_expulsion_ends_the_wait_though_half_of_the_nodes_are_down() {
     });
     cluster.baton(&format!("node expel {gone} --revoke")).ok();
     assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
+
+    // No majority has saved the revocation when the catalog is lost.
+    write(&uri, 5);
+    crate::half_done::lose_catalog(&cluster);
+    cluster.process(other).start().unwrap();
+    crate::half_done::rebuild(&cluster);
+    assert!(cluster.baton("cert revoked").ok().contains(gone));
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(5)));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use baton_proto::NodeId;
 use baton_proto::admin::{AdminMessage, Command, Done};
 use baton_proto::roster::{Header, Roster, RosterCommand, SignedRoster};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -82,6 +83,26 @@ impl Publisher {
         Ok(transaction.commit().await?)
     }
 
+    /// Has these nodes flush the latest roster, if that puts `out` out. Returns those that have.
+    pub async fn save_expulsion(&self, out: NodeId, nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let told = self.told.lock().clone();
+        let puts_out = |it: &Roster| it.node(out).is_some() && it.is_expelled(out);
+        let Some(edition) = told.filter(|it| puts_out(&it.whole.roster)) else {
+            return BTreeSet::new();
+        };
+        let save = async |(node, party)| {
+            let answer = self.links.command_if_alive(party, edition.save()).await;
+            (answer == Some(Ok(Done::Saved(true)))).then_some(node)
+        };
+        let (members, mut reached) = (&edition.whole.roster.nodes() & nodes, self.links.nodes());
+        reached.retain(|node, _| members.contains(node));
+        join_all(Vec::from_iter(reached.into_iter().map(save)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
     /// If there is no roster yet, the machine is welcomed with the first.
     pub fn welcome(&self, machine: Machine) {
         if let Some(edition) = &*self.told.lock() {
@@ -127,11 +148,8 @@ impl Edition {
         let (roster, mut reached) = (&self.whole.roster, links.nodes());
         let voters = plan::voters(roster);
         reached.retain(|node, _| voters.contains(node));
-        let save = async |(node, party): (NodeId, _)| {
-            let (whole, shut_outs) = (self.whole.clone(), self.shut_outs.clone());
-            let command = Command::Roster(RosterCommand::Save { whole, shut_outs });
-            (node, links.command(party, command).await)
-        };
+        let save =
+            async |(node, party): (NodeId, _)| (node, links.command(party, self.save()).await);
         let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(save));
         let enough = async {
             let mut saved = BTreeSet::new();
@@ -147,6 +165,11 @@ impl Edition {
             Ok(())
         };
         timeout(SAVING_TIME, enough).await.unwrap_or(Err(Failure::Unconfirmed))
+    }
+
+    fn save(&self) -> Command {
+        let (whole, shut_outs) = (self.whole.clone(), self.shut_outs.clone());
+        Command::Roster(RosterCommand::Save { whole, shut_outs })
     }
 
     fn tell(&self, links: &Links, machines: &[Machine], since: Option<&Self>) {

@@ -9,7 +9,7 @@ use baton_net::Fingerprint;
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
 use baton_proto::roster::Enrolment;
-use baton_proto::{HostId, Identity, Party, Role, Version};
+use baton_proto::{HostId, Identity, NodeId, Party, Role, Version};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -172,6 +172,11 @@ impl Registrar {
             Some(_) => self.confirm().await,
             None => v18::confirm_revocation(&self.links, &roster, member).await,
         }
+    }
+
+    /// Returns those of the `nodes` that have flushed a roster without `out`.
+    pub async fn save_expulsion(&self, out: NodeId, nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        self.publisher.save_expulsion(out, nodes).await
     }
 
     /// Another controller says that it has changed the roster.

@@ -8,17 +8,17 @@ use std::sync::Arc;
 
 use baton_api as api;
 use baton_proto::admin::{AwaitedVoter, Command};
-use baton_proto::limits::{REPORT_INTERVAL, SILENCE};
-use baton_proto::{NodeId, Party, VolumeId};
+use baton_proto::limits::{REPLICAS, REPORT_INTERVAL, SILENCE};
+use baton_proto::{NodeId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result, known};
-use crate::members::{Fleet, Links, WriteOffs};
+use crate::members::{Fleet, Links, Registrar, Sighting, WriteOffs};
 use crate::nodes::losses::{Awaited, Losses};
-use crate::nodes::stakes::Stakes;
+use crate::nodes::stakes::{Stake, Stakes};
 use crate::part::part;
 use crate::problems::named;
 use crate::upkeep::write_offs::Approvals;
@@ -28,6 +28,7 @@ part! {
         catalog: Catalog,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
+        registrar: Arc<Registrar>,
         write_offs: Arc<WriteOffs>,
         stakes: Arc<Stakes>,
         approvals: Arc<Approvals>,
@@ -44,7 +45,47 @@ impl Votes {
             // This controller may have yet to hear of a node that has just joined.
             let is_out = |node| roster.nodes.contains_key(&node) && roster.is_expelled(node);
             self.tell(|awaited| is_out(awaited.shard.node)).await;
+            let has_left = |it: &Node| it.mode == api::NodeMode::Removed || roster.is_revoked(it);
+            for node in roster.nodes.values() {
+                if has_left(node) && !is_out(node.id()) {
+                    // What fails is looked at afresh in the next round.
+                    drop(self.tell_ahead_of_a_majority(node).await);
+                }
+            }
         }
+    }
+
+    /// Too few nodes are up to confirm that this one is out. A volume need not wait for that once its
+    /// survivor and its heir have saved it. A rebuild of the catalog takes in every node's roster, so
+    /// it could forget this one only by giving up both of the volume's voters.
+    async fn tell_ahead_of_a_majority(&self, node: &Node) -> Result<()> {
+        let waiting = self.losses.awaited(node).waiting;
+        if waiting.is_empty() {
+            return Ok(());
+        }
+        let mut stakes = self.stakes.of(node).await?;
+        stakes.retain(|it| waiting.contains(&it.id));
+        let nodes = stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
+        let saved = self.registrar.save_expulsion(node.id(), &nodes).await;
+        let mut told = Vec::new();
+        for (survivor, Sighting { report, .. }) in self.fleet.sightings() {
+            // The heir may be on any of the volume's shards that the survivor reaches.
+            let is_saved = |stake: &&Stake| {
+                let is_missed = |it: ShardId| report.missed.0.iter().any(|missed| missed.0 == it);
+                let reached =
+                    stake.shards.iter().filter(|it| it.node != node.id() && !is_missed(**it));
+                let nodes = BTreeSet::from_iter(reached.chain([&survivor]).map(|it| it.node));
+                nodes.len() >= REPLICAS - 1 && nodes.is_subset(&saved)
+            };
+            for awaited in report.awaited_voters.0.iter().filter(|it| it.shard.node == node.id()) {
+                let safe = BTreeSet::from_iter(stakes.iter().filter(is_saved).map(|it| it.id));
+                let members = awaited.members.iter().copied().filter(|it| safe.contains(&it.0));
+                let command = Command::Expelled(members.collect());
+                told.push(self.links.command_if_alive(Party::Shard(survivor), command));
+            }
+        }
+        join_all(told).await;
+        Ok(())
     }
 
     /// What expelling the node would end, and what it might cost.
