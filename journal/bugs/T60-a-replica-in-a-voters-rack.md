@@ -17,7 +17,17 @@ A vote for both the source and the destination would make their rack a quorum, w
 | Give both a vote | A write could be acknowledged in one rack, and lost with it. |
 | Give the vote to the destination | Its death then stops the volume instead. |
 | Pass the vote on once the source is down | No quorum is left to commit that, and [to do it without one can lose a write](../demotion.md). |
-| Count a quorum by racks | Not tried. Elections, reads and the recovery after a reboot would all need new arguments. |
+| Count a quorum by racks | Safe in the model, and not built: see below. |
+
+The model of [demotion](../demotion.md) was given racks, and a check of C2. With a plain vote for both, it acknowledged a write in one rack after six moves.
+With quorums that must span two racks, it lost no write and kept C2. That was six exhaustive runs of 0.9 to 2.0 million states, with one election, three changes, and the old disk on each member in turn.
+
+So a fix is possible, but it takes more than that rule. The quorums become the lone voter with either of the pair, and an expulsion, which the model lacks, then breaks in two ways:
+
+- If the lone voter is lost, neither of the pair is in every quorum. So neither may pass its vote on alone.
+- If the pair's rack is lost, two votes must pass on at once.
+
+Today `node expel` ends both waits with no loss. With the rule alone, both would need a salvage, which is worse than this bug. The Raft library would also have to count elections by racks.
 
 No write is lost. The volume goes on when the source returns, or at `node expel`.
 
