@@ -48,6 +48,8 @@ pub struct Doubt {
     suspect_epoch: Option<Epoch>,
     /// The last entry that the volume had applied, when a controller looked during this run.
     witnessed: Option<Index>,
+    /// The target's epoch, and where its log ended when it first answered in that.
+    target_began_at: Option<Stamp>,
     ask_at: Time,
     tries: u32,
 }
@@ -66,6 +68,11 @@ struct Survey<'a> {
 impl Survey<'_> {
     fn voters(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().chain(&self.pending).filter(|it| it.is_voter())
+    }
+
+    fn is_target_in_all(&self) -> bool {
+        let is_needed = |target: &Remembered| !is_quorum(self.members, |it| it.id != target.id);
+        self.pending.is_empty() && self.target.is_some_and(is_needed)
     }
 }
 
@@ -155,8 +162,19 @@ impl Doubt {
             // The word has deposed any target. If that one has no vote, nobody will get the end of its log.
             return self.inform(cx, group, &own);
         }
+        if let Some(&Remembered { epoch, last, .. }) = self.survey(&own).target {
+            self.target_began_at.take_if(|it| it.epoch != epoch);
+            self.target_began_at.get_or_insert(Stamp { epoch, index: last.index });
+        }
         let survey = self.survey(&own);
         if !self.have_voters_answered(cx, group, &survey) {
+            // Only the first round has an idle target show that it still commits.
+            let is_away = |it: &Member| cx.peers.reach(it).is_none();
+            let is_cut_off =
+                survey.voters().all(|it| it.id != group.me) && survey.voters().any(is_away);
+            if is_cut_off && !self.is_informed() && survey.is_target_in_all() {
+                self.is_second_round &= self.has_target_committed(&survey);
+            }
             return;
         }
         // A demoted member may lead on, or stand for want of the news. If it is dead it is never
@@ -283,12 +301,12 @@ impl Doubt {
         let voters = || survey.voters();
         let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
         let has_majority = is_quorum(&self.electorate(cx, group, survey.members), has_spoken);
-        if let Some(target) = survey.target.filter(|_| voters().all(|it| it.id != group.me)) {
+        if survey.target.is_some() && voters().all(|it| it.id != group.me) {
             // If we had been promoted, one of any majority would know of it. So would a target that is in
-            // every majority, as one of only two voters is.
-            let is_in_all =
-                survey.pending.is_empty() && !is_quorum(survey.members, |it| it.id != target.id);
-            return has_majority || is_in_all;
+            // every majority, as one of only two voters is; unless it has been expelled, and so can commit
+            // nothing more.
+            return has_majority
+                || (survey.is_target_in_all() && self.has_target_committed(survey));
         }
         if !has_majority || voters().all(|it| it.id == group.me) {
             return false;
@@ -304,6 +322,11 @@ impl Doubt {
             cx.identity.has_old_controller && cx.store.version() < Version::SURE_WITNESSES;
         cx.identity.is_vouched_for_by_catalog()
             && self.witnessed.map_or(is_unanswerable, |applied| survey.applied.index >= applied)
+    }
+
+    /// Whether it has committed an entry that it logged during this run of ours.
+    fn has_target_committed(&self, survey: &Survey) -> bool {
+        survey.target.zip(self.target_began_at).is_some_and(|(it, at)| it.applied.index > at.index)
     }
 
     fn has_lost_disk(&self, member: &Member) -> bool {

@@ -312,3 +312,65 @@ fn a_vote_that_is_given_back_while_a_survivor_may_return_is_caught() {
     Bug::plant_in_thread(Some(Bug::VoteReturnsUnasked));
     tell_of_one(forget_the_demoted_members_return);
 }
+
+/// The target is expelled while it is cut off, and its vote goes to the absent one.
+fn expel_the_cut_off_target(world: &mut World) -> Verdict {
+    let members = &world.state(LEAD).expect("it has a target").members;
+    let target = members.iter().find(|it| it.shard == shard_of(TARGET)).expect("it is one").id;
+    world.heal()?;
+    world.partition(&[TARGET], &[SURVIVOR, ABSENT, SPARE, SOURCE, CONTROLLER], FOREVER);
+    world.run_for(ms(3000))?;
+    world.allow_replica_to_be_lost(TARGET);
+    world.tell(SURVIVOR, baton_proto::admin::Command::Expelled(vec![(LEAD, target)]));
+    wait(world, ms(5000), "the vote has passed", |it| reinstatements(it) > 0)
+}
+
+/// The node goes back to before the expulsion, and at first meets only the expelled target.
+fn forget_the_expulsion(world: &mut World, backup: &baton_sim::Backup) -> Verdict {
+    world.go_back(backup, true, ms(1));
+    world.heal()?;
+    world.inflict(Fault::Kill(SOURCE), ms(3000));
+    let mut others = vec![SURVIVOR, ABSENT, SPARE, CONTROLLER];
+    others.retain(|&it| it != backup.node);
+    world.partition(&[TARGET], &others, ms(12_000));
+    world.partition(&[backup.node], &others, ms(3000));
+    Ok(())
+}
+
+/// L170.
+#[test]
+fn an_expelled_target_does_not_clear_an_heir_that_has_forgotten_its_vote() {
+    tell_of_one(|world| {
+        let backup = world.back_up(ABSENT).expect("it has reported");
+        demote(world, FOREVER)?;
+        let backup = world.back_up_again(&backup);
+        expel_the_cut_off_target(world)?;
+        world.place(LEAD, [SPARE, SURVIVOR, ABSENT]);
+        wait(world, ms(20_000), "it has moved", |it| it.has_voter_on(LEAD, SPARE))?;
+        world.run_for(ms(2000))?;
+        ask(world, Verb::Write, STALL_MAX)?;
+        forget_the_expulsion(world, &backup)?;
+        world.run_for(ms(2500))?;
+        assert!(world.shard(ABSENT).expect("it runs").has_doubts(), "it would vote again");
+        world.run_for(ms(3000))?;
+        ask(world, Verb::Read, ms(15_000))
+    });
+}
+
+#[test]
+fn an_expelled_voter_does_not_clear_the_survivor_that_has_forgotten_the_expulsion() {
+    baton_known_bug::known_bug!("L171" fails with "they serve old data");
+    tell_of_one(|world| {
+        demote(world, FOREVER)?;
+        world.run_for(ms(3000))?;
+        world.partition(&[TARGET], &[SURVIVOR], FOREVER);
+        world.run_for(ms(1500))?;
+        let backup = world.back_up(SURVIVOR).expect("it has reported");
+        expel_the_cut_off_target(world)?;
+        ask(world, Verb::Write, ms(10_000))?;
+        forget_the_expulsion(world, &backup)?;
+        world.run_for(ms(2500))?;
+        assert!(world.shard(SURVIVOR).expect("it runs").has_doubts(), "they serve old data");
+        Ok(())
+    });
+}

@@ -5,7 +5,7 @@
 
 use baton_proto::Time;
 use baton_proto::peer::{Body, Recall};
-use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joint};
+use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joint, is_quorum};
 
 use super::{Target, announce};
 use crate::context::{AfterFlush, Context};
@@ -109,13 +109,25 @@ impl Target {
         recall: Recall,
     ) {
         match group.member(id) {
-            Some(_) => {
+            Some(member) => {
+                let votes = member.is_voter();
                 self.followers.take_back_beyond(cx, group, id, recall.last);
                 if recall.is_second {
                     self.followers.skip_ahead_if_spared(cx, group, id, recall.last);
+                } else if !votes {
+                    self.prove_majority(cx, group);
                 }
             }
             None => self.handle_stray(cx, group, id),
+        }
+    }
+
+    /// A member in doubt may go by the word of one of only two voters, once that has committed a new entry.
+    fn prove_majority(&mut self, cx: &mut Context, group: &mut Group) {
+        let is_idle = group.log().last().index == group.applied && !self.is_transferring();
+        if is_idle && !is_quorum(&group.members, |it| it.id != group.me) {
+            group.propose(cx, Record::Noop);
+            self.mark_dirty(cx, group);
         }
     }
 
