@@ -1211,3 +1211,11 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | --- | --- | --- | --- |
 | The store's wide model | H197's fix led seed 118 to what was left of [H89](bugs/H89-damage-waits-for-room.md), which is now fixed in the shard. The model has a stand-in for that. | The stand-in calls `repairs_in_place`, as a shard does. Its seeds, demands and limits are the same. | Not yet reviewed. |
 | `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | Behind its mark, it demanded both that extent 0 lacks nothing and that it lacks a write. | Extent 0 must have no damage, and still lack the write. Any other extent must lack nothing, as before. | Not yet reviewed. |
+
+## Witnesses that go back
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node` | Behind its mark, it demanded a revocation that no node had ([K23](bugs/K23-a-rebuild-undoes-a-revocation.md)). | `…an_old_disk_since…` demands a refusal, and the revocation once that node is back. | Not yet reviewed. |
+| `a_revocation_outlasts_a_rebuild_that_expels_a_node` | It expelled a node beside a rebooted one, which can't be told from K23. | The node only restarts. `a_rebuild_expels_a_node_beside_a_rebooted_one…` has the reboot, the refusal, the flag and the same checks. | Not yet reviewed. |
+| The simulator's `judge_deletions` | It excused any harmed member of the copy that was found, and no other node ([H96](bugs/H96-a-deletion-lost-with-two-disks.md)). | Every disk that was seen to have the deletion must be harmed or expelled. At least two must be lost, and one of them harmed. | Not yet reviewed. |

@@ -58,7 +58,7 @@ It is no net saving: it added about 2,200 lines and took out about 600, tests as
 
 - A join needs a majority of the nodes. If most have lost their credentials, they need `baton cert issue` first.
 - A removed node can't be undrained, and what is left on its disks is out of reach.
-- A rebuild that expels a node, after another's disk has gone back, can lose a change that only those two had. The simulator gives a run one of these faults or the other.
+- A rebuild that expels a node, after another's disk has gone back, can lose a change that only those two had. It then [needs `--accept-data-loss`](bugs/K23-a-rebuild-undoes-a-revocation.md).
 
 ## What went wrong
 

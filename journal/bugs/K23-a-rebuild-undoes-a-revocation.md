@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix has been tried.
+Fixed: such a rebuild is refused. [K30](K30-a-replaced-catalog-and-an-old-disk.md) is left.
 
 ## How it showed
 
@@ -15,9 +15,18 @@ A change is confirmed once a majority has saved it. An old disk and an expulsion
 
 ## Fix
 
-Untried. The change can't be recovered, but its loss need not be silent. A rebuild could ask for `--accept-data-loss`
-if the nodes that it expels, and those that have rebooted since they last met a controller, are a majority.
+The change can't be recovered from those nodes, so the rebuild [refuses, and says why](../witnesses-that-go-back.md).
+
+A node notes its roster's number in its `runtime` folder. It is *sure* of its roster while that note is there and its disk bears it, or once it has accepted a roster from a controller.
+An expulsion needs `--accept-data-loss` if the nodes with no roster to show, and one that is not sure, are a majority. Schedules and standbys are on a majority too, so the refusal names them.
+
+With no expulsion, the same loss needs an emptied disk beside an old one. Nothing could be brought back then, so that rebuild goes on, and its report says what to check.
 
 ## Tests
 
-`a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node`. Without the old disk it passes.
+`a_revocation_outlasts_an_old_disk_since…`, with and without a reboot. Every seed of the simulator now also combines an old disk with expulsions, and catches the planted `old-roster-is-trusted`.
+
+## Cost
+
+On three nodes, `--expel` needs the flag if another node has rebooted since it last met a controller. Until the cluster is at version 20, nodes can't be asked, so it always does.
+On more nodes nothing changes, since two lost disks needed the flag already. One new command, and one small file in `runtime`.

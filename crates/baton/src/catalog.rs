@@ -32,7 +32,7 @@ enum Verb {
         /// Nodes that are gone for good: their disks are given up, and they can only join anew
         #[arg(long, value_name = "NODE", value_delimiter = ',')]
         expel: Vec<String>,
-        /// Expel them though they may have the last copies of some writes between them
+        /// Expel them though they may have the last copies of some writes, or of a revocation
         #[arg(long, requires = "expel")]
         accept_data_loss: bool,
         #[arg(long, hide = true)]

@@ -307,6 +307,13 @@ pub enum Failure {
     )]
     ExpelsLastCopies(String),
     #[error(
+        "a confirmed revocation, join or schedule may be undone, since {0} may be the only nodes that \
+         saved it. Those that stay can't show that their disks have not gone back in time, as after a \
+         reboot, or before an upgrade is finalised. Bring the others back if you can. To go on, set \
+         accept_data_loss (--accept-data-loss), and then check `baton cert revoked`"
+    )]
+    ExpelsLastRosters(String),
+    #[error(
         "a rebuild of the catalog needs every disk, and a drive that {0} can't read may have the last \
          copy of some volume. Bring it back, or give it up with `baton node drive write-off`, and \
          repeat the call"
@@ -460,7 +467,7 @@ impl Failure {
             | RemnantIsRead { .. }
             | Irreplaceable(_)
             | BeingRemoved(_) => Code::Unsafe,
-            RevokesLastCopies(..) | ExpelsLastCopies(_) => Code::Unsafe,
+            RevokesLastCopies(..) | ExpelsLastCopies(_) | ExpelsLastRosters(_) => Code::Unsafe,
             OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)

@@ -2,6 +2,7 @@
 //! roster. It is kept on disk, so that a member can
 //! restart while no controller runs.
 
+mod bookmark;
 mod rosters;
 mod v18;
 
@@ -21,6 +22,7 @@ use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+pub use self::bookmark::RosterBookmark;
 use self::rosters::Rosters;
 
 /// How often a mark is saved while it only rises. It is needed on disk only if the node restarts
@@ -43,6 +45,7 @@ struct Shared {
     contents: Mutex<Contents>,
     /// Held while the file is written, which `contents` must not be.
     file: Mutex<()>,
+    bookmark: Option<RosterBookmark>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -60,6 +63,9 @@ struct Contents {
     /// In the file it follows the rest, unless it is empty, as it is in version 18.
     #[serde(skip)]
     rosters: Rosters,
+    /// The register has every roster that this node has ever saved, or a later one.
+    #[serde(skip)]
+    is_roster_sure: bool,
     #[serde(skip)]
     mark_saved_at: Option<Instant>,
     /// A controller is passing on each revocation as it is made.
@@ -87,15 +93,21 @@ struct Contents {
 impl Directory {
     /// An unreadable file counts as an empty one, since any controller can fill it again.
     pub fn open(path: impl Into<PathBuf>) -> Self {
+        Self::open_with(path, None)
+    }
+
+    pub fn open_with(path: impl Into<PathBuf>, bookmark: Option<RosterBookmark>) -> Self {
         let path = path.into();
         let contents = fs::read(&path).and_then(|bytes| Contents::decode(&bytes));
-        let contents = contents.unwrap_or_else(|error| {
+        let mut contents = contents.unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
                 warn!(path = %path.display(), %error, "starting without the saved directory");
             }
             Contents::default()
         });
-        Self(Arc::new(Shared { path, contents: Mutex::new(contents), file: Mutex::new(()) }))
+        contents.is_roster_sure =
+            bookmark.as_ref().is_some_and(|it| it.clears(&contents.rosters.register));
+        Self(Arc::new(Shared { path, contents: contents.into(), file: Mutex::new(()), bookmark }))
     }
 
     /// Fails if the file is one that version 17 wrote, which no other file of a member's would show.
@@ -205,17 +217,22 @@ impl Directory {
     pub(crate) fn keep_roster(&self, signed: SignedRoster) {
         let mut contents = self.contents();
         let register = &mut contents.rosters.register;
-        contents.unsaved |= register.held.as_ref() != Some(&signed) && register.accept(signed);
+        let is_news = register.held.as_ref() != Some(&signed);
+        if register.accept(signed) {
+            contents.unsaved |= is_news;
+            contents.note_roster_is_sure();
+        }
         self.save_soon(contents);
     }
 
     /// It waits for the disk.
     pub fn obey(&self, command: RosterCommand) -> Result<Done, CommandError> {
         let mut contents = self.contents();
-        let rosters = &mut contents.rosters;
+        let Contents { rosters, is_roster_sure, .. } = &mut *contents;
         let (before, mut has_changed) = (rosters.register.clone(), false);
         let done = match command {
             RosterCommand::Show => return Ok(Done::Register(before.into())),
+            RosterCommand::IsSure => return Ok(Done::Saved(*is_roster_sure)),
             RosterCommand::Promise(era) => {
                 rosters.register.promise(era);
                 Done::Register(rosters.register.clone().into())
@@ -228,6 +245,9 @@ impl Directory {
         };
         if has_changed || rosters.register != before {
             contents.note_change();
+        }
+        if done == Done::Saved(true) {
+            contents.note_roster_is_sure();
         }
         drop(contents);
         self.save().map(|()| done).map_err(|error| {
@@ -289,8 +309,13 @@ impl Directory {
             return Ok(());
         }
         let (bytes, revoked) = (contents.encode(), contents.unsaved_revoked.clone());
+        let sure_of =
+            bookmark::height(&contents.rosters.register).filter(|_| contents.is_roster_sure);
         drop(contents);
         let result = baton_daemon::write_atomically(&self.0.path, &bytes);
+        if let (Ok(()), Some(bookmark), Some(height)) = (&result, &self.0.bookmark, sure_of) {
+            bookmark.keep(height);
+        }
         let mut contents = self.contents();
         contents.unsaved |= result.is_err();
         contents.unsaved_revoked.retain(|it| result.is_err() || !revoked.contains(it));
@@ -318,6 +343,11 @@ impl Directory {
 impl Contents {
     fn note_change(&mut self) {
         (self.unsaved, self.revision) = (true, self.revision + 1);
+    }
+
+    /// The next save makes the bookmark.
+    fn note_roster_is_sure(&mut self) {
+        self.unsaved |= !mem::replace(&mut self.is_roster_sure, true);
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -24,7 +24,7 @@ mod socket;
 mod tls;
 
 pub use clock::{NEVER, entropy, now, until};
-pub use directory::Directory;
+pub use directory::{Directory, RosterBookmark};
 pub use endpoint::{Endpoint, Event, FIRST_TOKEN, Place, Stats};
 pub use names::{Address, BadAddress};
 pub use pki::{Authority, CERTIFICATE_LIFE, Certificate, ClusterId, Credentials, Fingerprint};

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use baton_core::shard::Bookmark;
+use baton_net::RosterBookmark;
 use baton_proto::{BootId, DiskId, Mark, Position};
 
 use self::tail::Tail;
@@ -31,10 +32,8 @@ pub struct BookmarkFile {
 
 impl BookmarkFile {
     pub fn open(folder: &Path, shard: u16) -> Result<Self, Error> {
-        let id = fs::read(BOOT_ID).map_err(|error| Error::File { path: BOOT_ID.into(), error })?;
         let path = folder.join(format!("shard-{shard}"));
-        Self::open_in_boot(&path, crc_fast::crc64_nvme(&id))
-            .map_err(|error| Error::File { path, error })
+        Self::open_in_boot(&path, machine_boot()?).map_err(|error| Error::File { path, error })
     }
 
     fn open_in_boot(path: &Path, machine_boot: u64) -> io::Result<Self> {
@@ -70,6 +69,15 @@ impl BookmarkFile {
         self.kept = Some(bookmark);
         Ok(())
     }
+}
+
+pub fn for_roster(folder: &Path) -> Result<RosterBookmark, Error> {
+    Ok(RosterBookmark { path: folder.join("roster"), machine_boot: machine_boot()? })
+}
+
+fn machine_boot() -> Result<u64, Error> {
+    let id = fs::read(BOOT_ID).map_err(|error| Error::File { path: BOOT_ID.into(), error })?;
+    Ok(crc_fast::crc64_nvme(&id))
 }
 
 fn encode(Bookmark { disk, mark }: Bookmark, machine_boot: u64) -> [[u8; 8]; WORDS] {

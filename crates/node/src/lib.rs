@@ -91,8 +91,9 @@ pub fn run(config: Config) -> Result<(), Error> {
     let (keeper, keep) = Keeper::new(drives);
 
     // Every port is taken before any shard dials, which might otherwise borrow one of them.
+    let bookmark = config.runtime.as_deref().map(bookmark::for_roster).transpose()?;
     let (directory, shards) =
-        (Directory::open(folder.path().join("directory")), stores.len() as u16);
+        (Directory::open_with(folder.path().join("directory"), bookmark), stores.len() as u16);
     let mut uplink = Uplink::new(&config, shards, &credentials, &version, &directory)?;
     let bind = |index| {
         Driver::bind(&config, index, &credentials, &version, &directory, &keeper, &mut uplink)

@@ -28,6 +28,7 @@ pub enum Bug {
     EraNotPromised,
     RosterNotJoint,
     RebuildFromQuorum,
+    OldRosterIsTrusted,
     MinorityKeepsIncarnation,
     VoteBeforeDurable,
     WholeBeforeDurable,

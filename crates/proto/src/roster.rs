@@ -275,6 +275,8 @@ pub enum RosterCommand {
     Promise(Ballot),
     /// Answered with whether it has been accepted.
     Save { whole: Box<SignedRoster>, shut_outs: Box<SignedRoster> },
+    /// Answered with whether the node can tell that its register has not gone back in time. Since version 20.
+    IsSure,
 }
 
 #[cfg(test)]

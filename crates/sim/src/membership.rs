@@ -18,7 +18,22 @@ const STEPS: usize = 400;
 
 /// Returns how many rosters were confirmed after a rebuild.
 pub fn run(seed: u64) -> Verdict<usize> {
-    let mut cluster = Cluster::new(Dice::new(seed));
+    run_with(Faults::OldDiskAndExpulsions, seed)?;
+    run_with(Faults::OldDiskOrExpulsions, seed)
+}
+
+/// What a run has besides lost catalogs: a disk that goes back, and rebuilds that expel nodes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Faults {
+    OldDiskOrExpulsions,
+    /// A catalog that is lost, or a rebuild that another overtakes, does nothing more.
+    OldDiskAndExpulsions,
+    /// Both, while lost catalogs go on. That is the open bug K30.
+    All,
+}
+
+pub fn run_with(faults: Faults, seed: u64) -> Verdict<usize> {
+    let mut cluster = Cluster::new(faults, Dice::new(seed));
     for _ in 0..STEPS {
         cluster.step()?;
     }
@@ -32,9 +47,13 @@ struct Cluster {
     rebuilds: Vec<Rebuild>,
     /// Rosters on their way, each with its catalog and its node.
     in_flight: Vec<(usize, NodeId, Roster)>,
-    /// What node 0's disk may go back to. No rule outlasts both that and an expulsion at a rebuild,
-    /// so a run has one or the other.
+    faults: Faults,
+    /// What node 0's disk may go back to.
     old_disk: Option<Register>,
+    /// The nodes that have accepted a roster since their disks last went back.
+    sure: BTreeSet<NodeId>,
+    /// The catalogs before this one have stopped.
+    first_running: usize,
     backup: Roster,
     confirmed: Vec<Roster>,
 }
@@ -52,7 +71,7 @@ struct Rebuild {
 }
 
 impl Cluster {
-    fn new(mut dice: Dice) -> Self {
+    fn new(faults: Faults, mut dice: Dice) -> Self {
         let first =
             Roster { members: (0..dice.within(2..=5)).map(node).collect(), ..Roster::default() };
         let mut registers =
@@ -63,7 +82,11 @@ impl Cluster {
         let catalog =
             Catalog { latest: first.clone(), saved: first.nodes(), is_being_rebuilt: false };
         Self {
-            old_disk: dice.percent(40).then(|| registers[&NodeId(0)].clone()),
+            faults,
+            sure: registers.keys().copied().collect(),
+            first_running: 0,
+            old_disk: (dice.percent(40) || faults != Faults::OldDiskOrExpulsions)
+                .then(|| registers[&NodeId(0)].clone()),
             dice,
             registers,
             catalogs: vec![catalog],
@@ -88,13 +111,24 @@ impl Cluster {
                 let register = self.registers.get_mut(&NodeId(0)).expect("it is a machine");
                 match &mut self.old_disk {
                     Some(image) if self.dice.percent(50) => *image = register.clone(),
-                    Some(image) => *register = image.clone(),
+                    Some(image) => {
+                        *register = image.clone();
+                        self.note_reboot(NodeId(0));
+                    }
                     None => {}
                 }
             }
             _ => return self.deliver(),
         }
         Ok(())
+    }
+
+    fn note_reboot(&mut self, node: NodeId) {
+        self.sure.remove(&node);
+        // Its connections end. Only the rule for expulsions relies on that.
+        if self.faults != Faults::OldDiskOrExpulsions {
+            self.in_flight.retain(|(_, to, _)| *to != node);
+        }
     }
 
     fn change(&mut self, index: usize) {
@@ -120,6 +154,9 @@ impl Cluster {
     }
 
     fn send(&mut self, catalog: usize) {
+        if catalog < self.first_running {
+            return;
+        }
         let roster = &self.catalogs[catalog].latest;
         let reached = plan::voters(roster).into_iter().filter(|_| self.dice.percent(75));
         self.in_flight.extend(reached.map(|node| (catalog, node, roster.clone())));
@@ -163,11 +200,18 @@ impl Cluster {
         let share = dice.pick(&[50, 80, 100]);
         shown.retain(|_, _| dice.percent(share));
         let absent = self.registers.keys().filter(|node| !shown.contains_key(node));
-        let expel = absent.copied().filter(|_| self.old_disk.is_none()).collect();
+        let has_both = self.faults != Faults::OldDiskOrExpulsions;
+        let expel = absent.copied().filter(|_| has_both || self.old_disk.is_none()).collect();
         let left = if dice.percent(50) { &self.backup } else { &Roster::default() };
         if let Ok(muster) = Muster::new(&shown, left, &expel, dice.entropy())
             && muster.absent.is_empty()
+            // The operator accepts no loss, but that of a new incarnation.
+            && (!has_both || muster.is_new_incarnation || muster.blind_spot(&self.sure).is_none())
         {
+            if self.faults == Faults::OldDiskAndExpulsions {
+                self.first_running = self.catalogs.len();
+                self.rebuilds.clear();
+            }
             let to_promise = &muster.roster.nodes() & &shown.keys().copied().collect();
             self.rebuilds.push(Rebuild { muster, shown, to_promise });
         }

@@ -144,26 +144,37 @@ fn members_can_change_after_three_controllers_have_rebuilt_the_catalog_at_once()
     }
 }
 
-/// Only n1 and n2 hear of a revocation, and the rebuild expels n2.
-fn revoke_and_expel_a_witness(other_goes_back: bool) {
-    let cluster = TestCluster::start();
-    cluster.baton("cert revoke host earlier").ok();
-    kill(&cluster, &["h1", "h2", "n1", "n3"]);
-    let data = cluster.process("n1").entry().data;
+/// Copies a stopped node's data folder, and returns what puts that copy in its place.
+pub fn back_up(cluster: &TestCluster, node: &str) -> impl FnOnce() + use<> {
+    let data = cluster.process(node).entry().data;
     let copy = data.with_extension("old");
     let copied = Command::new("cp").args(["-a", "--sparse=always"]).args([&data, &copy]).status();
     assert!(copied.unwrap().success());
+    move || fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap()
+}
+
+/// Only n1 and n2 hear of a revocation. Then n2 dies, and the catalog is lost.
+fn revoke_and_lose_a_witness(other_goes_back: bool, other_reboots: bool) -> TestCluster {
+    let cluster = TestCluster::start();
+    cluster.baton("cert revoke host earlier").ok();
+    kill(&cluster, &["h1", "h2", "n1", "n3"]);
+    let go_back = back_up(&cluster, "n1");
     cluster.revive("n1");
     cluster.baton("cert revoke host h2").ok();
 
     kill(&cluster, &["n1", "n2"]);
     if other_goes_back {
-        fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+        go_back();
     }
-    cluster.forget_boot("n1");
+    if other_reboots {
+        cluster.forget_boot("n1");
+    }
     lose_catalog(&cluster);
     ["n1", "n3"].iter().for_each(|name| cluster.revive(name));
-    rebuild_with(&cluster, "--expel n2").ok();
+    cluster
+}
+
+fn assert_revoked(cluster: &TestCluster) {
     let revoked = cluster.baton("cert revoked").ok();
     assert!(revoked.contains("earlier"), "{revoked}");
     assert!(revoked.contains("h2"), "the revocation is undone: {revoked}");
@@ -171,11 +182,28 @@ fn revoke_and_expel_a_witness(other_goes_back: bool) {
 
 #[test]
 fn a_revocation_outlasts_a_rebuild_that_expels_a_node() {
-    revoke_and_expel_a_witness(false);
+    let cluster = revoke_and_lose_a_witness(false, false);
+    rebuild_with(&cluster, "--expel n2").ok();
+    assert_revoked(&cluster);
 }
 
 #[test]
-fn a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node() {
-    baton_known_bug::known_bug!("K23" fails with "the revocation is undone");
-    revoke_and_expel_a_witness(true);
+fn a_rebuild_expels_a_node_beside_a_rebooted_one_only_once_the_operator_has_heard_the_risk() {
+    let cluster = revoke_and_lose_a_witness(false, true);
+    rebuild_with(&cluster, "--expel n2").failed(4, "revocation");
+    let report = rebuild_with(&cluster, "--expel n2 --accept-data-loss").ok();
+    assert!(report.contains("baton cert revoked"), "{report}");
+    assert_revoked(&cluster);
+}
+
+/// K23.
+#[test]
+fn a_revocation_outlasts_an_old_disk_since_no_rebuild_expels_its_last_witness_unasked() {
+    for reboots in [true, false] {
+        let cluster = revoke_and_lose_a_witness(true, reboots);
+        rebuild_with(&cluster, "--expel n2").failed(4, "--accept-data-loss");
+        cluster.revive("n2");
+        rebuild(&cluster);
+        assert_revoked(&cluster);
+    }
 }

@@ -6,7 +6,7 @@ use baton_plan::roster::{self as plan, Muster, Rivals};
 use baton_proto::NodeId;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::{MemberState, Register, Roster, RosterCommand};
-use baton_proto::{Party, Role};
+use baton_proto::{Party, Role, Version};
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
@@ -20,12 +20,27 @@ use crate::failure::{Failure, Result};
 
 pub struct Mustered {
     pub muster: Muster,
+    /// See [`Muster::blind_spot`].
+    pub blind_spot: Option<BTreeSet<NodeId>>,
     shown: BTreeMap<NodeId, Register>,
 }
 
 /// It changes nothing.
-pub async fn muster(catalog: &Catalog, links: &Links, expel: &[String]) -> Result<Mustered> {
+pub async fn muster(
+    catalog: &Catalog,
+    links: &Links,
+    version: Version,
+    expel: &[String],
+) -> Result<Mustered> {
     let reached = links.nodes();
+    // This comes first, since a node becomes sure by accepting a roster.
+    let mut sure = BTreeSet::new();
+    if version >= Version::SURE_WITNESSES {
+        let is_sure = |done| (done == Done::Saved(true)).then_some(());
+        sure.extend(
+            ask(links, &reached, Command::Roster(RosterCommand::IsSure), is_sure).await.into_keys(),
+        );
+    }
     let shown = registers(links, &reached, RosterCommand::Show).await;
     let header = catalog.get::<RosterHead>("").await?.map(|it| it.header).unwrap_or_default();
     let mut left = Roster { header, members: super::Roster::read(catalog).await?.entries() };
@@ -50,14 +65,14 @@ pub async fn muster(catalog: &Catalog, links: &Links, expel: &[String]) -> Resul
     } else if let Some(name) = expel.iter().find(|name| !is_known(NodeId::named(name))) {
         return Err(Failure::Unknown("node", name.clone()));
     }
-    Ok(Mustered { muster, shown })
+    Ok(Mustered { blind_spot: muster.blind_spot(&sure), muster, shown })
 }
 
 impl Mustered {
     /// Has every node promise the roster's era. Only the rebuild that has claimed the catalog may ask:
     /// a loser's promise would make the nodes refuse the winner's rosters.
     pub async fn promise(&self, links: &Links) -> Result<()> {
-        let Self { muster, shown } = self;
+        let Self { muster, shown, .. } = self;
         let (nodes, mut reached) = (muster.roster.nodes(), links.nodes());
         reached.retain(|node, _| nodes.contains(node));
         let now =

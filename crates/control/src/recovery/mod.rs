@@ -143,8 +143,9 @@ impl Parts {
                 None => return self.last_rebuild(&options.expel).await,
             },
         };
-        let Self { catalog, links, targets, write_offs, .. } = &self;
-        let mut surveyed = Surveyed::gather(catalog, links, targets, write_offs, &options).await?;
+        let Self { catalog, links, targets, write_offs, version, .. } = &self;
+        let mut surveyed =
+            Surveyed::gather(catalog, links, targets, write_offs, version.get(), &options).await?;
         let (muster, contents) = (&surveyed.mustered.muster, &mut surveyed.contents);
         // Only a dry run goes on while any is absent.
         let nodes = &muster.roster.nodes() - &muster.absent;

@@ -9,7 +9,7 @@ use baton_plan::release::{AtStake, Others, is_replaceable};
 use baton_plan::roster::Muster;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::Roster;
-use baton_proto::{HostId, NodeId, Party, ShardId, VolumeId};
+use baton_proto::{HostId, NodeId, Party, ShardId, Version, VolumeId};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -43,9 +43,10 @@ impl Surveyed {
         links: &Links,
         targets: &Targets,
         write_offs: &WriteOffs,
+        version: Version,
         options: &api::RebuildOptions,
     ) -> Result<Self> {
-        let mustered = muster(catalog, links, &options.expel).await?;
+        let mustered = muster(catalog, links, version, &options.expel).await?;
         let Muster { roster, absent, .. } = &mustered.muster;
         let check = |obstacle: Option<Obstacle>| match obstacle {
             Some(obstacle) if !options.dry_run => Err(refusal(&obstacle, roster)),
@@ -97,7 +98,12 @@ impl Surveyed {
         let is_refused = obstacle.is_none()
             && !options.accept_data_loss
             && !can_do_without(links, &contents, &expelled).await;
-        let obstacle = check(obstacle.or(is_refused.then_some(Obstacle::LastCopies(expelled))))?;
+        let blind_spot = mustered
+            .blind_spot
+            .clone()
+            .filter(|_| !expelled.is_empty() && !options.accept_data_loss);
+        let obstacle = obstacle.or(is_refused.then_some(Obstacle::LastCopies(expelled)));
+        let obstacle = check(obstacle.or(blind_spot.map(Obstacle::LastRosters)))?;
         let (silent, mut silent_hosts) = (survey.attendance().silent(), contents.hosts());
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
         Ok(Self { mustered, contents, silent, growing, obstacle, silent_hosts })
@@ -118,6 +124,13 @@ impl Surveyed {
             "most nodes are expelled, so this is a new incarnation of the cluster. If they still run, \
              stop them: they would go on as the old one"
                 .to_owned()
+        }));
+        notes.extend(self.mustered.blind_spot.as_ref().map(|nodes| {
+            format!(
+                "a revocation, join, schedule or deletion that only {} had saved may be undone: check \
+                 those, as with `baton cert revoked`, and repeat what is missing",
+                names(nodes, roster).join(", ")
+            )
         }));
         api::Rebuild {
             outcome: RebuildOutcome::DryRun,
@@ -192,6 +205,7 @@ fn refusal(obstacle: &Obstacle, roster: &Roster) -> Failure {
     match obstacle {
         Obstacle::Absent(nodes) => Failure::AbsentNodes(names(nodes, roster).join(",")),
         Obstacle::Unreadable(nodes) => Failure::UnreadableNodes(names(nodes, roster).join(", ")),
+        Obstacle::LastRosters(nodes) => Failure::ExpelsLastRosters(names(nodes, roster).join(", ")),
         Obstacle::LastCopies(nodes) => Failure::ExpelsLastCopies(names(nodes, roster).join(", ")),
     }
 }

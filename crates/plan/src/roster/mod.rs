@@ -67,6 +67,10 @@ pub struct Muster {
     /// Those of its nodes that have not answered. The rebuild needs them all.
     pub absent: BTreeSet<NodeId>,
     pub is_new_incarnation: bool,
+    /// The nodes of the latest roster that was found. A later one would be on a majority of them.
+    electorate: BTreeSet<NodeId>,
+    /// Those of them that have shown a roster.
+    holders: BTreeSet<NodeId>,
 }
 
 /// Two groups of nodes have each gone on without the other. One of them must be expelled.
@@ -92,6 +96,8 @@ impl Muster {
             }
         }
         note_nodes(&mut roster);
+        let electorate = roster.nodes();
+        let holders = &electorate & &held.keys().copied().collect();
         for entry in roster.members.values_mut() {
             if entry.node.as_ref().is_some_and(|it| expel.contains(&it.listing.node)) {
                 entry.expel();
@@ -115,7 +121,19 @@ impl Muster {
         if Bug::RebuildFromQuorum.is_planted() && 2 * absent.len() < nodes.len() {
             absent.clear();
         }
-        Ok(Self { roster, absent, is_new_incarnation })
+        Ok(Self { roster, absent, is_new_incarnation, electorate, holders })
+    }
+
+    /// The nodes that may have been the only ones to save a change which this lacks, if they could have
+    /// confirmed one: those with no roster to show, and those that are not `sure` of theirs. One old disk
+    /// is allowed for.
+    pub fn blind_spot(&self, sure: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
+        let (lost, unsure) = (&self.electorate - &self.holders, &self.holders - sure);
+        let old = unsure.first().filter(|_| !Bug::OldRosterIsTrusted.is_planted());
+        let at_worst = lost.iter().chain(old).copied().collect();
+        // Version 18 has left no rosters.
+        (!self.holders.is_empty() && is_majority(&at_worst, &self.electorate))
+            .then(|| &lost | &unsure)
     }
 
     /// Whether a node has promised the era, and had accepted no other roster since it was `asked`.

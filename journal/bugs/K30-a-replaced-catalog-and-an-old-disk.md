@@ -1,0 +1,21 @@
+# K30: a catalog that a rebuild has replaced confirms a change of members
+
+## Status
+
+Open. No fix is possible while a majority can confirm a change.
+
+## How it showed
+
+In the simulator, once [K23](K23-a-rebuild-undoes-a-revocation.md)'s fix let it combine an old disk with expulsions. It has not been run on real processes.
+
+A catalog is only cut off, with its controller and n2. A second one is rebuilt, and expels n2. n1's disk then goes back to before that rebuild, and n1 meets the first controller.
+n1 and n2 confirm a revocation that the second catalog never gets.
+
+## Cause
+
+n1 has forgotten its promise to the new era. The first controller, n1 and n2 are as they would be had n3 died and n1 merely rebooted.
+That majority must be able to confirm a change, or a dead node could not be revoked after a power cut.
+
+## Tests
+
+`a_replaced_catalog_confirms_nothing_by_an_expelled_node_and_an_old_disk`. It passes if a catalog stops once it is replaced.
