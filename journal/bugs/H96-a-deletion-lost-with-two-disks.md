@@ -1,6 +1,8 @@
 # H96: a rebuild lists a deleted volume, after both disks with its deletion are lost
 
-This is open, and counts as a wrong answer.
+## Status
+
+Fixed wherever a fourth node is up. On three nodes the rebuild is refused. It counted as a wrong answer.
 
 ## How it showed
 
@@ -15,15 +17,28 @@ The simulator's seed 5024534 ends with "v1007 is back: Stranded".
 
 A probe showed that only node 0 still had a tombstone, and that the same rebuild with node 0 leaves the volume out. So no disk that the rebuild asked had the deletion.
 
-`judge_deletions` means to excuse that: a deletion can be lost with a disk that had it, and one more fault. But it looks for the harmed node among the copy's latest members, from which step 2 took node 2.
+`judge_deletions` meant to excuse that: a deletion can be lost with a disk that had it, and one more fault. But it looked for the harmed node among the copy's latest members, from which step 2 took node 2.
 
 ## Options
 
 We had the judge also excuse a harmed node of the copy's placement, and undid that. A tester of the change showed that it could hide a deletion confirmed on too few disks.
-No rebuild can know better from those disks, but another design could: with four nodes or more, a tombstone on a majority of them outlasts any two losses.
+No rebuild can know better from those disks.
 
-For the judge, it would be stricter to note which disks logged the deletion, and excuse only the loss of them all.
+## Fix
+
+Before a volume's deletion is confirmed, [two nodes outside its placement](../witnesses-that-go-back.md) are sent a tombstone, and the call waits for one, for up to half a second. So three disks have it, and any two can be lost.
+The command is that of version 18, so this needs no finalising.
+
+With no fourth node up, only two disks can have a deletion that the third node misses. Without those, every byte is as if the volume had never been deleted.
+[L145](L145-a-rebuild-expels-the-last-whole-copy.md)'s fix already refuses that expulsion without `--accept-data-loss`. On three nodes the report now also says that a deletion may be undone.
+
+The judge notes which disks have a deletion as it is confirmed, and excuses only the loss of them all. That excuse can't go, for the reason above.
 
 ## Tests
 
-`a_deletion_may_be_lost_with_both_disks_that_had_it` runs the seed, which a later change may re-roll.
+`a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost`, in the simulator and on real processes. `with_no_spare_witness…` has three nodes.
+
+## Cost
+
+A deletion waits for one more flush, and leaves 12 bytes on each of two more shards for good. A node that is emptied is not sent them again.
+A snapshot's deletion gets none, since backups make thousands a day. It is as safe as a write.

@@ -15,7 +15,9 @@ An export was closed because the catalog lacked it. And a node's mark can be a m
 Such an export is closed only if one of its volumes' logs says that the grant is over, or if they have all been deleted. If the log still has the grant, the catalog counts as old.
 So it does if a node holds a volume that it has never had. Neither needs a mark, and a host can fake neither.
 
-An old catalog can still answer calls for a moment, until some node or log contradicts it.
+**Still open:** an old catalog answers calls until some node or log contradicts it. `an_old_catalog_that_one_stale_node_vouches_for_answers_no_call` shows that.
+The controller and the stale node are in every byte as they would be had the other nodes died at the time of the backup, and a salvage then needs those calls.
+Untried: a controller whose machine has rebooted could wait for most nodes, or for an operator's word. Beside a power cut, nodes would also have to flush each mark before a call is answered.
 
 ## Tests
 

@@ -8,18 +8,21 @@
 //! ```
 //!
 //! A volume that has ended commits nothing more. Its deletions are noted beside its copies instead.
+//! A volume's deletion is also noted on [other nodes](spare_witnesses), since its log needs only two.
 
 use std::collections::BTreeSet;
-use std::future::pending;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_plan::ended::{Reach, has_ended};
+use baton_plan::witness::spare_witnesses;
 use baton_proto::admin::{Command, Deletion, Done, HeldCopy};
 use baton_proto::{Generation, Label, NodeId, Party, Record, ShardId, VolumeId};
 use futures_util::future::{join_all, try_join_all};
-use tokio::time::sleep;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
 
 use crate::catalog::rows::{Node, Unconfirmed, Unfinished, Volume, VolumeName, Work};
 use crate::catalog::{Catalog, Row};
@@ -30,6 +33,8 @@ use crate::recovery::v18::OldRebuilds;
 
 /// A target answers well within this time, so most calls never ask whether a volume has ended.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// How long a deletion waits for a spare witness. A sick node must not hold up other nodes' volumes.
+const SPARE_WAIT: Duration = Duration::from_millis(500);
 
 part! {
     pub struct Deletions {
@@ -109,6 +114,19 @@ impl Deletions {
         let command = deletion.command(self.catalog.era().await?);
         let notes: Vec<_> = keepers.iter().map(|&it| self.command(it, command.clone())).collect();
         try_join_all(notes).await.map(drop)
+    }
+
+    /// Comes once the volume's log has its deletion, so that the loss of no two disks brings it back.
+    pub async fn note_elsewhere(&self, volume: &Volume) -> Result<()> {
+        let command = Deletion::Name(volume.id).command(self.catalog.era().await?);
+        let roster = self.fleet.roster();
+        let nodes = roster.nodes.values().filter(|it| it.is_staying() && !roster.is_revoked(it));
+        let shards = nodes.map(|it| ShardId { node: it.id(), index: 0 });
+        let shards = shards.filter(|&it| self.links.is_responsive(Party::Shard(it)));
+        let spares = spare_witnesses(volume.id, &volume.placement.shards, shards);
+        let notes = FuturesUnordered::from_iter(spares.map(|it| self.command(it, command.clone())));
+        drop(timeout(SPARE_WAIT, notes.any(|it| ready(it.is_ok()))).await);
+        Ok(())
     }
 
     /// Comes before a salvaged volume is erased. A shard that misses this keeps the log that says the same.

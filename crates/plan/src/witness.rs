@@ -1,12 +1,13 @@
-//! What the catalog tells a replica that has rebooted, and finds another voter's disk replaced.
-//!
-//! The replica can't tell that from its own disk being so old that the volume has since moved to other
-//! members. The catalog knows where the volume is, even after a rebuild. So it asks those shards how far
-//! the volume has come, and the replica goes on only once a copy that it hears has come as far.
+//! Witnesses beyond a volume's own members, for when those have lost their disks or gone back in time.
 
-use baton_proto::{Index, ShardId, VolumeCopy};
+use baton_proto::{Index, ShardId, VolumeCopy, VolumeId};
 
-/// The last entry that the volume's latest copy has applied, or `None` if `asker` must wait.
+/// What the catalog tells a replica that has rebooted, and finds another voter's disk replaced: the last
+/// entry that the volume's latest copy has applied. With `None`, `asker` must wait.
+///
+/// The replica can't tell that from its own disk being so old that the volume has since moved to other
+/// members. The catalog knows where the volume is, even after a rebuild. So it asks those shards, and
+/// the replica goes on only once a copy that it hears has come as far.
 ///
 /// `answers` are of the shards that the volume is `placed` on or is leaving, less those of expelled
 /// nodes. One that it is leaving may be silent, since a dead node is the usual reason for a move.
@@ -24,4 +25,18 @@ pub fn progress(
     own.iter().find(|it| it.is_member && it.voters != [it.id])?;
     let copies = answers.iter().flat_map(|it| it.1.iter().flatten());
     copies.max_by_key(|it| (it.id.salvages(), it.last, it.applied)).map(|it| it.applied)
+}
+
+/// The shards that are told of a volume's deletion beside its log, out of one `running` on each node.
+/// One is enough, and the second is there in case that is slow.
+pub fn spare_witnesses<I: Iterator<Item = ShardId>>(
+    volume: VolumeId,
+    placed: &[ShardId],
+    running: I,
+) -> impl Iterator<Item = ShardId> + use<I> {
+    let mut others =
+        Vec::from_iter(running.filter(|it| placed.iter().all(|own| own.node != it.node)));
+    let first = volume.0 as usize % others.len().max(1);
+    others.rotate_left(first);
+    others.into_iter().take(2)
 }

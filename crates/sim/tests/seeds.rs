@@ -220,8 +220,8 @@ fn a_drain_ends_despite_an_unreadable_block_in_quarantine() {
     assert_all_hold(Clusters::Any, [5_006_039].into_par_iter());
 }
 
+/// H96.
 #[test]
-fn a_deletion_may_be_lost_with_both_disks_that_had_it() {
-    baton_known_bug::known_bug!("H96" may fail with "is back: Stranded");
+fn a_deletion_is_lost_only_with_every_disk_that_had_it() {
     assert_all_hold(Clusters::Any, [5_024_534].into_par_iter());
 }

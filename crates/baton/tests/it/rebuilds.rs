@@ -16,7 +16,7 @@ use crate::control_edges::{
 };
 use crate::etcd::{Etcd, cluster_on};
 use crate::failure_domains::delay_disk;
-use crate::half_done::lose_catalog;
+use crate::half_done::{lose_catalog, rebuild_with};
 use crate::harness::{Api, GIB, TestCluster, wait_until};
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
@@ -165,6 +165,22 @@ fn an_old_catalog_that_one_stale_node_vouches_for_closes_no_running_vms_disk() {
     let is_open = comes_true(|| writes(&uri));
     let (shown, problems) = (api.get("attachments/vm"), status(api).problems);
     assert!(!was_closed, "closed; open after the rebuild: {is_open}; {shown:?}, {problems:?}");
+}
+
+#[test]
+fn an_old_catalog_that_one_stale_node_vouches_for_answers_no_call() {
+    baton_known_bug::known_bug!("W5" fails with "the old catalog has answered");
+    let cluster = TestCluster::start();
+    kill(&cluster, &["h1", "h2", "n3", "c1"]);
+    copy_machine(&cluster, false);
+    cluster.revive("c1");
+    cluster.baton("cert revoke host h2").ok();
+
+    kill(&cluster, &["c1", "n1", "n2"]);
+    copy_machine(&cluster, true);
+    revive(&cluster, &["c1", "n3"]);
+    let lacks_it = || cluster.api.send("GET", "revocations", "").body["items"] == json!([]);
+    assert!(!comes_true(lacks_it), "the old catalog has answered");
 }
 
 #[test]
@@ -597,4 +613,46 @@ fn disks_that_return_with_later_facts_than_the_rebuild_saw_call_for_another() {
     assert!(report.notes.iter().any(|it| it.contains("db has too few disks")), "{report:?}");
     swap();
     assert_eq!((report.snapshots, rebuild(api, &[]).snapshots), (0, 1));
+}
+
+/// One of a volume's nodes misses its deletion, and another goes back to before it. Returns the third,
+/// which is dead. The catalog is lost too.
+fn lose_both_disks_with_a_deletion(cluster: &TestCluster) -> String {
+    let api = &cluster.api;
+    create(api, "secret");
+    api.wait_healthy("secret");
+    let [dead, old, laggard] = <[String; 3]>::try_from(nodes_of(api, "secret")).unwrap();
+    kill(cluster, &[&old]);
+    let go_back = crate::roster::back_up(cluster, &old);
+    cluster.revive(&old);
+    api.wait_healthy("secret");
+    kill(cluster, &[&laggard]);
+    assert_eq!(api.delete("volumes/secret").status, 204);
+
+    kill(cluster, &[&dead, &old]);
+    go_back();
+    cluster.forget_boot(&old);
+    lose_catalog(cluster);
+    revive(cluster, &[&old, &laggard]);
+    dead
+}
+
+/// H96.
+#[test]
+fn a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let dead = lose_both_disks_with_a_deletion(&cluster);
+    rebuild_with(&cluster, &format!("--expel {dead} --accept-data-loss")).ok();
+    assert!(!cluster.baton("volume list").ok().contains("secret"), "it is back");
+}
+
+#[test]
+fn with_no_spare_witness_a_rebuild_does_not_expel_the_last_node_with_a_deletion_unasked() {
+    let cluster = TestCluster::start();
+    let dead = lose_both_disks_with_a_deletion(&cluster);
+    rebuild_with(&cluster, &format!("--expel {dead}")).failed(4, "--accept-data-loss");
+    let report = rebuild_with(&cluster, &format!("--expel {dead} --dry-run")).stdout;
+    assert!(report.contains("or deletion that only"), "{report}");
+    cluster.revive(&dead);
+    assert_eq!(rebuild(&cluster.api, &[]).volumes, 0);
 }

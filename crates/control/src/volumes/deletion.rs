@@ -90,6 +90,7 @@ impl VolumeDeletions {
         let volume = transaction.get::<Volume>(nameless).await?;
         if let Some(volume) = volume.filter(|volume| is_nameless(&volume.name)) {
             self.deletions.commit(&volume, Record::Label(Label::Deleted.into())).await?;
+            self.deletions.note_elsewhere(&volume).await?;
             if !self.holds.is_held(volume.id).await? {
                 self.deletions.note_replaced(&volume).await?;
                 return self.erase(transaction, &volume).await;

@@ -9,12 +9,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use baton_plan::handoff::{self, Handoff, Next};
-use baton_proto::admin::{Command, DELETED};
+use baton_plan::witness::spare_witnesses;
+use baton_proto::admin::{Command, DELETED, Deletion};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Answer, Generation, Grant, Op, Outcome, Party, Placement, Record, ShardId, State, VolumeId,
 };
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 
 use super::Desk;
 use super::calls::{Call, Response};
@@ -216,6 +217,7 @@ impl Script {
         self.commit(&volumes, Record::Release(home.generation)).await;
         if !Bug::DeletionNotLogged.is_planted() {
             self.commit(&volumes, Record::Label(baton_proto::Label::Deleted.into())).await;
+            join_all(volumes.iter().map(|&id| self.note_elsewhere(id))).await;
         }
         let pin_of = |id| Some(self.catalog().volumes.get(id)?.source.as_ref()?.pin);
         let pins = Vec::from_iter(volumes.iter().filter_map(pin_of));
@@ -224,6 +226,17 @@ impl Script {
             self.clone().unpin(pin).await?;
         }
         Ok(())
+    }
+
+    async fn note_elsewhere(&self, id: VolumeId) {
+        let Some(placed) = self.catalog().volumes.get(&id).map(|it| it.placement.shards) else {
+            return;
+        };
+        let shards =
+            Vec::from_iter(self.catalog().disks.keys().copied().filter(|it| it.index == 0));
+        let note =
+            |it| self.call_briefly(Call::Tell(Party::Shard(it), Deletion::Name(id).command(0)));
+        join_all(spare_witnesses(id, &placed, shards.into_iter()).map(note)).await;
     }
 
     pub async fn erase(self, vm: usize) -> Verdict {

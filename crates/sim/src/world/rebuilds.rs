@@ -3,13 +3,21 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use baton_core::store::prelude::*;
 use baton_plan::rebuild::{Attendance, Contents, Standing, Survey};
-use baton_proto::admin::{Command, Done};
-use baton_proto::{NodeId, VolumeId};
+use baton_proto::admin::{Command, DELETED, Deletion, Done};
+use baton_proto::{Label, NodeId, Record, VolumeId};
 
 use super::{Fault, World};
 use crate::check::{Verdict, require};
 use crate::network::Pid;
+
+/// The nodes that had a deletion when it was confirmed.
+pub(super) struct Holders {
+    seen: BTreeSet<Pid>,
+    /// These were down or harmed by then, and may have had it.
+    unseen: BTreeSet<Pid>,
+}
 
 impl World {
     /// What a rebuild would find if it expelled these nodes, or `None` if it would be refused. No target
@@ -24,25 +32,46 @@ impl World {
                 self.judge_rebuilt_volume(id, &contents, faulty.is_empty())?;
             }
         }
-        self.judge_deletions(&contents).map(|()| Some(contents))
+        self.judge_deletions(&contents, expelled).map(|()| Some(contents))
     }
 
     /// Called just as a deletion is confirmed, when no copy has yet been erased.
-    pub(super) fn judge_new_deletion(&self) -> Verdict {
-        self.survey_nodes(&self.nodes_down()).map_or(Ok(()), |it| self.judge_deletions(&it))
+    pub(super) fn judge_new_deletion(&mut self) -> Verdict {
+        let (down, mut new) = (self.nodes_down(), self.controller.catalog().deleted.clone());
+        new.retain(|id| !self.deletions.contains_key(id));
+        for id in new {
+            let shards = self.shard_pids().filter(|&shard| self.has_deletion(shard, id));
+            let seen = shards.map(|shard| self.layout.machine_of(shard)).collect();
+            let unseen = down.iter().copied().chain(self.harmed_nodes()).collect();
+            self.deletions.insert(id, Holders { seen, unseen });
+        }
+        self.survey_nodes(&down).map_or(Ok(()), |it| self.judge_deletions(&it, &down))
+    }
+
+    fn has_deletion(&self, shard: Pid, id: VolumeId) -> bool {
+        let Some(store) = self.store(shard) else { return false };
+        let record = Record::Label(Label::Deleted.into());
+        store.tombstone(Deletion::Name(id).tombstone()).0 >= DELETED
+            || store.state(id).is_some_and(|state| {
+                state.labels.is_deleted || store.unapplied(id).iter().any(|it| it.record == record)
+            })
     }
 
     pub fn nodes_down(&self) -> Vec<Pid> {
         self.node_pids().filter(|&node| self.shard(node).is_none()).collect()
     }
 
-    /// A deletion can be lost as a write can: with a disk that had it, and one more fault.
-    fn judge_deletions(&self, contents: &Contents) -> Verdict {
+    /// A deletion is lost only with every disk that had it. Expulsions alone must leave its volume ended.
+    fn judge_deletions(&self, contents: &Contents, expelled: &[Pid]) -> Verdict {
         for id in &self.controller.catalog().deleted {
             let Some(found) = contents.volumes.get(id) else { continue };
             let is_back = !found.state.labels.is_deleted && found.standing != Standing::Ended;
-            let mut nodes = found.state.members.iter().map(|member| member.shard.node.0 as Pid);
-            let is_excused = nodes.any(|node| self.harmed_nodes().any(|harmed| harmed == node));
+            let (Holders { seen, unseen }, harmed) =
+                (&self.deletions[id], BTreeSet::from_iter(self.harmed_nodes()));
+            let members = found.state.members.iter().map(|it| it.shard.node.0 as Pid).collect();
+            let holders = seen | &(unseen & &members);
+            let lost = &holders & &harmed.iter().chain(expelled).copied().collect();
+            let is_excused = seen.is_subset(&lost) && lost.len() >= 2 && !lost.is_disjoint(&harmed);
             require!(WholeRebuilds, !is_back || is_excused, "{id} is back: {:?}", found.standing);
         }
         Ok(())

@@ -133,3 +133,30 @@ fn an_old_disk_that_is_still_placed_waits_for_the_members_that_it_has_forgotten(
         drain(world, ms(15_000))
     });
 }
+
+/// H96. The laggard misses the deletion, and node 0 is expelled or emptied.
+#[test]
+fn a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost() {
+    for expelled in [&[0][..], &[]] {
+        tell(|world| {
+            rest(world)?;
+            world.inflict(Fault::Kill(LAGGARD), FOREVER);
+            let backup = world.back_up(OLD).expect("it has reported");
+            world.delete(0);
+            wait(world, ms(5000), "it is deleted", |it| !it.volumes().contains(&LEAD))?;
+            world.run_for(ms(100))?;
+            if expelled.is_empty() {
+                world.wipe(0, ms(1));
+            }
+            world.go_back(&backup, true, ms(1));
+            world.heal()?;
+            let nodes = Vec::from_iter(world.node_pids());
+            world.partition(&[CONTROLLER], &nodes, ms(1000));
+            world.partition(&[0], &[OLD, LAGGARD], ms(1000));
+            world.run_for(ms(500))?;
+            let rebuilt = world.try_rebuild(expelled)?.expect("every node is up");
+            assert!(rebuilt.volumes[&LEAD].state.labels.is_deleted, "it is back");
+            Ok(())
+        });
+    }
+}
