@@ -22,6 +22,7 @@ other write to the block lands between the read and the write.
 - *One queue, whose head waits while it overlaps a block that is being read* (chosen). Reads for
   different blocks still run side by side. No write overtakes another, which also means that one
   left behind by a client that has reconnected can't land on that client's newer data.
+  Some writes now pass those that they don't overlap: see [order-of-writes.md](order-of-writes.md).
 
 ### Sharing the agent's memory
 

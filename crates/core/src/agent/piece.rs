@@ -26,6 +26,8 @@ pub enum Change {
     Zero,
     /// Becomes `WriteZeros` where the blocks are allocated, and `Zero` elsewhere.
     ZeroInPlace,
+    /// Keeps the place in the queue of a `ZeroInPlace` that has begun.
+    RestOfZeroing,
     Partial(Partial),
 }
 
@@ -89,6 +91,11 @@ pub fn changes(bytes: &Range<u64>, contents: Contents, mut emit: impl FnMut(Bloc
             emit(blocks, Change::Partial(Partial { at, data, may_leave_hole }));
         }
     }
+}
+
+/// The most that a list of the runs within so many bytes can take: one for every other block.
+pub fn runs_bytes_max(length: u64) -> u64 {
+    length.div_ceil(2 * BLOCK) * size_of::<Range<u64>>() as u64
 }
 
 pub fn bytes_of(blocks: Blocks) -> Range<u64> {

@@ -8,12 +8,14 @@ use baton_proto::admin::Limits;
 /// How long a limited volume may save up its allowance.
 const BURST: Duration = Duration::from_millis(100);
 
-/// Two token buckets. A request may overdraw them, so that one of any size gets its turn.
+/// Token buckets. A request may overdraw them, so that one of any size gets its turn.
 #[derive(Default)]
 pub struct RateLimit {
     limits: Limits,
     requests: Bucket,
     bytes: Bucket,
+    /// The share of `bytes` for requests that pay piece by piece.
+    pieces: Bucket,
 }
 
 /// Kept as the time at which it is back to zero tokens.
@@ -40,12 +42,22 @@ impl RateLimit {
 
     pub fn charge(&mut self, now: Time, bytes: u64) {
         self.requests.charge(now, 1, self.limits.iops);
-        self.charge_bytes(now, bytes);
+        self.bytes.charge(now, bytes, self.limits.bytes_per_s);
     }
 
-    /// For a request whose size is known only after it has been let in.
-    pub fn charge_bytes(&mut self, now: Time, bytes: u64) {
+    pub fn piece_ready_at(&self) -> Time {
+        Time(0) + self.pieces.repaid_at
+    }
+
+    /// For a piece of a request whose size is known only after it has been let in. Such pieces get
+    /// half of the rate while other requests wait, so that neither kind starves.
+    pub fn charge_piece(&mut self, now: Time, bytes: u64, others_wait: bool) {
         self.bytes.charge(now, bytes, self.limits.bytes_per_s);
+        self.pieces.charge(
+            now,
+            if others_wait { 2 * bytes } else { bytes },
+            self.limits.bytes_per_s,
+        );
     }
 }
 

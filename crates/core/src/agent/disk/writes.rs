@@ -11,8 +11,8 @@ use baton_proto::{Answer, Blocks, Op, Outcome, Payload, Record, Refusal, Take};
 use bytes::Bytes;
 
 use super::reads::Purpose;
-use super::{Claim, Disk, Errand, took_effect};
-use crate::agent::job::{Effect, JobKey, Part};
+use super::{Disk, Errand, took_effect};
+use crate::agent::job::{JobKey, Part};
 use crate::agent::piece::{Change, Partial, zeros};
 use crate::agent::retransmit::Flight;
 use crate::agent::{Context, IoError, Standing};
@@ -23,6 +23,12 @@ pub struct Write {
     pub job: JobKey,
     pub blocks: Blocks,
     pub change: Change,
+}
+
+impl Write {
+    pub fn is_partial(&self) -> bool {
+        matches!(self.change, Change::Partial(_))
+    }
 }
 
 /// A piece that has been given a number, as it was before that.
@@ -61,34 +67,6 @@ impl Errand {
 }
 
 impl Disk {
-    /// Starts the first write that waits, if it may go. None overtakes another, so that one left
-    /// by a client that has reconnected can't land on top of that client's later writes.
-    pub(super) fn start_write(&mut self, cx: &mut Context) -> bool {
-        let may_go = |write: &mut Write| {
-            let has_claim = match write.change {
-                // Until the claim is committed, the source may still change the rest of the block.
-                Change::Partial(_) => self.claim == Claim::Committed,
-                _ => matches!(self.claim, Claim::Sent | Claim::Committed),
-            };
-            let is_covered = |&block: &u32| write.blocks.range().contains(&block.into());
-            // On a full volume, a write that passed a trim's edge would get it refused every time.
-            let passes_edge = self.lacks_room
-                && !self.blocks_being_read.is_empty()
-                && !self.jobs[write.job].is_trim();
-            has_claim
-                && !self.is_held
-                && self.hold.paused_for().is_none()
-                && self.session.is_open()
-                && !self.blocks_being_read.iter().any(is_covered)
-                && !passes_edge
-                && !self.awaits_allocation
-        };
-        let Some(write) = self.writes.pop_front_if(may_go) else { return false };
-        self.jobs[write.job].effect = Effect::Sent;
-        self.send_write(cx, write);
-        true
-    }
-
     /// Drops a write or a trim unanswered, if none of it has been sent. Says whether it did.
     pub fn cancel(&mut self, cx: &mut Context, id: u64) -> bool {
         let Some(job) = self.jobs.cancel(id) else { return false };
@@ -148,7 +126,6 @@ impl Disk {
         let stopped = [flight].into_iter().chain(later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
-                self.recall_zeroing();
                 self.session.abandon(stopped, (*refusal).into());
             }
             _ => {
@@ -182,19 +159,20 @@ impl Disk {
     }
 
     pub(super) fn refuse_writes(&mut self, cx: &mut Context) {
+        self.drop_zeroings();
         for write in self.writes.drain(..) {
             self.jobs.finish_piece(cx, write.job, Err(IoError::Fenced));
         }
     }
 
-    fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
+    pub(super) fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
         match change {
             Change::Write(payload) => self.number(job, blocks, Some(payload), None),
             Change::WriteZeros => {
                 self.number(job, blocks, Some(Payload::new(zeros(blocks.bytes()))), None)
             }
             Change::Zero => self.number(job, blocks, None, None),
-            Change::ZeroInPlace => self.ask_allocation(job, blocks),
+            Change::ZeroInPlace | Change::RestOfZeroing => unreachable!("it is sent in pieces"),
             Change::Partial(partial) => match self.base_in_flight(blocks.first) {
                 Some(base) => self.number(job, blocks, partial.whole_block(base), Some(partial)),
                 None => self.start_read_modify_write(cx, job, blocks, partial),

@@ -4,14 +4,19 @@
 //! would any data, and trims the holes between them. So the space stays allocated on every replica,
 //! through repairs and moves, and a thin volume stays thin. Both ways give zeros, so an answer that
 //! is out of date can't change what the range reads as.
+//!
+//! A zeroing keeps its place in the queue of writes, and gives up one piece at a time. Each piece pays
+//! the volume's bandwidth limit as it goes.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use baton_proto::{Answer, Blocks, Op};
+use baton_proto::{Answer, Blocks, Op, Time};
 
 use super::writes::Write;
 use super::{Disk, Errand};
 use crate::agent::job::{JobKey, Part};
+use crate::agent::limits::IO_BYTES_MAX;
 use crate::agent::piece::{self, Change, Contents, bytes_of, intersection};
 use crate::agent::{Context, IoError};
 
@@ -19,24 +24,33 @@ use crate::agent::{Context, IoError};
 /// allocate in units of this size, so it takes no more room.
 const HOLE_BYTES_MIN: u64 = 64 << 10;
 
+/// One zeroing of each length is under way at a time. So a short one never waits for a long one to
+/// end, and only two lists of pieces take memory.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Length {
+    /// No longer than a write may be.
+    Short,
+    Long,
+}
+
+/// For each [`Length`], the unsent pieces of the zeroing that is under way, in the order of their
+/// blocks. It has none until the target has said what is allocated.
+#[derive(Default)]
+pub struct Zeroings([Option<VecDeque<Write>>; 2]);
+
 impl Disk {
-    /// Later writes wait for the answer, since none may overtake another.
-    pub(super) fn ask_allocation(&mut self, job: JobKey, blocks: Blocks) {
-        self.awaits_allocation = true;
+    pub(super) fn may_begin_zeroing(&self, job: JobKey) -> bool {
+        self.zeroings.0[self.length_of(job) as usize].is_none()
+    }
+
+    pub(super) fn begin_zeroing(&mut self, place: usize) {
+        let Write { job, blocks, .. } = self.writes[place];
+        self.writes[place].change = Change::RestOfZeroing;
+        self.zeroings.0[self.length_of(job) as usize] = Some(VecDeque::new());
         self.queue.post(Op::Allocation { grant: self.grant, blocks }, Errand::Zeroing(job, blocks));
     }
 
-    /// Earlier writes are about to be tried again, and a zeroing that waits for its answer must stay behind them.
-    pub(super) fn recall_zeroing(&mut self) {
-        for flight in self.queue.recall(0..u64::MAX, |it| matches!(it, Errand::Zeroing(..))) {
-            if let Errand::Zeroing(job, blocks) = flight.errand {
-                self.awaits_allocation = false;
-                self.writes.push_front(Write { job, blocks, change: Change::ZeroInPlace });
-            }
-        }
-    }
-
-    /// Puts the writes and trims that zero `blocks` at the head of the queue.
+    /// Makes the writes and trims that zero `blocks`.
     pub(super) fn finish_allocation(
         &mut self,
         cx: &mut Context,
@@ -44,29 +58,93 @@ impl Disk {
         blocks: Blocks,
         answer: Answer,
     ) {
-        self.awaits_allocation = false;
-        let runs = match answer {
-            Answer::Allocated(runs) => runs,
-            Answer::Refused(refusal) => {
-                return self.jobs.finish_piece(cx, job, Err(refusal.into()));
-            }
-            _ => return self.jobs.finish_piece(cx, job, Err(IoError::Damaged)),
-        };
+        let length = self.length_of(job);
+        let place = self.place_of(length);
         let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
-        let (mut pieces, mut done) = (Vec::new(), bytes.start);
-        let mut add = |blocks, change| pieces.push(Write { job, blocks, change });
-        for run in to_overwrite(&runs, &bytes) {
-            piece::changes(&(done..run.start), Contents::Hole, &mut add);
-            piece::changes(&run, Contents::Zeros, &mut add);
-            self.limit.charge_bytes(cx.now, run.end - run.start);
-            done = run.end;
-        }
-        piece::changes(&(done..bytes.end), Contents::Hole, &mut add);
+        let (pieces, result) = match answer {
+            Answer::Allocated(runs) => (cut(job, &runs, &bytes), Ok(Part::Changed)),
+            Answer::Refused(refusal) => (Vec::new(), Err(refusal.into())),
+            _ => (Vec::new(), Err(IoError::Damaged)),
+        };
+        // An edge may wait for its block, and other zeroings must not wait with it.
+        let (mut queued, whole): (VecDeque<_>, _) = pieces.into_iter().partition(Write::is_partial);
+        queued.extend(span(&whole).map(|blocks| Write {
+            job,
+            blocks,
+            change: Change::RestOfZeroing,
+        }));
+        self.zeroings.0[length as usize] = Some(whole).filter(|it| !it.is_empty());
 
-        self.jobs[job].pieces += pieces.len() as u32;
-        pieces.into_iter().rev().for_each(|piece| self.writes.push_front(piece));
-        self.jobs.finish_piece(cx, job, Ok(Part::Changed));
+        self.jobs[job].pieces += queued.len() as u32;
+        self.writes.remove(place);
+        queued.into_iter().rev().for_each(|write| self.writes.insert(place, write));
+        self.jobs.finish_piece(cx, job, result);
     }
+
+    /// The zeroing's place in the queue and its next piece's blocks, if the limit allows that piece.
+    pub(super) fn next_zeros(&self, now: Time, length: Length) -> Option<(usize, Blocks)> {
+        let next = self.zeroings.0[length as usize].as_ref()?.front()?;
+        let is_allowed = matches!(next.change, Change::Zero) || self.limit.piece_ready_at() <= now;
+        is_allowed.then(|| (self.place_of(length), next.blocks))
+    }
+
+    /// Takes that piece. The last one takes over the place's part in the job's count of pieces.
+    pub(super) fn take_zeros(&mut self, now: Time, length: Length, place: usize) -> Write {
+        let pieces = self.zeroings.0[length as usize].as_mut().expect("it is under way");
+        let piece = pieces.pop_front().expect("it has a next piece");
+        if let Some(rest) = span(pieces) {
+            self.writes[place].blocks = rest;
+            self.jobs[piece.job].pieces += 1;
+        } else {
+            self.writes.remove(place);
+            self.zeroings.0[length as usize] = None;
+        }
+        if matches!(piece.change, Change::WriteZeros) {
+            self.limit.charge_piece(now, piece.blocks.bytes() as u64, !self.throttled.is_empty());
+        }
+        piece
+    }
+
+    /// When the limit will allow more zeros, if they are waiting for it.
+    pub(super) fn zeros_throttled_until(&self, now: Time) -> Option<Time> {
+        self.zeroings.0.iter().flatten().next()?;
+        Some(self.limit.piece_ready_at()).filter(|&at| at > now)
+    }
+
+    /// The caller empties the queue of writes.
+    pub(super) fn drop_zeroings(&mut self) {
+        self.queue.recall(0..u64::MAX, |it| matches!(it, Errand::Zeroing(..)));
+        self.zeroings = Zeroings::default();
+    }
+
+    fn length_of(&self, job: JobKey) -> Length {
+        let bytes = &self.jobs[job].bytes;
+        if bytes.end - bytes.start > IO_BYTES_MAX { Length::Long } else { Length::Short }
+    }
+
+    fn place_of(&self, length: Length) -> usize {
+        let is_it = |it: &Write| {
+            matches!(it.change, Change::RestOfZeroing) && self.length_of(it.job) == length
+        };
+        self.writes.iter().position(is_it).expect("a zeroing that is under way keeps its place")
+    }
+}
+
+fn cut(job: JobKey, allocated: &[Blocks], bytes: &Range<u64>) -> Vec<Write> {
+    let (mut pieces, mut done) = (Vec::new(), bytes.start);
+    let mut add = |blocks, change| pieces.push(Write { job, blocks, change });
+    for run in to_overwrite(allocated, bytes) {
+        piece::changes(&(done..run.start), Contents::Hole, &mut add);
+        piece::changes(&run, Contents::Zeros, &mut add);
+        done = run.end;
+    }
+    piece::changes(&(done..bytes.end), Contents::Hole, &mut add);
+    pieces
+}
+
+fn span(pieces: &VecDeque<Write>) -> Option<Blocks> {
+    let (first, last) = (pieces.front()?.blocks.first, pieces.back()?.blocks);
+    Some(Blocks { first, count: last.first - first + last.count })
 }
 
 /// The allocated parts of `bytes`, in order and apart, with short holes bridged.

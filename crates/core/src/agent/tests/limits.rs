@@ -190,3 +190,21 @@ fn a_disk_whose_queue_moves_slowly_comes_to_have_all_of_it_in_flight() {
     }
     assert!(in_flight[7] >= VM_QUEUE_DEPTH, "it had {in_flight:?} in flight");
 }
+
+/// K32. The answer for a GiB may take 2 MiB.
+#[test]
+fn block_status_takes_room_for_its_longest_answer_and_none_of_the_bandwidth() {
+    let (offset, length) = (0, 1024 * MIB);
+    for io in [Io::Status { offset, length }, Io::Changes { offset, length }] {
+        let mut story = Story::owner(1);
+        story.export.volumes[0].limits = Limits { iops: None, bytes_per_s: Some(KIB) };
+        story.export_again();
+        let mut taken = 0;
+        while story.agent.accepts(key(1)) {
+            story.submit(1, io.clone());
+            taken += 1;
+        }
+        assert!(taken * 2 * MIB <= AGENT_WINDOW_BYTES, "it took {taken}");
+        assert!(story.wire.len() >= FLIGHTS_MIN);
+    }
+}

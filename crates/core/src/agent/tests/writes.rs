@@ -147,3 +147,70 @@ fn overlapping_writes_land_in_order_however_messages_are_lost_repeated_or_reorde
         assert_eq!(story.sectors(1, 32), expected, "seed {seed}");
     }
 }
+
+/// T93.
+#[test]
+fn writes_to_parts_of_a_block_that_is_out_of_reach_hold_up_no_other_block() {
+    let mut story = Story::owner(1);
+    let stuck: Vec<_> = (0..200).map(|it| story.write(1, it % 8 * 512, 512, it as u8)).collect();
+    let others = [story.write(1, MIB, 4 * KIB, 1), story.write(1, 2 * MIB, 512, 1)];
+    story.wait_ms(5000);
+    story.serve_all_but("read 0+1");
+    assert!(others.iter().all(|&write| story.is_acknowledged(write)));
+    assert!(stuck.iter().all(|&write| story.result(write).is_none()));
+    assert!(story.agent.accepts(key(1)));
+    story.serve_all();
+    assert_eq!(story.sectors(1, 8), Vec::from_iter(192..200));
+}
+
+/// T93.
+#[test]
+fn a_whole_write_mends_a_block_that_is_out_of_reach_and_ends_the_partial_ones_before_it() {
+    let mut story = Story::owner(1);
+    let writes = [(0, 512, 1), (512, 512, 2), (0, 8 * KIB, 3), (1024, 512, 4)]
+        .map(|(offset, length, byte)| story.write(1, offset, length, byte));
+    story.wait_ms(5000);
+    assert!(writes.iter().all(|&write| story.result(write).is_none()));
+    story.serve_all_but("read 0+1");
+    assert!(writes.iter().all(|&write| story.is_acknowledged(write)));
+    story.serve_all();
+    assert_eq!(story.sectors(1, 4), [3, 3, 4, 3]);
+}
+
+#[test]
+fn overlapping_writes_and_zeroings_land_in_order_however_long_their_reads_wait() {
+    for seed in 0..500 {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let mut story = Story::owner(1);
+        let mut expected = [0; 64];
+        let mut writes = Vec::new();
+        for byte in 1..=60 {
+            let first = rng.random_range(0..64);
+            let end = rng.random_range(first..64).min(first + 20) + 1;
+            let (offset, length) = (first as u64 * 512, (end - first) as u64 * 512);
+            let zero = |length, keeps_space| Io::Zero { offset, length, keeps_space };
+            let (io, end, byte) = match rng.random_range(0..16) {
+                0 => (zero(40 * MIB, true), 64, 0),
+                1 | 2 => (zero(length, true), end, 0),
+                3 | 4 => (zero(length, false), end, 0),
+                _ => (Io::Write { offset, data: vec![byte; length as usize].into() }, end, byte),
+            };
+            expected[first..end].fill(byte);
+            writes.push(story.submit(1, io));
+            while !story.wire.is_empty() && rng.random_ratio(3, 4) {
+                let index = rng.random_range(0..story.wire.len());
+                match rng.random_range(0..12) {
+                    0 => drop(story.wire.remove(index)),
+                    1 => story.wait_ms(1100),
+                    _ => story.serve_one(index),
+                }
+            }
+        }
+        for _ in 0..100 {
+            story.serve_all();
+            story.wait_ms(100);
+        }
+        assert!(writes.iter().all(|&write| story.is_acknowledged(write)), "seed {seed}");
+        assert_eq!(story.sectors(1, 64), expected, "seed {seed}");
+    }
+}

@@ -74,3 +74,64 @@ fn zeros_stay_behind_a_write_that_is_tried_again() {
     assert!(requests.into_iter().all(|id| story.is_acknowledged(id)));
     assert_eq!(story.sectors(1, 1), [0]);
 }
+
+/// Its first 40 MiB are allocated, and it may move 4 MiB a second.
+fn limited() -> Story {
+    let mut story = Story::owner(1);
+    (0..2).for_each(|half| _ = story.write(1, half * 20 * MIB, 20 * MIB, 1));
+    story.serve_all();
+    story.export.volumes[0].limits = Limits { iops: None, bytes_per_s: Some(4 * MIB) };
+    story.export_again();
+    story
+}
+
+fn ms_until_answered(story: &mut Story, id: u64) -> u64 {
+    let is_answered = |_: &u64| {
+        story.wait_ms(10);
+        story.serve_all();
+        story.result(id).is_some_and(|it| it.is_ok())
+    };
+    (0..60_000).step_by(10).find(is_answered).expect("it was never answered")
+}
+
+/// T94.
+#[test]
+fn zeros_keep_to_the_limit_and_leave_no_debt() {
+    let mut story = limited();
+    let ids = [0, 1, 2, 3].map(|it| zero_in_place(&mut story, it * 10 * MIB, 10 * MIB));
+    let ms = ms_until_answered(&mut story, ids[3]);
+    assert!((9500..10_500).contains(&ms), "they took {ms} ms");
+    let read = story.submit(1, Io::Read { offset: 0, length: 512 });
+    assert!(ms_until_answered(&mut story, read) < 100);
+}
+
+/// T94.
+#[test]
+fn zeros_and_other_requests_each_get_half_of_the_limit() {
+    for (zeros_mib, writes_mib) in [(4, 30), (40, 4)] {
+        let mut story = limited();
+        let zeroing = zero_in_place(&mut story, 0, zeros_mib * MIB);
+        let writes =
+            Vec::from_iter((0..writes_mib * 4).map(|_| story.write(1, 50 * MIB, MIB / 4, 1)));
+        let shorter = if zeros_mib < writes_mib { zeroing } else { writes[writes.len() - 1] };
+        let ms = ms_until_answered(&mut story, shorter);
+        assert!((1500..2500).contains(&ms), "4 MiB took {ms} ms");
+    }
+}
+
+/// T96.
+#[test]
+fn a_long_zeroing_holds_up_only_the_writes_that_overlap_it() {
+    let mut story = Story::owner(1);
+    (0..4).for_each(|it| _ = story.write(1, it * 32 * MIB, 32 * MIB, 1));
+    story.serve_all();
+    let long = zero_in_place(&mut story, MIB, 127 * MIB);
+    let within = story.write(1, 127 * MIB, 4 * KIB, 2);
+    let apart = [story.write(1, 0, 4 * KIB, 3), zero_in_place(&mut story, 4 * KIB, 4 * KIB)];
+    while !apart.iter().all(|&id| story.is_acknowledged(id)) {
+        story.serve_one(0);
+    }
+    assert_eq!([long, within].map(|id| story.result(id)), [None, None]);
+    story.serve_all();
+    assert_eq!(story.read(1, 127 * MIB, 8 * KIB), [[2; 4096], [0; 4096]].concat());
+}
