@@ -22,7 +22,7 @@ use crate::sockets::{FileId, Sockets};
 /// How long a change that nobody awaits may wait to share a flush. The disk may be a node's too.
 const SAVE_DELAY_MAX: Duration = Duration::from_millis(500);
 
-/// How often sockets that have been removed are made again.
+/// How often sockets and saves that are missing are made again.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Counts the changes that are awaited.
@@ -65,7 +65,9 @@ impl Archive {
         let mut writer =
             Writer { slots, sockets, bound, exports, unsaved_since, is_in_both, directory, outbox };
         for export in &saved {
-            writer.listen(export.grant.generation)?;
+            if let Err(error) = writer.listen(export.grant.generation) {
+                warn!(attachment = export.attachment, %error, "an export has no socket yet");
+            }
             writer.exports.insert(export.grant.generation, export.clone());
         }
         thread::Builder::new()
@@ -117,6 +119,7 @@ impl Writer {
             if round_at.elapsed() >= ROUND_INTERVAL {
                 round_at = Instant::now();
                 self.replace_lost_sockets(&wake);
+                self.note_lost_save();
             }
             let first = match inbox.recv_timeout(self.save_due_in().min(ROUND_INTERVAL)) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
@@ -144,11 +147,11 @@ impl Writer {
 
     fn apply(&mut self, Change { generation, export, awaited }: Change) -> io::Result<()> {
         let is_new = export.is_some() && !self.exports.contains_key(&generation);
-        if is_new || (awaited.is_some() && !self.has_socket(generation)) {
-            self.listen(generation)?;
-        }
+        let needs_socket = is_new || (awaited.is_some() && !self.has_socket(generation));
+        // The agent serves the export even so, and each round tries its socket again.
+        let listening = if needs_socket { self.listen(generation) } else { Ok(()) };
         if self.exports.get(&generation) == export.as_ref() {
-            return Ok(());
+            return listening;
         }
         if let Some(export) = export {
             if is_new {
@@ -162,7 +165,14 @@ impl Writer {
             self.exports.remove(&generation);
         }
         self.unsaved_since.get_or_insert_with(Instant::now);
-        Ok(())
+        listening
+    }
+
+    fn note_lost_save(&mut self) {
+        if self.unsaved_since.is_none() && self.slots.is_lost() {
+            warn!("the saved exports have gone, and are being saved again");
+            self.unsaved_since = Some(Instant::now());
+        }
     }
 
     fn has_socket(&self, generation: Generation) -> bool {
@@ -195,6 +205,7 @@ impl Writer {
     }
 
     fn write(&mut self, is_awaited: bool) -> io::Result<()> {
+        self.note_lost_save();
         if self.unsaved_since.is_some() || (is_awaited && !self.is_in_both) {
             // If it fails, it is tried again after the same delay.
             self.unsaved_since = Some(Instant::now());

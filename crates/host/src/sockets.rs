@@ -139,6 +139,13 @@ fn suits_a_uri(folder: &Path) -> bool {
 
 /// A link to `folder` with a short name that depends on nothing else.
 fn shortcut_to(folder: &Path) -> io::Result<PathBuf> {
+    if has_private_tmp() {
+        return Err(io::Error::other(format!(
+            "it needs a link in /tmp, which the unit's `PrivateTmp` hides from hypervisors: set \
+             `sockets` to a path of up to {FOLDER_BYTES_MAX} letters, digits and `/._-`, such as \
+             /run/baton"
+        )));
+    }
     let user = geteuid().as_raw();
     let links = PathBuf::from(format!("/tmp/baton-sockets-{user}"));
     DirBuilder::new().recursive(true).mode(0o711).create(&links)?;
@@ -153,6 +160,18 @@ fn shortcut_to(folder: &Path) -> io::Result<PathBuf> {
         symlink(folder, &link)?;
     }
     Ok(link)
+}
+
+fn has_private_tmp() -> bool {
+    let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    String::from_utf8_lossy(&mounts).lines().any(|mount| {
+        let mut fields = mount.split(' ').skip(3);
+        let (source, place) = (fields.next().unwrap_or_default(), fields.next());
+        // Under another unit, such as a test runner's, the hypervisors may share that /tmp.
+        place == Some("/tmp")
+            && source.contains("/systemd-private-")
+            && source.contains("-baton-host")
+    })
 }
 
 #[cfg(test)]

@@ -303,9 +303,10 @@ impl Directory {
     /// Returns once all that has been learnt so far is durable.
     pub fn save(&self) -> io::Result<()> {
         let _file = self.0.file.lock().expect("no thread panics while it saves");
+        let is_there = self.0.path.exists();
         let mut contents = self.contents();
         contents.save_is_due = false;
-        if !mem::take(&mut contents.unsaved) {
+        if !mem::take(&mut contents.unsaved) && is_there {
             return Ok(());
         }
         let (bytes, revoked) = (contents.encode(), contents.unsaved_revoked.clone());
