@@ -10,14 +10,13 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::{fs, io, thread};
 
-use rustix::net::sockopt::socket_peercred;
 use serde_json::Value;
 
 /// Each connection comes with its export's name. Reading a command line can wait for that process's
 /// memory, so it has a thread of its own. To the frontend, it is as if the client had hung up.
 pub fn hang_up_if_harmless(connections: Vec<(UnixStream, String)>) -> io::Result<()> {
     let hang_up = |(stream, export): (UnixStream, String)| {
-        let pid = socket_peercred(&stream).ok()?.pid.as_raw_nonzero();
+        let pid = crate::client::peer_of(&stream)?.as_raw_nonzero();
         let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
         let arguments = String::from_utf8_lossy(&arguments);
         let may_dial = !has_setting(&arguments, "runas", "user")

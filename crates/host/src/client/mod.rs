@@ -13,17 +13,21 @@ use baton_proto::{Generation, Time, VolumeId};
 use bytes::{Buf, Bytes};
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
+use rustix::process::Pid;
 
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
 /// A client that leaves this much of its replies unread is not read from either.
 const UNSENT_BYTES_MAX: usize = 2 * 1024 * 1024;
-/// While one attachment's clients hold this much between them, none begins another request.
+/// While one attachment's clients hold this much between them, each may have only one request. That
+/// may take half of what is left of as much again, or be short.
 const HELD_BYTES_MAX: usize = 2 * IO_BYTES_MAX as usize;
+const SHORT_BYTES_MAX: usize = 128 * 1024;
 
 /// What an attachment's clients have in common.
 #[derive(Default)]
@@ -58,6 +62,7 @@ enum Phase {
 pub struct Client {
     pub generation: Generation,
     pub is_device: bool,
+    pub process: Option<Pid>,
     /// It has chosen its disk, and no other client has had that one open since.
     pub is_alone: bool,
     stream: UnixStream,
@@ -87,6 +92,11 @@ pub struct Client {
     knock: Knock,
 }
 
+/// The process that has connected, unless it is in a namespace that we can't see.
+pub fn peer_of(stream: &impl AsFd) -> Option<Pid> {
+    Pid::from_raw(getsockopt(stream, PeerCredentials).ok()?.pid())
+}
+
 impl Drop for Client {
     fn drop(&mut self) {
         self.shared.held_bytes.update(|all| all - self.held_bytes);
@@ -105,6 +115,7 @@ impl Client {
         Ok(Self {
             generation,
             is_device: false,
+            process: peer_of(&stream),
             is_alone: false,
             stream,
             phase: Phase::Handshake(Handshake::greet(&mut outbox.headers)),
@@ -138,7 +149,14 @@ impl Client {
     /// Whether its next request waits for memory, and not for it to read its own replies.
     pub fn waits_for_memory(&self) -> bool {
         let is_ready = self.receiving.is_none() && self.outbox.len() < UNSENT_BYTES_MAX;
-        self.has_input() && is_ready && self.is_crowded()
+        self.has_input() && is_ready && self.is_crowded() && !self.fits_in_crowd(&self.unread)
+    }
+
+    /// Of the request that `input` starts with, if it has one.
+    fn fits_in_crowd(&self, input: &[u8]) -> bool {
+        let Ok(Some(request)) = decode_request(input) else { return true };
+        let left = (2 * HELD_BYTES_MAX).saturating_sub(self.shared.held_bytes.get());
+        request.data_bytes_max() <= SHORT_BYTES_MAX.max(left / 2)
     }
 
     /// Returns at how many reviews in a row it has held memory that another waits for, unmoving.
@@ -195,7 +213,8 @@ impl Client {
 
     /// Whether an end of its requests lies among those that have yet to be taken.
     pub fn has_end_unread(&self) -> bool {
-        !self.is_leaving && (self.socket_reports(PollFlags::RDHUP) || self.has_disconnect_unread())
+        !self.is_leaving
+            && (self.socket_reports(PollFlags::RDHUP) || self.writes_before_disconnect().is_some())
     }
 
     /// A hang-up or an error counts too.
@@ -205,9 +224,9 @@ impl Client {
     }
 
     /// It can be sent nothing more. Says whether it has left requests that must still be taken:
-    /// those before an orderly disconnect.
+    /// writes before an orderly disconnect.
     pub fn note_hang_up(&mut self) -> bool {
-        self.is_gone = !self.is_leaving && self.has_disconnect_unread();
+        self.is_gone = !self.is_leaving && self.writes_before_disconnect().is_some_and(|it| it > 0);
         (self.is_readable, self.is_shut, self.outbox) = (true, true, Outbox::default());
         self.recount();
         self.is_gone
@@ -222,20 +241,22 @@ impl Client {
         self.is_leaving || self.is_gone
     }
 
-    /// Looks ahead through all that it has sent, and takes none of it.
-    fn has_disconnect_unread(&self) -> bool {
+    /// Looks ahead through all that it has sent, and takes none of it. `None` if it has no disconnect.
+    fn writes_before_disconnect(&self) -> Option<usize> {
         let mut queued = vec![0; rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize];
         let length = recv(&self.stream, &mut queued[..], RecvFlags::PEEK).map_or(0, |it| it.0);
         let input = [&self.unread, &queued[..length]].concat();
         let mut next =
             self.receiving.as_ref().map_or(0, |(it, data)| it.payload_bytes() - data.len());
+        let mut writes = usize::from(self.receiving.is_some());
         while let Some(Ok(Some(request))) = input.get(next..).map(decode_request) {
             if request.command == Command::Disconnect {
-                return self.volume().is_some();
+                return self.volume().map(|_| writes);
             }
+            writes += usize::from(request.command.changes_data());
             next += REQUEST_BYTES + request.payload_bytes();
         }
-        false
+        None
     }
 
     pub fn has_input(&self) -> bool {
@@ -244,11 +265,17 @@ impl Client {
 
     /// Whether more of its input may be taken now.
     pub fn may_proceed(&self, has_room: impl Fn(VolumeId) -> bool) -> bool {
+        self.may_take(&self.unread, has_room)
+    }
+
+    /// `input` is as much of its next messages as has been read.
+    fn may_take(&self, input: &[u8], has_room: impl Fn(VolumeId) -> bool) -> bool {
         let has_room = match &self.phase {
             Phase::Transmission(terms) => has_room(terms.volume),
             Phase::Handshake(_) => true,
         };
-        let has_room = has_room && !self.is_crowded();
+        let is_idle = self.unanswered == 0 && self.outbox.is_empty();
+        let has_room = has_room && (!self.is_crowded() || is_idle && self.fits_in_crowd(input));
         self.receiving.is_some() || (has_room && self.outbox.len() < UNSENT_BYTES_MAX)
     }
 
@@ -276,7 +303,7 @@ impl Client {
         }
         let mut input = &scratch[..length];
         while !self.is_leaving {
-            self.is_held_up = !input.is_empty() && !self.may_proceed(|v| intake.has_room(v));
+            self.is_held_up = !input.is_empty() && !self.may_take(input, |v| intake.has_room(v));
             if self.is_held_up || !self.take_message(&mut input, disks, intake)? {
                 break;
             }

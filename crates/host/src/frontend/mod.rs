@@ -13,13 +13,13 @@ use std::time::Duration;
 use baton_core::agent::{Agent, Completion, DiskKey, IoError};
 use baton_proto::admin::{Export, Latencies};
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Generation, Time, VolumeId};
+use baton_proto::{Generation, ShardId, Time, VolumeId};
 use bytes::Bytes;
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
-use rustc_hash::FxHashMap;
-use rustix::net::sockopt::{set_socket_send_buffer_size, socket_peercred};
-use rustix::process::getpid;
+use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::net::sockopt::set_socket_send_buffer_size;
+use rustix::process::{Resource, getpid, getrlimit};
 use tracing::{debug, warn};
 
 use self::rivals::Rivals;
@@ -35,11 +35,15 @@ use crate::volume_metrics::VolumeMetrics;
 const READ_BYTES: usize = 64 * 1024;
 /// So that one VM can't use up the descriptors of all.
 const CLIENTS_PER_GENERATION_MAX: usize = 256;
+/// No client gets the last descriptors. These are for files, controllers, libvirt and metrics.
+const OWN_DESCRIPTORS: usize = 48;
+/// One for its connection, and one for that to the shard that may take its place.
+const DESCRIPTORS_PER_SHARD: usize = 2;
 /// A socket's default buffer takes a long reply in many turns. So many of a VM's connections get this
 /// one, if `net.core.wmem_max` allows it.
 const WIDE_CLIENTS_MAX: usize = 16;
 const WIDE_BUFFER_BYTES: usize = 1 << 20;
-/// A client that keeps another waiting for memory, and moves no byte in so many reviews, is closed.
+/// A client that keeps another process waiting for memory, and moves no byte in so many reviews, is closed.
 const IDLE_REVIEWS_MAX: u32 = 30;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a device's write is tried again while its volume lacks room.
@@ -93,6 +97,8 @@ pub struct Frontend {
     pub has_devices: bool,
     doors: BTreeMap<Generation, Door>,
     clients: FxHashMap<Token, Client>,
+    /// All that exports have named.
+    shards: FxHashSet<ShardId>,
     last_token: Token,
     requests: Requests,
     /// The clients that have input, and those that may have replies to send.
@@ -116,6 +122,7 @@ impl Frontend {
             has_devices: false,
             doors: BTreeMap::new(),
             clients: FxHashMap::default(),
+            shards: FxHashSet::default(),
             last_token,
             requests: Requests::default(),
             with_input: Vec::new(),
@@ -139,6 +146,7 @@ impl Frontend {
             snapshot: export.snapshot.clone(),
         });
         let disks: Vec<_> = disks.collect();
+        self.shards.extend(export.volumes.iter().flat_map(|volume| &volume.shards));
         self.keep_clients_of(generation, &disks);
         self.announce_growth(generation, &disks);
         if let Some(door) = self.doors.get_mut(&generation) {
@@ -246,10 +254,13 @@ impl Frontend {
     fn handle_timers(&mut self, now: Time, agent: &mut Agent) {
         if self.review_at.take_if(|at| *at <= now).is_some() {
             let waiting = self.clients.iter().filter(|(_, it)| it.waits_for_memory());
-            let waiting: Vec<_> = waiting.map(|(token, it)| (*token, it.generation)).collect();
+            let waiting: Vec<_> =
+                waiting.map(|(token, it)| (*token, it.generation, it.process)).collect();
             self.clients.retain(|token, client| {
                 let another_waits =
-                    waiting.iter().any(|it| it.0 != *token && it.1 == client.generation);
+                    waiting.iter().any(|&(other, generation, process)| {
+ let is_same = other == *token || process.is_some() && process == client.process;
+ generation == client.generation && !is_same });
                 let is_stuck = client.review(another_waits) >= IDLE_REVIEWS_MAX;
                 if is_stuck {
                     warn!(generation = %client.generation, "closing a client that has stopped half-way");
@@ -480,7 +491,7 @@ impl Frontend {
         let door = self.doors.iter().find(|(_, door)| door.token == token);
         let Some((&generation, _)) = door else { return };
         while let Some(listener) = &self.doors[&generation].listener {
-            match listener.accept() {
+            match self.check_descriptors().and_then(|()| listener.accept()) {
                 Ok((stream, _)) => self.welcome(generation, stream),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => {
@@ -488,6 +499,17 @@ impl Frontend {
                     return warn!(%generation, %error, "can't accept a client");
                 }
             }
+        }
+    }
+
+    /// A client that took the descriptor of a lost connection to a node would stall every VM.
+    fn check_descriptors(&self) -> io::Result<()> {
+        let reserved = OWN_DESCRIPTORS + DESCRIPTORS_PER_SHARD * self.shards.len();
+        match getrlimit(Resource::Nofile).current {
+            Some(limit) if (reserved + self.doors.len() + self.clients.len()) as u64 >= limit => {
+                Err(io::Error::other(format!("raise the agent's limit of {limit} open files")))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -501,11 +523,9 @@ impl Frontend {
         if door.clients.len() < WIDE_CLIENTS_MAX {
             let _ = set_socket_send_buffer_size(&stream, WIDE_BUFFER_BYTES);
         }
-        let is_device =
-            self.has_devices && socket_peercred(&stream).is_ok_and(|it| it.pid == getpid());
         match Client::new(generation, stream, &self.registry, token) {
             Ok(mut client) => {
-                client.is_device = is_device;
+                client.is_device = self.has_devices && client.process == Some(getpid());
                 self.clients.insert(token, client.sharing(&door.shared));
                 door.clients.push(token);
                 self.with_output.push(token);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use baton_core::agent::{Completion, IO_BYTES_MAX, Io, IoError};
 use baton_proto::VolumeId;
+use baton_proto::limits::BLOCK_BYTES;
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{Outbox, ProtocolError};
@@ -87,6 +88,16 @@ impl Request {
     /// The data that follows it.
     pub fn payload_bytes(&self) -> usize {
         if self.command == Command::Write { self.length as usize } else { 0 }
+    }
+
+    /// The most data that it or its reply may carry.
+    pub fn data_bytes_max(&self) -> usize {
+        match self.command {
+            Command::Read | Command::Write => self.length as usize,
+            // An extent for each block, in each of two contexts.
+            Command::BlockStatus => self.length as usize / BLOCK_BYTES * 2 * size_of::<[u32; 2]>(),
+            _ => 0,
+        }
     }
 }
 

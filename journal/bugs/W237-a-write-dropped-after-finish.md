@@ -1,0 +1,33 @@
+# W237: a write sent after `finish`, and before an orderly disconnect, is dropped
+
+**Open.**
+
+## How it showed
+
+A held migration's destination agent was paused while `finish` answered 200. A client then wrote, sent `NBD_CMD_DISC` and closed, without waiting for an answer. The write never landed: in 4 runs of 4, and in none of 60 with no pause. A tester of NBD clients found it.
+
+## Cause
+
+The agent drops the writes of every client that left before the agent heard that the hold was lifted.
+
+## Why the agent can't fix it
+
+Take two histories. In both, the agent is paused first and resumed last.
+
+| | While it is paused | What is promised |
+| --- | --- | --- |
+| A | The client writes, disconnects and closes. Then `finish` answers. | The write is dropped (P9). The source may have written newer data after it. |
+| B | `finish` answers. Then the client writes, disconnects and closes. | The write lands. |
+
+The client talks only to the agent, so the logs and the catalog are the same in both. So are the bytes in the agent's sockets. Whatever the agent does in one, it does in the other. It keeps P9, since that guards acknowledged data, and B's write has no acknowledgement.
+
+| Idea | Result |
+| --- | --- |
+| Ask the lead volume's log before dropping a write | It says "lifted" in both. |
+| Have the kernel say when the bytes came | With `SO_TIMESTAMP`, a Unix stream socket gave no time. A `SOCK_SEQPACKET` one did, but NBD clients can't connect to that. It would also rest P9 on two machines' clocks. |
+| Keep the write if the source has written nothing since the agent last looked | That lands a departed client's held write in A. |
+| Let `finish` answer only once the destination has heard | That rules B out. But `switch` and `finish` would then fail for as long as a destination is down, and a bounded wait only moves the gap. |
+
+## Tests
+
+`a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish` is B, and is expected to fail. `a_paused_agent_drops_a_write_whose_client_disconnected_before_finish` is A.
