@@ -23,7 +23,7 @@ The client talks only to the agent, so the logs and the catalog are the same in 
 
 | Idea | Result |
 | --- | --- |
-| Ask the lead volume's log before dropping a write | It says "lifted" in both. |
+| Ask the lead volume's log before dropping a write | It says "lifted" in both. A build that kept such writes until that answer passed B, and in A overwrote the source's acknowledged write. |
 | Have the kernel say when the bytes came | With `SO_TIMESTAMP`, a Unix stream socket gave no time. A `SOCK_SEQPACKET` one did, but NBD clients can't connect to that. It would also rest P9 on two machines' clocks. |
 | Keep the write if the source has written nothing since the agent last looked | That lands a departed client's held write in A. |
 | Let `finish` answer only once the destination has heard | That rules B out. But `switch` and `finish` would then fail for as long as a destination is down, and a bounded wait only moves the gap. |
