@@ -24,7 +24,8 @@ Letting those fetches use a node's last margin was not tried: it could exhaust t
 
 ## Tests
 
-The three tests that begin with `a_revert_to_a_deleted_snapshot_ends_on_full_nodes`, and have no mark, fail without their fixes. The tester's case passed three times in three.
+The three tests that begin with `a_revert_to_a_deleted_snapshot_ends_on_full_nodes`, and have no mark, fail without their fixes.
+So does `a_promoted_standby_frees_the_room_of_an_update_that_would_also_have_zeroed_blocks`, on real processes. The tester's case passed three times in three.
 
 ## Cost
 

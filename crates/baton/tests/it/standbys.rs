@@ -168,6 +168,36 @@ fn a_standby_whose_update_has_filled_its_cluster_is_promoted() {
     assert!((1..SIZE / MIB).all(|at| disk.read(at * MIB, MIB as _).unwrap() == whole));
 }
 
+/// W200. There would be no room to copy the zeroed blocks back.
+#[test]
+fn a_promoted_standby_frees_the_room_of_an_update_that_would_also_have_zeroed_blocks() {
+    const SIZE: u64 = 2048 * MIB;
+    let small = TestCluster::with(Shape { capacity_bytes: Some(400 * MIB), ..Shape::default() });
+    let pair = Pair::with(small, temporary_folder());
+    pair.first.api.call("PATCH", "volumes/disk", json!({ "size_bytes": SIZE })).ok::<Value>();
+    let fill = |disk: &mut Client, seed, bytes: std::ops::Range<u64>| {
+        let data = noise(seed, MIB as usize);
+        bytes.step_by(data.len()).for_each(|at| disk.write(at, &data).unwrap());
+    };
+    let mut live = Client::connect(&pair.live).unwrap();
+    fill(&mut live, 1, 0..200 * MIB);
+    pair.update(1);
+    (1..100).for_each(|at| live.trim(at * MIB, MIB as _).unwrap());
+    fill(&mut live, 2, SIZE - 250 * MIB..SIZE);
+    pair.back_up(2);
+    assert_ne!(pair.run(FOLLOW).code, Some(0), "the update has fitted");
+    pair.run("standby promote vm").ok();
+    wait_until("the update's room was free", || {
+        let nodes: baton_api::Page<baton_api::Node> = pair.second.api.get("nodes").ok();
+        !pair.second.api.volume("disk").filling
+            && nodes.items.iter().all(|it| it.up && it.used_bytes < 220 * MIB)
+    });
+    let vm = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
+    let vm: baton_api::Attachment = pair.second.api.post("attachments", vm).ok();
+    let (mut disk, whole) = (Client::connect(&vm.exports["disk"]).unwrap(), noise(1, MIB as usize));
+    assert!((1..200).all(|at| disk.read(at * MIB, MIB as _).unwrap() == whole));
+}
+
 /// W145.
 #[test]
 fn no_vm_gets_a_standbys_volumes_before_its_promotion_has_ended() {
