@@ -1219,3 +1219,9 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | `a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node` | Behind its mark, it demanded a revocation that no node had ([K23](bugs/K23-a-rebuild-undoes-a-revocation.md)). | `…an_old_disk_since…` demands a refusal, and the revocation once that node is back. | Not yet reviewed. |
 | `a_revocation_outlasts_a_rebuild_that_expels_a_node` | It expelled a node beside a rebooted one, which can't be told from K23. | The node only restarts. `a_rebuild_expels_a_node_beside_a_rebooted_one…` has the reboot, the refusal, the flag and the same checks. | Not yet reviewed. |
 | The simulator's `judge_deletions` | It excused any harmed member of the copy that was found, and no other node ([H96](bugs/H96-a-deletion-lost-with-two-disks.md)). | Every disk that was seen to have the deletion must be harmed or expelled. At least two must be lost, and one of them harmed. | Not yet reviewed. |
+
+## A full node's copy
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `what_a_full_nodes_copy_of_a_reverted_volume_lacks…` | Its set-up did not always fill n1, and waited for an entry that n1 need not get ([H172](bugs/H172-a-salvage-test-waited-in-vain.md)). | It lowers n1's capacity, and waits until n1 is past the write and lacks it. Its verdict is the same, its mark is gone, and 36 of 36 runs passed. | Not yet reviewed. |

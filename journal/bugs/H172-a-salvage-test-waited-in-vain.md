@@ -1,6 +1,6 @@
 # H172: a test of salvage once waited in vain for a full node's copy
 
-This is open. A developer saw it once, on a busy machine.
+A developer saw it once, on a busy machine.
 
 ## How it showed
 
@@ -8,8 +8,12 @@ This is open. A developer saw it once, on a busy machine.
 
 ## Cause
 
-It is not known. n1 logged nothing after its start, so it may not have been full. The test does not wait for n1 to store the ballast before it reverts, so a slow n1 may still have room for the write.
+The test was wrong in two ways. Each gives that message.
 
-## Tests
+- It counted on writes to fill n1. A replica that falls behind catches up only while it has ample room, and it is sent new writes until it is about 94% full.
+  With n1 paused during the ballast, it ended at 92%, and the test failed.
+- It waited for n1 to have the log's last entry. A full replica is told of a snapshot, but need not be of the entries after that. In 1 of 12 runs n1 lacked the write, and stayed one entry behind.
 
-Its mark excuses only that wait of its set-up. We tried waiting until `status` called n1 full, and it never did.
+## Fix
+
+The test waits until n1 has a smaller ballast, and restarts it with a capacity that leaves it 95% full. It then waits until n1 has gone past the write, and lacks it. The mark is gone.

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use baton_api::{Copies, Severity, Status, Volume, VolumeHealth};
+use baton_api::{Copies, Node, Severity, Status, Volume, VolumeHealth};
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
@@ -501,7 +501,6 @@ fn a_rebuilt_catalog_has_a_salvaged_volume_that_was_still_waiting_for_its_second
 /// H71. n1 is full, so it has neither filled from the snapshot nor stored a write after the revert.
 #[test]
 fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() {
-    baton_known_bug::known_bug!("H172" may fail with "until n1 lacked that write");
     let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
         configure(cluster.process("n1"), |config| config.capacity = Some(256 * MIB));
     });
@@ -512,15 +511,27 @@ fn what_a_full_nodes_copy_of_a_reverted_volume_lacks_gets_eio_after_a_salvage() 
     // Otherwise n1 could repair these blocks in place, which needs no room.
     api.snapshot("between", &["disk"]);
     wait_until_level(api, "disk");
-    let mut ballast = connect(&cluster, "ballast");
-    mebibytes().for_each(|at| ballast.write(at, &noise(at, MIB as usize)).unwrap());
+    // Writes alone may not fill it: if it falls behind, it catches up only while it has ample room.
+    crate::room::fill(&mut connect(&cluster, "ballast"), 0, 200 * MIB);
+    wait_until_level(api, "ballast");
+    api.wait_healthy("ballast");
+    kill(&cluster, &["n1"]);
+    configure(cluster.process("n1"), |config| config.capacity = Some(214 * MIB));
+    cluster.revive("n1");
+    wait_until("n1 was 95% full", || {
+        let n1: Node = api.get("nodes/n1").ok();
+        n1.up && n1.used_bytes * 100 >= n1.capacity_bytes * 95
+    });
     api.delete("attachments/disk").ok::<Value>();
     cluster.baton("volume revert disk --to first").ok();
     visiting(api, "disk", |uri| write(uri, 3));
+    let copies = || api.get("volumes/disk/copies").ok::<Copies>().copies;
+    let written = copies().iter().map(|it| it.last_entry).max().unwrap();
+    // A full replica is told of a snapshot, and need not be of the entries after that.
     api.snapshot("second", &["disk"]);
     wait_until("n1 lacked that write", || {
-        let copies = api.get("volumes/disk/copies").ok::<Copies>().copies;
-        copies[0].unreadable_bytes > 0 && copies[0].last_entry == copies[1].last_entry
+        let n1 = &copies()[0];
+        n1.unreadable_bytes > 0 && n1.last_entry > written
     });
 
     kill(&cluster, &["n2", "n3"]);
