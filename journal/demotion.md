@@ -22,7 +22,7 @@ A rebooted replica [waits for both others](bugs/L1-old-disks.md). With a hundred
 ## Decision
 
 **A shard counts how long each peer has been lost.** Its census already visits each degraded volume, so no volume has a timer for that. After 30 s the target asks the other survivor, which agrees if it has missed
-the member for 15 s and is out of doubt. Without that question, one broken link would cost a volume its spare. Both must be whole. Demotions and promotions book turns 2 ms apart on their shard.
+the member for 15 s and is out of doubt. Without that question, one broken link would cost a volume its spare. Both must be whole. Demotions and promotions book turns 0.1 ms apart on their shard.
 
 **A survivor that is gone for good passes its vote to the demoted member.** No quorum is left to commit that, and there are two cases.
 
@@ -52,7 +52,7 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
 
 ## What went wrong
 
-- At first a target announced each change of votes to its hosts, and turns were 2 ms apart. With 600 agents on eight cores, which the failover alone had stalled for 25 s, the p99 then rose from 0.1 to 11 s. Both were changed, and the run above has 60 agents and more cores, so what either gained is not known. The runs above had turns of 4 ms, which [T46](bugs/T46-demotions-fall-behind.md) has put back to 2.
+- At first a target announced each change of votes to its hosts, and turns were 2 ms apart. With 600 agents on eight cores, which the failover alone had stalled for 25 s, the p99 then rose from 0.1 to 11 s. Both were changed, and the run above has 60 agents and more cores, so what either gained is not known. The runs above had turns of 4 ms, which [T46](bugs/T46-demotions-fall-behind.md) has since shortened.
 - The first rule wanted the heir in another rack than the survivor. A volume that was being spread over racks then passed for ended. Now an heir that is apart is only preferred.
 - A replica in doubt that had yet to apply the joint configuration never said whom it waited for, so it never heard of the expulsion (seed 213).
 - A write-off waited for a target, which two voters can't have without the node. See [the rule that replaced it](letting-a-copy-go.md).

@@ -1,24 +1,31 @@
 # T46: a reboot waits though the other node has been away for over 30 s
 
-## Status
-
-Open. The wait for a demotion has been halved.
-
 ## How it showed
 
-The review of 0.2.0 found it by reading. In the simulator, one shard has 800 targets, and a node reboots 2 s after their demotions were due. Some volumes then wait for the absent node. With eight targets, none does.
+The review of 0.2.0 found it by reading. In the simulator, one shard has 800 targets, and a node reboots 2 s after their demotions were due. Some volumes then waited for the absent node.
 
 ## Cause
 
-A shard's demotions begin when the 30 s are over, and take turns. Those were 4 ms apart, so 12,000 took 48 s. The test of that had been cut to 5,000.
+A shard's demotions begin when the 30 s are over, and take turns. Those were 4 ms apart, and later 2, so 12,000 took 48 or 24 s.
 
 ## Fix
 
-Turns are 2 ms apart again, so 12,000 take 24 s. That doubles the rate of small commits meanwhile. Its cost in latency was not measured:
-[the one bad run at this pace](../demotion.md#what-went-wrong) also told every host of each change, which is no longer done.
+Turns are 0.1 ms apart, so 12,000 begin within 1.2 s. Promotions have the same pace.
 
-Untried: end the last turn at 30 s, by beginning sooner, or demote all of a shard's volumes in batches.
+On real processes, one of three nodes was killed under 12,000 volumes, which left about 6,000 targets on each survivor's one shard. Each row is one run of a debug build on a busy machine, at 1,000 IOPS.
+
+| Turns | From the first demotion to the last | The run's longest stall |
+| --- | --- | --- |
+| 2 ms apart | 12 s | 63 ms |
+| 0.1 ms apart | 0.97 s | 321 ms |
+
+To begin before the 30 s are over was rejected. A node that returned in time would have lost votes, and its volumes would then wait for it to catch up if another failed.
 
 ## Tests
 
-`the_changes_for_a_whole_rack_are_spread…` is as it first was, with 12,000. `hundreds_of_volumes_go_on_after_a_reboot…` shows what is left.
+`hundreds_of_volumes_go_on_after_a_reboot_beside_a_long_absent_node` failed before the fix. With 12,000 volumes it had not ended after six minutes, so it keeps its 800.
+`the_changes_for_a_whole_rack_are_spread…` has 12,000, and now allows them 2 s in place of 28.
+
+## Cost
+
+Requests are slower for about a second, as the table shows. No format has changed.

@@ -10,9 +10,9 @@ use baton_proto::{ReplicaId, ShardId, Time, VolumeId};
 
 use crate::tuning::AWAY_FOR_GOOD;
 
-/// The time between two demotions or promotions that begin on one shard. Each costs a few small
-/// commits, and twelve thousand take 24 s.
-const CHANGE_INTERVAL: Duration = Duration::from_millis(2);
+/// The mean time between two demotions or promotions that begin on one shard. Each costs a few small
+/// commits. Until its demotion a volume can't go on after a reboot, so twelve thousand take only 1.2 s.
+const CHANGE_INTERVAL: Duration = Duration::from_micros(100);
 
 pub struct Absences {
     /// How long a voter must have been away to lose its vote.
@@ -105,11 +105,11 @@ mod tests {
     }
 
     #[test]
-    fn the_changes_for_a_whole_rack_are_spread_over_less_than_half_a_minute() {
+    fn the_changes_for_a_whole_rack_are_spread_over_less_than_two_seconds() {
         let mut absences = Absences::new(at(0));
         let booked = Vec::from_iter((0..12_000).map(|_| absences.book_change(at(30))));
         assert!(
-            booked[0] == at(30) && booked.is_sorted_by(|a, b| a < b) && booked[11_999] < at(58)
+            booked[0] == at(30) && booked.is_sorted_by(|a, b| a < b) && booked[11_999] < at(32)
         );
     }
 }

@@ -27,8 +27,8 @@ fn a_few_volumes_go_on_after_a_reboot_beside_a_long_absent_node() -> Verdict {
     reboot_2_s_after_the_demotions_were_due(8)
 }
 
+/// T46.
 #[test]
 fn hundreds_of_volumes_go_on_after_a_reboot_beside_a_long_absent_node() -> Verdict {
-    baton_known_bug::known_bug!("T46" fails with "every volume serves");
     reboot_2_s_after_the_demotions_were_due(800)
 }
