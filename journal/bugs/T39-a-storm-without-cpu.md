@@ -2,7 +2,7 @@
 
 ## Status
 
-The moves of targets have [a test and a fix](../starved-fleet.md), in the simulator. The stall is open, with no test. At 71a097d4 the storm passed on a quiet machine, with stalls of up to 3.8 s.
+The moves of targets have [a test and a fix](../starved-fleet.md), in the simulator. The stall is open. `a_glitch_of_every_host_in_a_fleet_that_is_short_of_cpu_only_slows_it` shows one with the same trigger, and is expected to fail. At 71a097d4 the storm passed on a quiet machine, with stalls of up to 3.8 s.
 
 ## Problem
 
@@ -31,6 +31,14 @@ The simulator has not told it apart from [T41](T41-half-the-cpu-at-the-peak.md).
 
 The glitch adds about its own length, and only a fleet that is overloaded anyway passes 10 s. No target moved.
 
+That test has the last two rows' costs, and its first case waited for 16.4 s. About thirty [variants of the turns and the credit](../making-up-turns.md) were tried on it, each with two seeds.
+They gave 9.7 to 26 s at 600 µs, and 13.7 to 27 s at 900. None kept both within 10 s, and none moved a target.
+
+The bare CPUs don't explain that. An average node needs 3 or 4.5 s for all that its volumes' VMs can queue, and the glitch adds 3.
+
+On real processes, a tenth of the storm's hosts and busy VMs ran on two shared cores, at 6,000 and 16,000 IOPS, before and after T41's fix.
+All four runs kept P4, and moved no target. With the wait in the VM, their longest stalls were 5 to 34 s.
+
 ## Decision
 
-None yet. Run it in turns with a1653040, on a quiet machine and then beside the same steady load.
+None yet. One lead: a traced target was given 63 writes at once by a VM whose queue holds 32. A host that hears nothing resends by a relay, and a copy that comes by another way takes turns of its own.

@@ -1,6 +1,6 @@
 # T62: requests take over 10 s when round trips jump to 820 ms
 
-This bug is open. It showed in a run of the tests, and is what is left of [T24](T24-everyone-very-far.md).
+It showed in a run of the tests, and is what is left of [T24](T24-everyone-very-far.md).
 
 ## How it showed
 
@@ -53,13 +53,19 @@ The last was taken to the simulator, and not kept. Where bandwidth is truly shor
 
 Beginning every connection with CUBIC was not kept either. It overrides the operator's choice, [T5](T5-a-hosts-narrow-link.md) and [T7](T7-a-majority-that-loses-packets.md) would need measuring again, and it leaves the other two causes.
 
-Next to try: count a far path's turn in writes, and not in bytes, so that all queues still move alike. Go by the link's own round trip, so that slow drives don't count as far.
+## Fix
+
+On a link whose round trip is 400 ms or more, a volume has [four turns at a time](../making-up-turns.md). Each takes at least one write, so large writes gain as much as small ones. Slow drives don't count as far.
+
+On real processes the longest stall was then 5.9, 6.6 and 7.2 s, beside one run of 9.2 s without it. In the simulator it is 6.1 to 6.9 s, with the narrow link or without.
+
+It costs a queue of up to four times the length on such a link. No format has changed.
 
 ## Tests
 
-That test shows it now and then. Its mark excuses stalls of under 12 s, and nothing else. So it would miss a mild return of T24.
+That test showed it now and then. It has no mark any more, so every run must be clean.
 
-The simulator has no TCP window, but shows the rest with a lag that wavers. `a_very_long_route_whose_round_trips_waver_keeps_p4` is expected to fail:
+The simulator has no TCP window, but shows the rest with a lag that wavers. `a_very_long_route_whose_round_trips_waver_keeps_p4` failed before the fix, and so did the case of `a_very_long_route_that_is_also_narrow_keeps_p4`:
 
 - One host has 24 volumes on the same three nodes, with one target. Each is offered 20 writes a second, and has a queue of 32. One writes 64 KiB, and the others 8 KiB.
 - For 24 s, the lag between nodes, each way, changes between 410 and 600 ms four times a second.

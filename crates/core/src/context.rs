@@ -254,9 +254,12 @@ impl<S: Store + ?Sized> Context<S> {
     /// Called at each heartbeat.
     pub fn tick_scheduler(&mut self) {
         self.sharing.tick(self.now);
-        let own = FarEnd::new(self.health, Duration::ZERO);
+        let is_saturated = self.peers.monitor().is_saturated();
+        let own = FarEnd::new(self.health, Duration::ZERO, is_saturated.then_some(Duration::ZERO));
         self.scheduler.tick(self.sharing.is_full_of_small(), own, |shard| {
-            self.peers.get(shard).map(|peer| FarEnd::new(peer.health(), peer.round_trip()))
+            let peer = self.peers.get(shard)?;
+            let bare = (is_saturated || peer.is_overloaded()).then(|| peer.bare_round_trip());
+            Some(FarEnd::new(peer.health(), peer.round_trip(), bare))
         });
     }
 

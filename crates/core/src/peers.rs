@@ -128,6 +128,11 @@ impl Peer {
         self.link.message_round_trip()
     }
 
+    /// The same, without the queues in both processes.
+    pub fn bare_round_trip(&self) -> Duration {
+        self.link.round_trip()
+    }
+
     pub fn to_echo(&self) -> Option<Heard> {
         self.to_echo
     }
@@ -303,7 +308,8 @@ impl Peers {
             self.punctuality.note(now, (now - old.arrived).saturating_sub(HEARTBEAT_INTERVAL));
             let latency = Duration::from_micros(heartbeat.latency_us.into());
             let was_lost = old_life == Some(life) && old_touch == Touch::Lost;
-            self.monitor.note_gap(heard.sent - old.sent, latency, was_lost);
+            let may_recur = was_lost || heartbeat.is_overloaded;
+            self.monitor.note_gap(heard.sent - old.sent, latency, may_recur);
         }
         if heartbeat.needed {
             peer.asked_at = Some(now);

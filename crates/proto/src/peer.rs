@@ -73,7 +73,7 @@ pub struct Heartbeat {
     /// What a request would wait for at the sender, and how that compares with its peers.
     pub latency_us: u32,
     pub verdict: Verdict,
-    /// It has been slow only while it was given more work than before.
+    /// It has been slow only while it was given more work than before, or its CPU is saturated.
     pub is_overloaded: bool,
     /// What even its best links add, idle ones included, or may add for all that it has measured lately.
     pub link_us: u32,

@@ -20,7 +20,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::Health;
 
 use super::estimate::Estimate;
-use crate::tuning::{FETCH_TIME, JITTER, LASTING, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, FETCH_TIME, JITTER, LASTING, STUCK_AFTER};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
@@ -62,12 +62,15 @@ pub struct FarEnd {
     pub flush: Duration,
     /// The round trip of a message that waits for no drive.
     pub link: Duration,
+    /// The network's own round trip, while either end is overloaded. Whatever takes much longer than this
+    /// and the drives' latency then stands in a queue, however steady that is.
+    pub overloaded_link: Option<Duration>,
 }
 
 impl FarEnd {
-    pub fn new(health: Health, link: Duration) -> Self {
+    pub fn new(health: Health, link: Duration, overloaded_link: Option<Duration>) -> Self {
         let late = Duration::from_millis(health.late_ms.into());
-        Self { late, flush: Duration::from_micros(health.flush_us.into()), link }
+        Self { late, flush: Duration::from_micros(health.flush_us.into()), link, overloaded_link }
     }
 }
 
@@ -79,6 +82,8 @@ struct Spell {
     total: Duration,
     count: u32,
     refused: Option<Duration>,
+    /// The longest that the base may become.
+    ceiling: Duration,
 }
 
 /// How often round trips have been [`QUEUED`], with no long break.
@@ -112,7 +117,14 @@ impl Backoff {
 
 impl Spell {
     fn new(began: Time) -> Self {
-        Self { began, shortest: Duration::MAX, total: Duration::ZERO, count: 0, refused: None }
+        Self {
+            began,
+            shortest: Duration::MAX,
+            total: Duration::ZERO,
+            count: 0,
+            refused: None,
+            ceiling: Duration::MAX,
+        }
     }
 }
 
@@ -137,7 +149,7 @@ impl Credit {
         let measured = self.estimate.bytes_in(self.round_trip(patience));
         // A base at its ceiling may be a queue that never ended, which the round trips then don't show.
         let is_clear = self.standing_queue(now).is_zero() && self.base < Some(SILENCE);
-        let may_burst = patience >= PATIENCE && is_clear;
+        let may_burst = patience >= PATIENCE && is_clear && !self.is_overloaded();
         measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
     }
 
@@ -146,8 +158,21 @@ impl Credit {
         self.base.unwrap_or_default().max(self.far_end.late)
     }
 
+    /// Whether even the base is [`SILENCE`] or more, and the link is why. Slow drives are not far.
+    pub fn is_far(&self) -> bool {
+        self.distance().min(self.far_end.link) >= SILENCE
+    }
+
+    /// Whether either end has more work than it can do.
+    pub fn is_overloaded(&self) -> bool {
+        self.far_end.overloaded_link.is_some()
+    }
+
     pub fn set_far_end(&mut self, now: Time, far_end: FarEnd) {
         self.far_end = far_end;
+        if let Some(link) = far_end.overloaded_link {
+            self.spell.ceiling = link + far_end.late + ANSWER_TIME;
+        }
         if far_end.link > PATIENCE_MAX {
             self.link_full_until = now + 2 * far_end.late.max(far_end.flush).min(LASTING);
         }
@@ -193,7 +218,7 @@ impl Credit {
 
     /// After this long, what is unanswered is more likely to be lost than queued.
     pub fn timeout(&self) -> Duration {
-        let FarEnd { late, flush, link } = self.far_end;
+        let FarEnd { late, flush, link, .. } = self.far_end;
         (LASTING + 2 * late.max(flush) + link).min(STUCK_AFTER)
     }
 
@@ -266,14 +291,15 @@ impl Credit {
 
     fn measure_base(&mut self, now: Time, took: Duration) {
         if now - self.spell.began > LASTING {
-            let Spell { shortest, total, count, refused, .. } = self.spell;
+            let Spell { shortest, total, count, refused, ceiling, .. } = self.spell;
             let spread = total.checked_div(count).map(|mean| mean - shortest);
             let is_steady = |within| spread.is_some_and(|spread| spread <= within);
             if refused.is_some_and(|patience| self.is_late(shortest, patience))
                 && is_steady((shortest / 2).saturating_mul(3))
             {
                 let are_alike = is_steady(QUEUED) && count >= STEADY_COUNT;
-                self.base = Some(shortest.min(if are_alike { FETCH_TIME } else { SILENCE }));
+                let most = ceiling.min(if are_alike { FETCH_TIME } else { SILENCE });
+                self.base = Some(shortest.min(most));
             }
             self.spell = Spell::new(now);
         }

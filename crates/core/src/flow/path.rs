@@ -9,13 +9,20 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::credit::{Credit, FarEnd};
+use super::credit::{Credit, FarEnd, PATIENCE_MAX};
 use super::deferred_copies::Promptness;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
+use crate::tuning::STALL_MAX;
 
 /// How many turns a volume has in each round trip of a path that is full. With two, a drive has its
 /// next commit waiting as one ends. More would only lengthen the queue that heartbeats stand in.
 const TURNS: u32 = 2;
+/// On a very long link, a volume has this many at a time. A VM's queue of 32 writes then passes in four
+/// round trips, and not sixteen. Each turn takes at least one write, so all queues gain alike.
+const FAR_TURNS: u32 = 4;
+/// A shard that is late calls each volume once, and makes up a turn for each such time that it has
+/// missed. So a VM's queue of 32 writes passes within two thirds of [`STALL_MAX`].
+const MISSED_TURN: Duration = STALL_MAX.checked_div(50).expect("fifty is not zero");
 
 /// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.
 pub type Key = (VolumeId, u64);
@@ -23,6 +30,9 @@ pub type Key = (VolumeId, u64);
 pub struct Path {
     queue: Queue,
     pipe: Pipe,
+    ticked_at: Time,
+    /// The time between the last two heartbeats.
+    tick_gap: Duration,
 }
 
 /// What is in flight, and what may be.
@@ -50,6 +60,8 @@ impl Path {
         let (credit, latest) = (Credit::new(burst_bytes), Duration::ZERO);
         Self {
             queue: Queue::default(),
+            ticked_at: Time(0),
+            tick_gap: Duration::ZERO,
             pipe: Pipe { credit, writes, patches, latest, promptness, background_sent_at: Time(0) },
         }
     }
@@ -90,6 +102,14 @@ impl Path {
         self.pipe.credit.standing_queue(now)
     }
 
+    /// Whether a volume may send only a little in its turn. At an overloaded shard it competes with
+    /// volumes that this path knows nothing of.
+    pub fn has_short_turns(&self, now: Time) -> bool {
+        let is_slow = || self.pipe.latest.max(self.delay(now)) > PATIENCE_MAX;
+        self.has_waiting()
+            || (self.pipe.credit.is_overloaded() && (self.is_backing_off(now) || is_slow()))
+    }
+
     pub fn has_waiting(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -103,6 +123,9 @@ impl Path {
         place: &mut Place,
         demand: &Demand,
     ) -> bool {
+        if slack.is_none() {
+            place.forfeit_spare_turns();
+        }
         let grants = |claim| slack.is_some_and(|slack| self.pipe.grants(now, slack, claim));
         self.queue.ask(now, place, demand, grants)
     }
@@ -111,8 +134,16 @@ impl Path {
         self.next(now, slack).is_some()
     }
 
-    pub fn call(&mut self, now: Time, slack: Duration) -> Option<(Ticket, VolumeId)> {
-        self.next(now, slack).map(|class| self.queue.pop(class))
+    /// Whose turn it is, and how many turns it has.
+    pub fn call(&mut self, now: Time, slack: Duration) -> Option<(Ticket, VolumeId, u32)> {
+        let (class, claim) = self.next(now, slack)?;
+        let missed = match (class, claim) {
+            (Class::Write, Claim::Due { overdue, .. }) => overdue.min(self.tick_gap),
+            _ => Duration::ZERO,
+        };
+        let usual = if self.pipe.credit.is_far() { FAR_TURNS } else { 1 };
+        let (ticket, volume) = self.queue.pop(class);
+        Some((ticket, volume, usual.max(missed.div_duration_f32(MISSED_TURN) as u32)))
     }
 
     pub fn note_sent(
@@ -197,6 +228,7 @@ impl Path {
     /// Called at each heartbeat.
     pub fn tick(&mut self, now: Time, slack: Duration, ignores_size: bool) {
         self.queue.set_ignores_size(ignores_size);
+        self.tick_gap = now - std::mem::replace(&mut self.ticked_at, now);
         if let Some((_, claim)) = self.queue.next(now)
             && !self.pipe.grants(now, slack, claim)
         {
@@ -204,9 +236,9 @@ impl Path {
         }
     }
 
-    fn next(&self, now: Time, slack: Duration) -> Option<Class> {
+    fn next(&self, now: Time, slack: Duration) -> Option<(Class, Claim)> {
         let (class, claim) = self.queue.next(now)?;
-        self.pipe.grants(now, slack, claim).then_some(class)
+        self.pipe.grants(now, slack, claim).then_some((class, claim))
     }
 }
 
@@ -296,7 +328,7 @@ mod tests {
             assert!(!send(&mut path, Time(0), Class::Write, (VolumeId(3), 1), 1));
             assert!(!path.may_call(Time(1), PATIENCE_MIN));
             ending(&mut path);
-            assert_eq!(path.call(Time(1), PATIENCE_MIN).map(|(_, it)| it), Some(VolumeId(3)));
+            assert_eq!(path.call(Time(1), PATIENCE_MIN).map(|it| it.1), Some(VolumeId(3)));
         }
     }
 

@@ -67,6 +67,8 @@ pub struct Place {
     large_sent_at: Time,
     /// How far it has used its share, on the scale of [`Queue::served`].
     served: u64,
+    /// What is left of the turns that its last call gave it.
+    spare_turns: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -82,15 +84,20 @@ impl Place {
         matches!(self.stage, Stage::Waiting(..))
     }
 
-    /// Returns whether the call is for this place. If so it may send once, until it [`leave`]s.
+    /// Returns whether the call is for this place. If so it may send once, until it [`leave`]s. It keeps
+    /// the rest of its `turns` for its next writes, which may have yet to enter its log.
     ///
     /// [`leave`]: Self::leave
-    pub fn answer(&mut self, call: Ticket) -> bool {
+    pub fn answer(&mut self, call: Ticket, turns: u32) -> bool {
         let is_called = matches!(self.stage, Stage::Waiting(ticket, _) if ticket == call);
         if is_called {
-            self.stage = Stage::Called;
+            (self.stage, self.spare_turns) = (Stage::Called, turns - 1);
         }
         is_called
+    }
+
+    pub fn forfeit_spare_turns(&mut self) {
+        self.spare_turns = 0;
     }
 
     pub fn leave(&mut self) {
@@ -211,6 +218,10 @@ impl Queue {
     ) -> bool {
         match place.stage {
             Stage::Called => return true,
+            Stage::Outside if place.spare_turns > 0 && demand.class == Class::Write => {
+                place.spare_turns -= 1;
+                return true;
+            }
             // One whose class has risen takes a new place, and the call to its old one goes unanswered.
             Stage::Waiting(_, class) if class <= demand.class => return false,
             _ => {}
@@ -363,7 +374,7 @@ mod tests {
             now = now + interval;
             let (ticket, volume) = queue.pop(queue.next(now).expect("all wait").0);
             let at = volume.0 as usize;
-            assert!(places[at].answer(ticket));
+            assert!(places[at].answer(ticket, 1));
             queue.note_sent(now, &mut places[at], &demand(at, now), volumes[at].1);
             turns[at] += 1;
         }
@@ -447,7 +458,7 @@ mod tests {
             assert!(!queue.ask(START, &mut place, &demand, |_| false));
         }
         assert_eq!(queue.next(START).map(|(class, _)| class), Some(Class::Write));
-        assert!(!place.answer(queue.pop(Class::ThirdCopy).0));
-        assert!(place.answer(queue.pop(Class::Write).0) && queue.is_empty());
+        assert!(!place.answer(queue.pop(Class::ThirdCopy).0, 1));
+        assert!(place.answer(queue.pop(Class::Write).0, 1) && queue.is_empty());
     }
 }

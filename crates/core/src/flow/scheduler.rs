@@ -30,6 +30,7 @@ pub struct Call {
     pub volume: VolumeId,
     path: PathId,
     ticket: Ticket,
+    turns: u32,
 }
 
 /// One sender's standing on one path.
@@ -54,7 +55,7 @@ impl Sender {
 
     /// Returns whether the call is for this sender. If so it may send once, before it ends its turn.
     pub fn begin_turn(&mut self, call: Call) -> bool {
-        call.path == self.path && self.place.answer(call.ticket)
+        call.path == self.path && self.place.answer(call.ticket, call.turns)
     }
 
     pub fn end_turn(&mut self) {
@@ -190,7 +191,7 @@ impl Scheduler {
     pub fn ask(&mut self, sender: &mut Sender, demand: &Demand, is_open: bool) -> Option<usize> {
         let path = &mut self.paths[sender.path.0 as usize];
         let may_send = path.ask(self.now, is_open.then_some(self.slack), &mut sender.place, demand);
-        may_send.then(|| match path.has_waiting() {
+        may_send.then(|| match path.has_short_turns(self.now) {
             true => self.memory.turn_bytes(),
             false => APPEND_BYTES_MAX,
         })
@@ -210,8 +211,8 @@ impl Scheduler {
     /// last, since what it admits has yet to go down the others.
     pub fn call(&mut self, is_drive_open: bool) -> Option<Call> {
         let mut call = |id: PathId| {
-            let (ticket, volume) = self.paths[id.0 as usize].call(self.now, self.slack)?;
-            Some(Call { volume, path: id, ticket })
+            let (ticket, volume, turns) = self.paths[id.0 as usize].call(self.now, self.slack)?;
+            Some(Call { volume, path: id, ticket, turns })
         };
         while let Some(id) = self.ready.pop_front() {
             if let Some(call) = call(id) {

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::tuning::LASTING;
+
 /// A shard is saturated if its turns take this much of the time, and its thread runs for as much.
 const SATURATED: f32 = 0.8;
 /// Anything that a shard measures waits for the turns that begin it, miss it and see it.
@@ -16,6 +18,8 @@ pub struct CpuMonitor {
     busy: Duration,
     longest_turn: Duration,
     running: f32,
+    /// How much longer it counts as saturated.
+    saturated_for: Duration,
 }
 
 impl CpuMonitor {
@@ -24,10 +28,16 @@ impl CpuMonitor {
         self.running = running;
     }
 
+    pub fn is_saturated(&self) -> bool {
+        !self.saturated_for.is_zero()
+    }
+
     /// What its own work adds to anything that it measures.
     pub fn tick(&mut self, elapsed: Duration) -> Duration {
-        let Self { busy, longest_turn, running } = std::mem::take(self);
+        let Self { busy, longest_turn, running, saturated_for } = std::mem::take(self);
         let is_saturated = running >= SATURATED && busy >= elapsed.mul_f32(SATURATED);
+        self.saturated_for =
+            if is_saturated { LASTING } else { saturated_for.saturating_sub(elapsed) };
         if is_saturated { TURNS_TO_MEASURE * longest_turn } else { Duration::ZERO }
     }
 }

@@ -103,7 +103,7 @@ impl LinkMonitor {
 
     /// A heartbeat also waits behind our own data, and TCP for delayed acknowledgements. The first
     /// happens only on a busy link and the second only on a quiet one, so the lesser is the path's.
-    fn round_trip(&self) -> Duration {
+    pub fn round_trip(&self) -> Duration {
         self.tcp_round_trip.map_or(self.round_trip, |tcp| tcp.min(self.round_trip))
     }
 }

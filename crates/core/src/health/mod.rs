@@ -196,9 +196,9 @@ impl Monitor {
 
     /// A peer's heartbeats have had this gap by its own clock, and it now advertises this `latency`. Those
     /// that were lost with a connection leave a gap too, but only a pause shows in the latency.
-    pub fn note_gap(&mut self, gap: Duration, latency: Duration, was_lost: bool) {
+    pub fn note_gap(&mut self, gap: Duration, latency: Duration, may_recur: bool) {
         if gap <= 2 * Envelope::RISE * latency {
-            self.starvation.note_pause(gap, was_lost);
+            self.starvation.note_pause(gap, may_recur);
         }
     }
 
@@ -210,9 +210,14 @@ impl Monitor {
         &mut self.cpu
     }
 
-    /// Whether it has been slow only while it was given more work than before.
+    /// Whether it has been slow only while it was given more work than before, or is saturated.
     pub fn is_overloaded(&self) -> bool {
-        self.load.is_overloaded()
+        self.load.is_overloaded() || self.is_saturated()
+    }
+
+    /// Whether it has lately had all the work that its CPU can do.
+    pub fn is_saturated(&self) -> bool {
+        self.cpu.is_saturated()
     }
 
     pub fn verdict(&self) -> Verdict {

@@ -36,9 +36,10 @@ impl Starvation {
         self.pauses[0].get_or_insert_default();
     }
 
-    /// A peer did not run for this long. The first pause to count is one that was taken for a death.
-    pub fn note_pause(&mut self, pause: Duration, was_lost: bool) {
-        if (ANSWER_TIME..=PAUSE_MAX).contains(&pause) && (was_lost || self.is_recent()) {
+    /// A peer did not run for this long. The first pause to count is one that was taken for a death, or
+    /// came of overload.
+    pub fn note_pause(&mut self, pause: Duration, may_recur: bool) {
+        if (ANSWER_TIME..=PAUSE_MAX).contains(&pause) && (may_recur || self.is_recent()) {
             self.pauses[0] = self.pauses[0].max(Some(pause));
         }
     }

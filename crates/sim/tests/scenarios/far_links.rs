@@ -1,4 +1,4 @@
-//! All nodes are suddenly very far apart, on links that have bandwidth to spare.
+//! All nodes are suddenly very far apart.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -27,13 +27,14 @@ fn delay_nodes(world: &mut World, by: Duration) {
 
 /// Each volume writes 8 or 64 KiB twenty times a second, unless its queue is full. The simulator's TCP has no
 /// window, so a lag that wavers stands for the waits that a real one causes while it grows.
-fn longest_wait(seed: u64) -> Verdict<Duration> {
+fn longest_wait(seed: u64, fault: Option<Fault>) -> Verdict<Duration> {
     let mut dice = Dice::new(seed);
     let shape = Shape { hosts: 1, vms: vec![vec![[0, 1, 2]]; 24], ..shape() };
     let mut world = World::with_store(dice.fork(), &shape, &Config::default(), Trace::default())?;
     world.wait_until_attached()?;
     world.run_for(ms(1500))?;
     world.take_latencies();
+    fault.into_iter().for_each(|fault| world.inflict(fault, FOREVER));
 
     let mut queues: BTreeMap<_, _> =
         world.volumes().into_iter().map(|volume| (volume, Queue::default())).collect();
@@ -68,12 +69,21 @@ fn longest_wait(seed: u64) -> Verdict<Duration> {
     Ok(longest)
 }
 
-#[test]
-fn a_very_long_route_whose_round_trips_waver_keeps_p4() -> Verdict {
-    baton_known_bug::known_bug!("T62" fails with "a write waited for");
+fn keeps_p4(fault: Option<Fault>) -> Verdict {
     for seed in 0..2 {
-        let longest = longest_wait(seed)?;
+        let longest = longest_wait(seed, fault)?;
         assert!(longest <= ms(10_000), "a write waited for {longest:?}");
     }
     Ok(())
+}
+
+/// T62.
+#[test]
+fn a_very_long_route_whose_round_trips_waver_keeps_p4() -> Verdict {
+    keeps_p4(None)
+}
+
+#[test]
+fn a_very_long_route_that_is_also_narrow_keeps_p4() -> Verdict {
+    keeps_p4(Some(Fault::Uplink { from: TARGET, bytes_per_s: 8_000_000 }))
 }

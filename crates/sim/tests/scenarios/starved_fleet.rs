@@ -254,10 +254,10 @@ fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_target
 /// At this cost for each piece of work, the busiest nodes only just keep up.
 const WORK_AT_PEAK: Duration = us(300);
 
+/// T41.
 #[test]
 fn nodes_that_lose_half_of_their_cpu_at_their_peak_keep_every_queue_moving() -> Verdict {
-    baton_known_bug::known_bug!("T41" fails with "a write waited for");
-    (0..3).try_for_each(|seed| {
+    (0..6).try_for_each(|seed| {
         let mut fleet = Fleet::new(seed)?;
         for (work, span) in [(WORK_AT_PEAK, ms(2000)), (2 * WORK_AT_PEAK, ms(32_000))] {
             (0..NODES).for_each(|node| fleet.world.inflict(Fault::SlowCpu(node, work), FOREVER));

@@ -54,20 +54,9 @@ fn nodes_that_are_all_suddenly_far_apart_find_each_other_again_and_move_no_targe
     assert_eq!(most_changes("everyone-far"), 0.0);
 }
 
+/// T24 and T62.
 #[test]
 fn requests_end_in_time_when_all_nodes_are_suddenly_very_far_apart() {
-    baton_known_bug::known_bug!("T62" may fail with "stalls of 10 to 12 s");
     outrank_other_work();
-    let run = Outcome::of("sick/everyone-very-far", &[]);
-    let [violations, failures] =
-        ["violations", "failures"].map(|it| run.report[it].as_array().unwrap());
-    let is_known = |violation: &serde_json::Value| {
-        ["stalled for 10.", "stalled for 11."]
-            .iter()
-            .any(|it| violation["what"].to_string().contains(it))
-    };
-    let is_otherwise_clean =
-        violations.iter().all(is_known) && failures.is_empty() && run.get("errors") == 0.0;
-    assert!(violations.is_empty() || !is_otherwise_clean, "stalls of 10 to 12 s broke P4");
-    run.assert_clean();
+    Outcome::clean("sick/everyone-very-far");
 }
