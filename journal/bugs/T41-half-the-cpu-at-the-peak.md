@@ -32,4 +32,6 @@ The longest waits were 34 and 30 s, of which the load's own driver was up to 26 
 ## Cost
 
 Busy volumes send less to an overloaded follower, which may fall behind sooner. Peak throughput was not measured again.
+At 6,000 IOPS on starved cores, with a glitch of 3 s, the longest stalls were 23.9, 9.1, 4.3 and 9.1 s with the fix, and 5.2, 6.0, 3.8 and 6.0 s without. The last three pairs ran side by side.
+The load's driver was later too in each, and P4 held in all. So a real cost is neither shown nor ruled out, and needs measuring on a quiet machine.
 No message has changed, but a heartbeat's `is_overloaded` is now also set while the CPU is saturated.
