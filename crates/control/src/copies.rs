@@ -23,6 +23,8 @@ pub struct Survey<'a> {
     pub copies: Vec<Found>,
     /// The nodes that should hold a replica, and have not answered.
     pub silent: BTreeSet<String>,
+    /// Those that have answered with none, and have changed a disk or a machine.
+    pub on_other_disks: BTreeSet<String>,
 }
 
 /// What would be lost with a remnant, besides the writes that only it has.
@@ -202,10 +204,16 @@ impl Copies {
         expected.extend(moving.into_iter().flat_map(|it| it.from).chain(volume.placement.shards));
         let shards: Vec<_> = roster.nodes.values().flat_map(Node::running_shards).collect();
         let asked: Vec<_> = shards.iter().map(|&it| self.links.copies_on(it, volume.id)).collect();
-        let mut survey = Survey { volume, copies: Vec::new(), silent: BTreeSet::new() };
+        let (copies, silent, on_other_disks) = Default::default();
+        let mut survey = Survey { volume, copies, silent, on_other_disks };
         for (&shard, answer) in shards.iter().zip(join_all(asked).await) {
             if answer.is_none() && expected.contains(&shard) {
                 survey.silent.insert(roster.node_name(shard));
+            } else if answer.as_ref().is_some_and(Vec::is_empty)
+                && expected.contains(&shard)
+                && roster.nodes[&shard.node].has_lost_disk.0
+            {
+                survey.on_other_disks.insert(roster.node_name(shard));
             }
             survey.copies.extend(answer.into_iter().flatten().map(|copy| (shard, copy)));
         }

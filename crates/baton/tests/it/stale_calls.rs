@@ -184,6 +184,41 @@ fn a_discard_or_a_salvage_that_was_asked_for_before_a_salvage_is_refused_after_i
     assert!(remnants(api) > 0);
 }
 
+/// W256. The command line sends `of`, and repeats its call after a 503.
+#[test]
+fn a_salvage_that_names_its_own_volume_can_be_repeated() {
+    let cluster = TestCluster::start();
+    salvage_from_a_stale_copy(&cluster);
+    let id = cluster.api.volume("disk").id;
+    let body = json!({ "node": "n1", "of": "disk", "accept_data_loss": true });
+    assert_eq!(cluster.api.post("volumes/disk/salvage", body).ok::<Volume>().id, id);
+}
+
+/// L191.
+#[test]
+fn going_back_to_a_remnant_or_to_the_old_volume_is_not_taken_for_a_repeat() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    salvage_from_a_stale_copy(&cluster);
+    let Copies { copies, .. } = api.get("volumes/disk/copies").ok();
+    let remnant = copies.iter().find(|it| it.set_aside).unwrap();
+    let go_back = |which: String| {
+        let ids = [(); 2].map(|()| {
+            cluster.baton(&format!("volume salvage disk --accept-data-loss {which}")).ok();
+            api.wait_healthy("disk");
+            api.volume("disk").id
+        });
+        assert_eq!(ids[0], ids[1], "a repeat has made another volume");
+        visiting(api, "disk", first_byte)
+    };
+    visiting(api, "disk", |uri| write(uri, 2));
+    let late_repeat = json!({ "node": "n1", "accept_data_loss": true });
+    api.post("volumes/disk/salvage", late_repeat).ok::<Volume>();
+    assert_eq!(visiting(api, "disk", first_byte), 2);
+    let of = format!("--of {}", remnant.volume);
+    assert_eq!([format!("{of} --node n1 --copy {}", remnant.id), of].map(go_back), [0, 1]);
+}
+
 #[test]
 fn the_command_line_names_what_it_means() {
     let cluster = TestCluster::start();

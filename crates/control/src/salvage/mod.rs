@@ -19,7 +19,8 @@ use std::sync::Arc;
 
 use baton_api as api;
 use baton_plan::salvage;
-use baton_plan::salvage::{Plan, Refusal};
+use baton_plan::salvage::{Filter, Plan, Refusal};
+use baton_proto::Generation;
 
 use self::replaced::Replaced;
 use self::succession::Successions;
@@ -58,7 +59,7 @@ impl Salvages {
     pub async fn plan(&self, name: &str, of: &api::CopyFilter) -> Result<api::SalvagePlan> {
         let volume = self.last_named(name).await?;
         let (from, losses) =
-            self.outlook(name, &volume, of).await?.map(|it| (it.from, it.losses)).unzip();
+            self.outlook(name, &volume, of, true).await?.map(|it| (it.from, it.losses)).unzip();
         let (losses, revision) = (losses.unwrap_or_default(), volume.revision);
         Ok(api::SalvagePlan { from, losses, may_run_on: Vec::new(), revision })
     }
@@ -71,7 +72,9 @@ impl Salvages {
     ) -> Result<api::Volume> {
         let mut volume = self.last_named(name).await?;
         intent.begin_on(&volume);
-        let outlook = self.outlook(name, &volume, &call.filter()).await;
+        let has_seen_it = intent.named().revision == Some(volume.revision)
+            || intent.named().id == Some(volume.id.0);
+        let outlook = self.outlook(name, &volume, &call.filter(), has_seen_it).await;
         if !call.accept_data_loss {
             let losses = outlook.ok().flatten().map(|it| it.losses.join(". "));
             return Err(Failure::LossNotAccepted(
@@ -119,22 +122,36 @@ impl Salvages {
         known(former.into_iter().max_by_key(|it| it.id), "volume", name)
     }
 
-    /// `None` if this very salvage has been carried out already.
+    /// `None` if this very salvage has been carried out already. A caller who has seen the present
+    /// volume is not the one that made it, and gets the same copy again if that has been used since.
     async fn outlook(
         &self,
         name: &str,
         volume: &Volume,
         of: &api::CopyFilter,
+        has_seen_it: bool,
     ) -> Result<Option<Outlook>> {
         self.remnants.check_version()?;
         let lineage = self.copies.lineage(volume).await?;
         let filter = self.copies.filter(&lineage, of)?;
-        let is_served = !volume.is_unplaced() && self.targets.describe(volume).await.is_ok();
-        let is_new = volume.source.is_some() || matches!(volume.last_deed, Some(Deed::Salvage(..)));
-        if volume.lineage.0.source.is_some_and(|source| filter.admits(source))
+        let state = match volume.is_unplaced() {
+            true => None,
+            false => self.targets.describe(volume).await.ok().map(|it| it.description.state),
+        };
+        let is_served = state.is_some();
+        // By its log, which a rebuild of the catalog leaves as it is.
+        let is_used = state.is_some_and(|it| it.ownership.highest > Generation(0));
+        let may_be_repeat = if filter.is_open() { volume.source.is_some() } else { !has_seen_it };
+        // In a repeat, the volume's own name means the one that had it then.
+        let as_then = match !has_seen_it && filter.volume == Some(volume.id) {
+            true => Filter { volume: volume.lineage.0.replaces.first().copied(), ..filter },
+            false => filter,
+        };
+        if volume.lineage.0.source.is_some_and(|source| as_then.admits(source))
             && !volume.is_replaced()
             && (is_served || volume.founders.is_some())
-            && (is_new || !filter.is_open())
+            && (!is_used || may_be_repeat)
+            && !self.goes_back_to_a_better_copy(&lineage, filter).await?
         {
             return Ok(None);
         }
@@ -166,6 +183,24 @@ impl Salvages {
             ));
         }
         Ok(Some(Outlook { plan, from, losses }))
+    }
+
+    /// Whether the filter names the old volume that the first of `lineage` came from, and that has a
+    /// better copy now. Its replicas move on, so one that was frozen by going back is not outdone.
+    async fn goes_back_to_a_better_copy(&self, lineage: &[Volume], filter: Filter) -> Result<bool> {
+        let [volume, earlier @ ..] = lineage else { return Ok(false) };
+        let Some(source) = volume.lineage.0.source else { return Ok(false) };
+        let is_from_its_salvage = volume.lineage.0.replaces.first() == Some(&source.volume)
+            || earlier.iter().any(|it| it.lineage.0.source == Some(source));
+        if filter.volume != Some(source.volume) || !is_from_its_salvage {
+            return Ok(false);
+        }
+        let surveys = self.copies.surveys(earlier).await?;
+        let copies = Vec::from_iter(surveys.into_iter().map(|it| (it.volume.id, it.copies)));
+        let rank =
+            |filter| Some(salvage::rank(&salvage::choose(&copies, filter, false).ok()?.from.1));
+        let own = Filter { node: Some(source.shard.node), copy: Some(source.copy), ..filter };
+        Ok(rank(filter) > rank(own))
     }
 
     fn losses(&self, plan: &Plan, from: &api::VolumeCopy, survey: &Survey) -> Vec<String> {
@@ -201,6 +236,10 @@ impl Salvages {
         }
         if let Some(api::VolumeCopy { id, node, .. }) = plan.better.as_ref().map(show) {
             losses.push(format!("Copy {id} on {node} is a better one"));
+        }
+        if !survey.on_other_disks.is_empty() {
+            let nodes = Vec::from_iter(survey.on_other_disks.iter().map(String::as_str)).join(", ");
+            losses.push(format!("The former disks of {nodes} may have later acknowledged writes"));
         }
         if !survey.silent.is_empty() {
             let nodes = Vec::from_iter(survey.silent.iter().map(String::as_str)).join(", ");
