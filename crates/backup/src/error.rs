@@ -1,7 +1,7 @@
 //! What can go wrong with a repository.
 
 use std::error::Error as _;
-use std::{io, iter};
+use std::{env, io, iter};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -53,6 +53,7 @@ impl From<object_store::Error> for Error {
         {
             text = format!("{text}: {cause}");
         }
+        let text = without_secrets(&text, |name| env::var(name).ok());
         match (&error, kind) {
             _ if BUCKET_IS_FULL.iter().any(|it| text.contains(it)) => Self::NoRoom(text),
             (Store::PermissionDenied { .. } | Store::Unauthenticated { .. }, _)
@@ -63,6 +64,25 @@ impl From<object_store::Error> for Error {
             }
             _ => Self::Storage(text),
         }
+    }
+}
+
+/// A worker reports its errors to the cluster, and a bucket's answer may echo the request, even in
+/// hex. So only its code and its message are kept.
+fn without_secrets(text: &str, variable: impl Fn(&str) -> Option<String>) -> String {
+    let mut kept = text.to_owned();
+    if let Some((before, answer)) = text.split_once("<Error") {
+        let element = |name| {
+            let (_, rest) = answer.split_once(&format!("<{name}>"))?;
+            Some(format!("<{name}>{}</{name}>", rest.split('<').next()?))
+        };
+        kept = before.to_owned();
+        kept.extend(["Code", "Message"].into_iter().filter_map(element));
+    }
+    // The secret access key is never sent.
+    match variable("AWS_SESSION_TOKEN").filter(|it| !it.trim().is_empty()) {
+        Some(token) => kept.replace(token.trim(), "…"),
+        None => kept,
     }
 }
 

@@ -161,7 +161,9 @@ fn s3(variable: impl Fn(&str) -> Option<String>, patience: Duration) -> Result<A
     {
         let url = Url::parse(&endpoint).ok().filter(|it| matches!(it.scheme(), "http" | "https"));
         let advice = "AWS_ENDPOINT_URL is not a URL such as https://s3.example.com:9000";
-        let url = url.ok_or_else(|| Error::Usage(advice.into()))?;
+        let mut url = url.ok_or_else(|| Error::Usage(advice.into()))?;
+        // A request's signature takes their place, and errors show the URL.
+        let _ = (url.set_username(""), url.set_password(None));
         let is_plain = url.scheme() == "http";
         options = options.with_allow_http(is_plain).with_no_system_certificates(is_plain);
         s3 = s3.with_endpoint(url);

@@ -181,6 +181,8 @@ impl Job {
             self.last_ms = Some(claim.began_ms);
         }
         let error = report.error.as_deref().or((!report.made).then_some("its worker gave it up"));
+        // A bucket has a say in it, and terminals show it.
+        let error = error.map(|error| error.replace(char::is_control, " "));
         self.failure = error.map(|error| (now_ms, error.chars().take(TEXT_CHARS_MAX).collect()));
     }
 

@@ -169,3 +169,26 @@ fn a_vm_that_is_often_stopped_is_overdue_all_the_same() {
         cluster.api.get("status").ok::<Value>()["problems"].to_string().contains("overdue: db")
     });
 }
+
+/// K33. A worker reports the same text to the cluster.
+#[test]
+fn a_buckets_error_shows_neither_the_session_token_nor_a_password() {
+    use std::io::{BufRead, BufReader, Write};
+    let bucket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://user:HIDDEN@{}", bucket.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let body = "<Error><Code>ExpiredToken</Code><Message>HIDDEN-1 is old</Message>\
+                    <CanonicalRequestBytes>48 49 44</CanonicalRequestBytes></Error>";
+        for mut stream in bucket.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let head = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length";
+            drop(write!(stream, "{head}: {}\r\n\r\n{body}", body.len()));
+        }
+    });
+    let mut list = crate::harness::baton("backup list --repository s3://bucket/p");
+    list.envs([("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key"), ("NO_PROXY", "*")]);
+    list.envs([("AWS_SESSION_TOKEN", "HIDDEN-1"), ("AWS_ENDPOINT_URL_S3", &url)]);
+    let said = crate::harness::Ran::from(&mut list).stderr;
+    assert!(said.contains("ExpiredToken"), "{said}");
+    assert!(!said.contains("HIDDEN") && !said.contains("48 49"), "{said}");
+}
