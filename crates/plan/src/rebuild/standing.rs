@@ -12,7 +12,7 @@ use super::Attendance;
 pub enum Standing {
     /// Its target has described it.
     Served,
-    /// It has no target just now, but a quorum of its members have shown their logs. The longest has
+    /// It has no target just now, but enough of its members have shown their logs. The longest has
     /// all that was committed. It may have more: any facts up to this entry.
     Logged { unapplied_fact: Option<Stamp> },
     /// Its creation was cut short, and nothing has happened to it since.
@@ -97,6 +97,13 @@ impl Copies {
                     && attendance.disk(member.shard) == Some(member.disk)
             }
         };
+        // Of two voters, each has all that was committed. That is trusted once the other is gone for good.
+        let is_accounted_for = |it: &Member| has_shown_log(it) || attendance.has_given_up(it);
+        let shows_all = |members: &&[Member]| {
+            is_quorum(members, has_shown_log)
+                || !is_quorum(members, |it| !has_shown_log(it))
+                    && members.iter().filter(|it| it.is_voter()).all(is_accounted_for)
+        };
         if self.described.is_some() {
             Standing::Served
         } else if !configurations
@@ -104,7 +111,7 @@ impl Copies {
             .any(|it| may_regain_quorum(it, &latest.state.placement, is_left))
         {
             Standing::Ended
-        } else if !configurations.iter().all(|members| is_quorum(members, has_shown_log)) {
+        } else if !configurations.iter().all(shows_all) {
             Standing::Stranded
         } else if latest.state.applied.index == 0 {
             Standing::Unfounded
