@@ -186,3 +186,20 @@ fn one_node_acknowledges_no_write_while_a_replica_moves_between_its_shards() {
     story.wipe_and_kill_in_mid_rebuild(wiped);
     story.end(wiped, third, (&arrival.node, arrival.shard));
 }
+
+/// W245.
+#[test]
+fn status_tells_of_a_node_that_has_moved_into_the_rack_of_another() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    let rack_of = |node| cluster.api.get(&format!("nodes/{node}")).ok::<baton_api::Node>().rack;
+    for (rack, is_shared) in [(rack_of("n2"), true), (rack_of("n1"), false)] {
+        cluster.process("n1").kill().unwrap();
+        crate::drives::configure(&cluster, "n1", |it| it.rack = rack.clone());
+        cluster.revive("n1");
+        wait_until("it was there", || rack_of("n1") == rack);
+        wait_until("status had followed", || {
+            cluster.api.get("status").body.to_string().contains("changed its rack") == is_shared
+        });
+    }
+}

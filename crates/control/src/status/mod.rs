@@ -86,7 +86,7 @@ impl Status {
             )
         };
         // All at once, so that the waits for a catalog which is down don't add up.
-        let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, held, last_copies) = tokio::join!(
+        let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, held, risks) = tokio::join!(
             join_all(shown.collect::<Vec<_>>()),
             volumes,
             or_else(async { self.volume_problems.rebuilding().await.ok() }, || None),
@@ -94,7 +94,10 @@ impl Status {
             or_else(async { self.volume_problems.rebuild_left_s().await.ok()? }, || None),
             or_else(self.catalog_problem(), || None),
             async { tokio::join!(self.doubts.problems(), self.holdups.problems()) },
-            self.volume_problems.of_last_copies(&reports),
+            async {
+                let racks = or_else(self.volume_problems.of_changed_racks(), || None);
+                tokio::join!(self.volume_problems.of_last_copies(&reports), racks)
+            },
         );
         let (((stranded, remedies), degraded), unavailable, unreadable, set_aside, waits) = volumes;
         let is_partial = rebuilding.is_none() || migrations.is_none();
@@ -139,7 +142,7 @@ impl Status {
         if status.catalog != CatalogState::Old {
             problems.extend(self.volume_problems.list(&status, &reports));
             problems.extend(remedies);
-            problems.extend(last_copies);
+            problems.extend(risks.0.into_iter().chain(risks.1));
             problems.extend(waits.problem());
             problems.extend(self.node_problems.list(&status.nodes));
             problems.extend(self.control_problems(&absent_hosts));

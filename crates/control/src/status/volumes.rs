@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_api::{self as api, Problem, Severity};
 use baton_proto::admin::Report;
-use baton_proto::limits::EXTENT_BYTES;
+use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use futures_util::future::join_all;
 
 use crate::Upkeep;
@@ -72,7 +72,8 @@ impl VolumeProblems {
             let (count, names) = (unavailable.count, list(&unavailable.first));
             problems.push(critical(
                 format!("{count} volumes have no majority, and their I/O is held: {names}"),
-                "Bring their nodes back. If two of a volume's three are gone for good, \
+                "Bring their nodes back, with the disks that they had: a machine that was replaced can \
+                 join again. If two of a volume's three are gone for good, \
                  `baton volume salvage` makes a new one from the third, which may lack acknowledged \
                  writes, and needs a second node in another rack.",
             ));
@@ -154,6 +155,31 @@ impl VolumeProblems {
             Problem { severity: Severity::Warning, message, advice }
         });
         (api::Sample { count: count(&first), first }, problems.collect())
+    }
+
+    /// Volumes that were placed in three racks, and are in fewer since a node has changed its rack.
+    /// Only the first are looked at. With no third rack left, that is true of every older volume.
+    pub async fn of_changed_racks(&self) -> Option<Problem> {
+        let (roster, volumes) =
+            (self.fleet.roster(), self.catalog.page::<Volume>("", None, LISTED_MAX).await.ok()?);
+        let is_crowded = |volume: &Volume| {
+            let (then, now) =
+                (volume.placement.racks, volume.placement.shards.map(|it| roster.rack(it)));
+            BTreeSet::from(then).len() == REPLICAS && BTreeSet::from(now).len() < REPLICAS
+        };
+        let placed = volumes.into_iter().filter(|it| !it.is_unplaced() && !it.is_replaced());
+        let names = Vec::from_iter(placed.filter(is_crowded).map(|it| it.name));
+        (!names.is_empty()).then(|| {
+            warning(
+                format!(
+                    "a node has changed its rack, so the loss of one rack can stop volumes and lose \
+                     acknowledged writes. They include {}",
+                    list(&names)
+                ),
+                "Check each node's `rack`, and add a node if there is no third rack. The volumes \
+                 then spread out by themselves.",
+            )
+        })
     }
 
     pub async fn of_last_copies(&self, reports: &Reports) -> Vec<Problem> {
