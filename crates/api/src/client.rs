@@ -561,8 +561,8 @@ impl Client {
     }
 
     /// The one call that needs no API token.
-    pub async fn join(&self, join: &Join) -> Result<Joined, Error> {
-        self.post("joins", join).await
+    pub async fn join(&self, join: &Join, options: crate::JoinOptions) -> Result<Joined, Error> {
+        self.answer(Method::POST, "joins", &|it| it.query(&options).json(join)).await
     }
 
     pub async fn rebuild_catalog(&self, options: RebuildOptions) -> Result<Rebuild, Error> {

@@ -1,9 +1,10 @@
 //! Certificates, the authority, and joining.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::Role;
 
@@ -14,6 +15,7 @@ pub struct Certificate {
     pub name: String,
     /// The number of the authority that signed it.
     pub authority: u32,
+    /// 0 if it has not connected since the catalog was rebuilt. Its authority is then presumed.
     pub expires_s: u64,
     pub revoked: bool,
 }
@@ -27,6 +29,9 @@ pub struct Authority {
     pub replacing: Option<u32>,
     /// The members that have yet to hear of the latest change, such as `host h7`.
     pub behind: Vec<String>,
+    /// Those of them that are running, and so are about to hear of it.
+    #[serde(default)]
+    pub running: Vec<String>,
     /// What a client should trust: the contents of `ca.pem`.
     pub pem: String,
 }
@@ -56,6 +61,20 @@ pub struct Invitation {
     /// For `baton join`. It replaces any earlier token for that name.
     pub token: String,
     pub expires_s: u64,
+    /// The first volumes that can't do without the disks of the node that has this name now.
+    #[serde(default)]
+    pub needed_by: Vec<String>,
+}
+
+/// Without either, no other key gets the name of a node whose disks a volume can't do without.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct JoinOptions {
+    /// The address of the node whose data this machine has.
+    #[param(value_type = Option<String>)]
+    pub has_data_of: Option<IpAddr>,
+    pub accept_data_loss: bool,
 }
 
 /// One member's half of an invitation.

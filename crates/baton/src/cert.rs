@@ -143,8 +143,8 @@ async fn replace(api: &Client, out: Output, force: bool, timeout: Duration) -> R
     })
 }
 
-/// Returns the members that it has left behind. If those that are `away` are known, a short
-/// timeout cuts off no other.
+/// Returns the members that it has left behind. A short timeout cuts off none that is running, and
+/// none but those that are `away`, if they are known.
 async fn replace_one(
     api: &Client,
     out: Output,
@@ -160,9 +160,11 @@ async fn replace_one(
         "{pos}/{len} members",
     );
     let start = Instant::now();
-    while now.replacing == Some(old)
-        && (start.elapsed() < timeout || away.is_some_and(|away| awaits_others(&now, away, start)))
-    {
+    let is_too_soon = |now: &Authority| {
+        force && !now.running.is_empty() && start.elapsed().as_secs() < FORCE_AFTER_S
+            || away.is_some_and(|away| awaits_others(now, away, start))
+    };
+    while now.replacing == Some(old) && (start.elapsed() < timeout || is_too_soon(&now)) {
         progress
             .set_position(progress.length().unwrap_or(0).saturating_sub(now.behind.len() as u64));
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -171,6 +173,11 @@ async fn replace_one(
     progress.finish_and_clear();
     if now.replacing != Some(old) {
         return Ok(Vec::new());
+    } else if !force && now.behind.is_empty() {
+        return Err(Error::Unfinished(format!(
+            "authority {old} is still accepted, until a majority of the nodes has saved the \
+             cluster's records under the new one: see `baton status`"
+        )));
     } else if !force {
         return Err(Error::Unfinished(format!(
             "authority {old} is still accepted, for the sake of {}. Start them, revoke those that \
@@ -203,6 +210,7 @@ impl Row for Certificate {
 
     fn cells(&self) -> Vec<String> {
         let expires = jiff::Timestamp::from_second(self.expires_s.cast_signed()).ok();
+        let expires = expires.filter(|_| self.expires_s > 0);
         let expires = if self.revoked { "revoked".into() } else { output::or_dash(expires) };
         vec![self.name.clone(), self.role.to_string(), self.authority.to_string(), expires]
     }

@@ -78,9 +78,26 @@ pub fn check(role: Role, config: &Path) -> Outcome<Credentials> {
 
 pub fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
     let text = fs::read_to_string(path).map_err(Error::file(path))?;
-    let malformed = |error| format!("{}: {error}", path.display());
+    let malformed = |error| format!("{}: {}", path.display(), without_values(&error, &text));
     crate::local_paths::check_config(&toml::from_str(&text).map_err(malformed)?)?;
     Ok(toml::from_str(&text).map_err(malformed)?)
+}
+
+/// The library's own words quote the line and its value, which may be a token.
+fn without_values(error: &toml::de::Error, text: &str) -> String {
+    let message = match error.message().rsplit_once(", expected ") {
+        Some((found, wanted)) if found.starts_with("invalid ") => format!("expected {wanted}"),
+        _ => error.message().to_owned(),
+    };
+    let span = error.span().filter(|span| span.end > 0);
+    let Some(before) = span.and_then(|span| text.get(..span.start)) else { return message };
+    let start = before.rfind('\n').map_or(0, |at| at + 1);
+    let (line, column) = (before.matches('\n').count() + 1, before[start..].chars().count() + 1);
+    let is_setting =
+        |it: &&str| !it.is_empty() && it.bytes().all(|b| matches!(b, b'a'..=b'z' | b'_'));
+    let setting = text[start..].split_once(['=', '.']).map(|it| it.0.trim()).filter(is_setting);
+    let setting = setting.map(|name| format!(", in `{name}`")).unwrap_or_default();
+    format!("line {line}, column {column}{setting}: {message}")
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,18 +1,22 @@
 //! Certificates and the authority, as an operator sees and steers them.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use baton_api::{self as api, NodeMode, Page, Paging};
 use baton_proto::{Identity, Role};
+use tokio::time::timeout;
 
+use crate::backups::deposits::Deposits;
 use crate::catalog::rows::{Holding, Node, RosterVersion};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
-use crate::members::{Fleet, Registrar};
+use crate::members::{Fleet, Registrar, Versions};
 use crate::nodes::losses::Losses;
 use crate::part::part;
 use crate::problems::list;
+use crate::repeat::CALL_TIMEOUT;
 
 part! {
     pub struct Certificates {
@@ -20,8 +24,10 @@ part! {
         catalog: Catalog,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
+        versions: Arc<Versions>,
         keys: Arc<Keys>,
         losses: Arc<Losses>,
+        deposits: Arc<Deposits>,
     }
 }
 
@@ -40,7 +46,8 @@ impl Certificates {
     }
 
     pub async fn authority(&self) -> Result<api::Authority> {
-        self.keys.issuer.authority(&self.fleet.roster().former_members()).await
+        let is_running = |member: &Identity| self.versions.is_connected(member);
+        self.keys.issuer.authority(&self.fleet.roster().former_members(), is_running).await
     }
 
     pub async fn replace_authority(&self, number: u32) -> Result<api::Authority> {
@@ -49,8 +56,51 @@ impl Certificates {
     }
 
     pub async fn retire_authority(&self, number: u32) -> Result<api::Authority> {
+        self.keys.signer.read(&mut self.catalog.transaction()).await?;
+        // A leaked key must go though the nodes are away. Each is sent the records when it returns.
+        drop(timeout(CALL_TIMEOUT / 2, self.sign_anew()).await);
         self.keys.signer.retire(self.catalog.transaction(), number).await?;
         self.authority().await
+    }
+
+    /// A rebuild believes no roster or deposit whose signer's authority has been retired.
+    pub async fn sign_anew(&self) -> Result<()> {
+        tokio::try_join!(self.registrar.confirm(), self.deposits.sign_anew()).map(drop)
+    }
+
+    pub async fn invite(&self, new: &api::NewInvitation, admin: &str) -> Result<api::Invitation> {
+        let mut invitation = self.keys.invitations.invite(new, admin).await?;
+        if new.roles.contains(&api::Role::Node) {
+            // The join asks again.
+            let needed_by = timeout(CALL_TIMEOUT / 2, self.needing(&new.name, None)).await;
+            invitation.needed_by = needed_by.ok().and_then(Result::ok).unwrap_or_default();
+        }
+        Ok(invitation)
+    }
+
+    /// A machine that takes a node's name shuts out the one that has it, with its disks.
+    pub async fn join(&self, join: &api::Join, options: api::JoinOptions) -> Result<api::Joined> {
+        let may_replace = async {
+            if join.role == api::Role::Node && !options.accept_data_loss {
+                let needed_by = self.needing(&join.name, options.has_data_of).await?;
+                if !needed_by.is_empty() {
+                    return Err(Failure::ReplacesLastCopies(join.name.clone(), list(&needed_by)));
+                }
+            }
+            Ok(())
+        };
+        self.keys.invitations.join(join, may_replace).await
+    }
+
+    /// The first volumes that can't do without a node, unless it is the one whose data is `kept`.
+    async fn needing(&self, node: &str, kept: Option<IpAddr>) -> Result<Vec<String>> {
+        match self.catalog.get::<Node>(node).await? {
+            Some(node) if node.mode != NodeMode::Removed && Some(node.address.ip()) != kept => {
+                self.registrar.refresh().await?;
+                Ok(self.losses.without(&node).await?.first)
+            }
+            _ => Ok(Vec::new()),
+        }
     }
 
     pub async fn revoke(&self, revocation: &api::NewRevocation) -> Result<api::Revocation> {

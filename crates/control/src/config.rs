@@ -111,6 +111,10 @@ pub enum ConfigError {
     NoAdmin,
     #[error("the token of {0} must be at least {TOKEN_CHARS_MIN} printable characters")]
     WeakToken(String),
+    #[error(
+        "the read token of {0} is an admin token too, so it can change anything: give it another"
+    )]
+    SharedToken(String),
     #[error("`etcd` takes URLs such as \"http://10.0.0.1:2379\", not {0:?}")]
     EtcdUrl(String),
     #[error("an https etcd needs `etcd_credentials`: a folder with ca.pem, cert.pem and key.pem")]
@@ -128,6 +132,7 @@ impl Config {
             token.len() < TOKEN_CHARS_MIN || !token.bytes().all(|byte| byte.is_ascii_graphic())
         };
         let mut tokens = self.admin_tokens.iter().chain(&self.read_tokens);
+        let is_admins = |token: &String| self.admin_tokens.values().any(|it| it == token);
         let is_https = |url: &String| url.starts_with("https://");
         let is_url = |url: &String| url.starts_with("http://") || is_https(url);
         if self.address.is_unspecified() {
@@ -138,6 +143,8 @@ impl Config {
             Err(ConfigError::NoAdmin)
         } else if let Some((holder, _)) = tokens.find(|(_, token)| is_weak(token)) {
             Err(ConfigError::WeakToken(holder.clone()))
+        } else if let Some((holder, _)) = self.read_tokens.iter().find(|it| is_admins(it.1)) {
+            Err(ConfigError::SharedToken(holder.clone()))
         } else if let Some(url) = self.etcd.iter().find(|url| !is_url(url)) {
             Err(ConfigError::EtcdUrl(url.clone()))
         } else if self.etcd_credentials.is_none() && self.etcd.iter().any(is_https) {

@@ -304,7 +304,10 @@ impl Controller {
             Approvals::new(&catalog, &links, &targets, &fleet, &write_offs, &stakes, &drives);
         let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
-        let certificates = Certificates::new(&name, &catalog, &fleet, &registrar, &keys, &losses);
+        let deposits = Deposits::new(&catalog, &links, &versions);
+        let certificates = Certificates::new(
+            &name, &catalog, &fleet, &registrar, &versions, &keys, &losses, &deposits,
+        );
         let confirmations = Confirmations::new(&catalog, &targets, &continuity);
         let absentees = Absentees::new(
             &catalog,
@@ -361,7 +364,6 @@ impl Controller {
         let doubts = Doubts::new(&catalog, &links, &fleet, &holds);
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
-        let deposits = Deposits::new(&catalog, &links, &versions);
         let schedules =
             Schedules::new(&catalog, &versions, &deposits, &metrics, &snapshots, &snapshot_exports);
         let status = Status::new(

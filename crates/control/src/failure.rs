@@ -183,6 +183,12 @@ pub enum Failure {
     )]
     RevokesLastCopies(String, String),
     #[error(
+        "the machine that is node {0} now may have the last copy of data in {1}, or those volumes could \
+         not go on without it, and this one would shut it out. Bring it or their other nodes back, or \
+         join under another name. To give up that data, set accept_data_loss (--accept-data-loss)"
+    )]
+    ReplacesLastCopies(String, String),
+    #[error(
         "volume {0} has no majority, so its remnants may be its last copies: salvage it \
          from one, or name the copy to discard"
     )]
@@ -297,7 +303,8 @@ pub enum Failure {
     #[error(
         "a rebuild of the catalog needs every node, and these do not answer: {0}. Bring them back, and \
          repeat the call. If they are gone for good, give up their disks by naming them in `expel` \
-         (--expel {0}); with `dry_run` (--dry-run) that first says what would be lost"
+         (--expel {0}); with `dry_run` (--dry-run) that first says what would be lost. One that runs \
+         but has missed a replacement of the authority needs `baton cert issue` instead"
     )]
     AbsentNodes(String),
     #[error(
@@ -467,7 +474,10 @@ impl Failure {
             | RemnantIsRead { .. }
             | Irreplaceable(_)
             | BeingRemoved(_) => Code::Unsafe,
-            RevokesLastCopies(..) | ExpelsLastCopies(_) | ExpelsLastRosters(_) => Code::Unsafe,
+            RevokesLastCopies(..)
+            | ReplacesLastCopies(..)
+            | ExpelsLastCopies(_)
+            | ExpelsLastRosters(_) => Code::Unsafe,
             OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)

@@ -152,13 +152,14 @@ async fn serve(config: Config) -> Result<(), Error> {
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     let router = http::router(controller.calls.clone(), controller.metrics.clone(), &config);
     let revoked = || controller.fleet.roster().former_members();
+    let sign_anew = || controller.calls.certificates.sign_anew();
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
         () = controller.registrar.follow_joins() => Err(Error::Replaced(identity.clone())),
         () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
         error = controller.versions.run() => Err(error.into()),
-        () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
+        () = controller.keys.issuer.keep_renewing(revoked, sign_anew) => Err(Error::Stopped),
         () = controller.keys.invitations.keep_sweeping() => Err(Error::Stopped),
         served = http::serve(api, api_tls, router) => {
             served.map_err(listening(config.api_port))

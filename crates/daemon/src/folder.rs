@@ -233,6 +233,11 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     File::open(path.parent().ok_or(ErrorKind::InvalidInput)?)?.sync_all()
 }
 
+/// Whether a process has ever run on this data folder.
+pub fn is_labelled(folder: &Path) -> bool {
+    folder.join(LABEL_FILE).exists()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,7 +5,9 @@ mod folder;
 mod monitor;
 mod version;
 
-pub use folder::{DataFolder, FolderError, Problem, create_folder, write_atomically, write_secret};
+pub use folder::{
+    DataFolder, FolderError, Problem, create_folder, is_labelled, write_atomically, write_secret,
+};
 pub use monitor::{Monitor, Response};
 pub use version::{ClusterVersion, Labelled, Labelling};
 

@@ -79,6 +79,12 @@ impl Paths {
         )))
     }
 
+    /// That of the node that has run here, if its data is still there.
+    pub fn address_of_own_node(&self) -> Option<IpAddr> {
+        let config: baton_node::Config = role::load_config(&self.config(Role::Node)).ok()?;
+        baton_daemon::is_labelled(&config.data).then_some(config.address)
+    }
+
     pub fn controller_config(&self) -> Result<baton_control::Config, Error> {
         role::load_config(&self.config(Role::Control)).map_err(Error::Role)
     }

@@ -6,7 +6,7 @@ mod machine;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, ControllerSecrets, JoinToken, NewInvitation};
+use baton_api::{Client, ControllerSecrets, JoinOptions, JoinToken, NewInvitation};
 use baton_net::{Authority, Credentials, Key, Trust, unix_s};
 use baton_proto::Role;
 use baton_proto::Version;
@@ -129,6 +129,13 @@ impl Invite {
             }
             let roles = roles.into_iter().map(Into::into).collect();
             let invitation = api.invite(&NewInvitation { name, roles, valid_for_s, again }).await?;
+            if !invitation.needed_by.is_empty() {
+                eprintln!(
+                    "These volumes can't do without that node's disks, so a machine that lacks them \
+                     needs `join --accept-data-loss`: {}",
+                    invitation.needed_by.join(", ")
+                );
+            }
             if !out.json {
                 let minutes = invitation.expires_s.saturating_sub(unix_s()).div_ceil(60);
                 eprintln!("Run this on that machine, as root, within {minutes} minutes:");
@@ -149,27 +156,34 @@ pub struct Join {
     /// The address at which the other machines reach this one [default: its route to the controller]
     #[arg(long)]
     address: Option<IpAddr>,
+    /// Take a node's name though its old machine may have the last copy of some write
+    #[arg(long)]
+    accept_data_loss: bool,
     #[command(flatten)]
     options: Options,
 }
 
 impl Join {
     pub fn run(self) -> Result<(), Error> {
-        let Self { token, address, options } = self;
+        let Self { token, address, accept_data_loss, options } = self;
         let address = address.map_or_else(|| address_towards(token.api), Ok)?;
         let machine = Machine::new(token.name.clone(), address, options);
         let paths = machine.paths();
-        for &role in &token.roles {
+        let terms = JoinOptions { has_data_of: paths.address_of_own_node(), accept_data_loss };
+        // A node may be refused, and no other role is then to have joined.
+        let (node, others): (Vec<Role>, Vec<_>) =
+            token.roles.iter().partition(|it| **it == Role::Node);
+        for role in node.into_iter().chain(others) {
             // A token must not overwrite another member's credentials, or another cluster's.
             let (folder, member) = (paths.credentials(role), machine.identity(role));
             let old = Credentials::load(&folder).ok();
             if old.as_ref().is_some_and(|old| *old.identity() != member) {
                 paths.check_unused(role)?;
             }
-            let joined = match ask_to_join(&token, role, &Key::open(&folder)?) {
+            let joined = match ask_to_join(&token, role, &Key::open(&folder)?, terms) {
                 // Another machine has had the name meanwhile, and this one's key is shut out.
                 Err(Error::Api(error)) if error.code() == Some(baton_api::Code::Changed) => {
-                    ask_to_join(&token, role, &Key::replace(&folder)?)?
+                    ask_to_join(&token, role, &Key::replace(&folder)?, terms)?
                 }
                 joined => joined?,
             };
@@ -209,7 +223,12 @@ fn address_towards(controller: SocketAddr) -> Result<IpAddr, Error> {
     Ok(socket.local_addr()?.ip())
 }
 
-fn ask_to_join(token: &JoinToken, role: Role, key: &Key) -> Result<baton_api::Joined, Error> {
+fn ask_to_join(
+    token: &JoinToken,
+    role: Role,
+    key: &Key,
+    terms: JoinOptions,
+) -> Result<baton_api::Joined, Error> {
     let authority =
         token.authority.parse().map_err(|_| Error::Usage(baton_api::BadToken.to_string()))?;
     let apis = [remote::url(token.api)];
@@ -218,7 +237,7 @@ fn ask_to_join(token: &JoinToken, role: Role, key: &Key) -> Result<baton_api::Jo
     let join = baton_api::Join { role: role.into(), name, secret, request: key.request()? };
     let (runtime, start, mut said) = (remote::runtime()?, Instant::now(), String::new());
     loop {
-        match runtime.block_on(client.join(&join)) {
+        match runtime.block_on(client.join(&join, terms)) {
             // Only a controller that has answered is waited for, and not a wrong address.
             Err(baton_api::Error::Api(error))
                 if error.retryable && start.elapsed() < START_PATIENCE =>

@@ -424,3 +424,45 @@ fn a_new_volume_never_shows_a_deleted_ones_data() {
         }
     }
 }
+
+/// K35.
+#[test]
+fn a_reader_who_asks_for_due_backups_is_not_taken_for_a_worker() {
+    let cluster = TestCluster::start();
+    let is_named_after_asking = |api: &Api, repository: &str| {
+        api.get(&format!("due-backups?repository={repository}")).ok::<Value>();
+        cluster.api.get("status").body.to_string().contains(repository)
+    };
+    wait_until("status named the worker", || is_named_after_asking(&cluster.api, "/workers"));
+    let reader = Api::new(&cluster.api(), &cluster.manifest().read_token);
+    assert!(!is_named_after_asking(&reader, "/readers"));
+}
+
+/// W247.
+#[test]
+fn a_schedule_that_makes_no_backups_takes_no_key_in_its_repository_either() {
+    let schedule = json!({ "repository": "s3://id:secret@bucket", "every_s": 0 });
+    TestCluster::start().api.post("backup-schedules", schedule).refused(400, "repository");
+}
+
+/// K34, K37.
+#[test]
+fn a_slip_in_a_tokens_line_is_refused_without_showing_the_token() {
+    let cluster = TestCluster::start();
+    let mut config: toml::Table =
+        fs::read_to_string(cluster.dir().join("config/c1.toml")).unwrap().parse().unwrap();
+    config.remove("read_tokens");
+    let (path, token) = (cluster.dir().join("edited.toml"), cluster.token());
+    for (line, complaint) in [
+        (format!("read_tokens.ann = \"{token}"), "line 1, column"),
+        (format!("read_tokens.ann \"{token}\""), "line 1, column"),
+        (format!("read_tokens.ann = {token}"), "line 1, column"),
+        (format!("read_tokens = \"{token}\""), "expected a map"),
+        (format!("read_token.ann = \"{token}\""), "unknown field"),
+        (format!("read_tokens.ann = \"{token}\""), "is an admin token too"),
+    ] {
+        fs::write(&path, format!("{line}\n{config}")).unwrap();
+        let said = Ran::from(baton("control check --config").arg(&path));
+        assert!(said.stderr.contains(complaint) && !said.stderr.contains(token), "{said:?}");
+    }
+}

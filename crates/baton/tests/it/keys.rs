@@ -7,10 +7,12 @@ use baton_api::{Certificate, Page, Status};
 use baton_local::Role;
 use baton_net::{Authority, Credentials, unix_s};
 use baton_proto::Identity;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::etcd::{Etcd, cluster_on};
+use crate::half_done::{lose_catalog, rebuild, rebuild_with};
 use crate::harness::{Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
+use crate::replaced_machines::log;
 
 fn credentials(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.dir().join("credentials").join(name)
@@ -235,4 +237,99 @@ fn expiry_bars_a_member_that_has_never_joined() {
     wait_for_warning(&cluster, "host h8 is new here, and its certificate has expired");
     cluster.api.get("hosts/h8").refused(404, "h8");
     assert!(!cluster.baton("cert list").ok().contains("h8"));
+}
+
+fn schedule_backups(cluster: &TestCluster) {
+    cluster.baton("backup schedule --all --every 1d --repository /mnt/backups").ok();
+}
+
+/// Moves each node's deposits aside, and leaves a file in their folder's place. Or undoes that.
+fn set_deposits_aside(cluster: &TestCluster, is_aside: bool) {
+    for node in cluster.with_role(Role::Node) {
+        let [folder, aside] = ["deposits", "aside"].map(|it| node.entry().data.join(it));
+        node.kill().unwrap();
+        if is_aside {
+            fs::create_dir_all(&folder).and_then(|()| fs::rename(&folder, aside)).unwrap();
+            fs::write(folder, "").unwrap();
+        } else {
+            fs::remove_file(&folder).and_then(|()| fs::rename(aside, folder)).unwrap();
+        }
+        node.start().unwrap();
+    }
+}
+
+/// L192.
+#[test]
+fn an_authority_is_retired_only_once_the_nodes_have_the_schedules_under_the_next() {
+    let cluster = TestCluster::start();
+    schedule_backups(&cluster);
+    set_deposits_aside(&cluster, true);
+    cluster.api.post("authority/replace", json!({ "number": 1 })).ok::<Value>();
+    wait_until("it had got as far as it could", || {
+        trusts_only(&cluster, "c1", 2) || warnings(&cluster).contains("no majority of the nodes")
+    });
+    assert!(!trusts_only(&cluster, "c1", 2), "it was retired too soon");
+    set_deposits_aside(&cluster, false);
+    wait_until("it was retired", || trusts_only(&cluster, "c1", 2));
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    assert_eq!(cluster.api.get("backup-schedules").ok::<Page<Value>>().items.len(), 1);
+}
+
+/// L192.
+#[test]
+fn a_rebuild_tells_of_schedules_that_a_forced_replacement_has_voided() {
+    let cluster = TestCluster::start();
+    schedule_backups(&cluster);
+    set_deposits_aside(&cluster, true);
+    cluster.baton("cert replace-authority --force").ok();
+    cluster.process("c1").kill().unwrap();
+    set_deposits_aside(&cluster, false);
+    cluster.process("c1").empty_data().unwrap();
+    cluster.revive("c1");
+    assert!(rebuild_with(&cluster, "").ok().contains("no longer accepted"));
+    wait_for_warning(&cluster, "no longer accepted");
+    schedule_backups(&cluster);
+    wait_until("the warning had gone", || !warnings(&cluster).contains("no longer accepted"));
+}
+
+/// H245.
+#[test]
+fn a_forced_replacement_with_no_patience_shuts_out_no_member_that_is_running() {
+    let cluster = TestCluster::start();
+    let said = cluster.baton("cert replace-authority --force --timeout 0").ok();
+    assert!(!said.contains("behind"), "{said}");
+    wait_until("all had the new one", || {
+        cluster.processes().iter().all(|it| trusts_only(&cluster, it.name(), 2))
+    });
+}
+
+/// K36.
+#[test]
+fn a_rebuild_forgets_neither_an_absent_controller_nor_that_a_revoked_one_has_the_key() {
+    let mut etcd = Etcd::start();
+    etcd.back_up();
+    let (cluster, _) = cluster_on(&etcd);
+    let listed = || cluster.api.get("certificates").ok::<Page<Certificate>>().items.len();
+    wait_until("all were known", || listed() == 8);
+    ["c2", "c3"].iter().for_each(|name| cluster.process(name).kill().unwrap());
+    cluster.baton("cert revoke control c2").ok();
+    etcd.restore();
+    rebuild(&cluster);
+    cluster.baton("cert replace-authority --timeout 0").failed(7, "control c3");
+    cluster.revive("c3");
+    wait_until("it was retired, and the roster knew", || {
+        let has_noted = |it: &&str| log(&cluster, it).contains("a revoked controller's authority");
+        ["c1", "c3"].iter().all(|it| trusts_only(&cluster, it, 2))
+            && ["c1", "c3"].iter().any(has_noted)
+    });
+
+    // Only c3 has had the key of the second.
+    cluster.baton("cert revoke control c3").ok();
+    etcd.restore();
+    rebuild(&cluster);
+    assert!(cluster.baton("cert list").ok().contains("c3"));
+    // That has the controller read the new catalog.
+    cluster.api.get("authority").ok::<Value>();
+    wait_for_warning(&cluster, "1 members (control c3) are revoked, but hold the key");
 }

@@ -1,6 +1,7 @@
 //! Whatever gives up a node says first if a last copy may go with it, and needs `accept_data_loss`.
 
-use std::thread;
+use std::os::unix::fs::symlink;
+use std::{fs, thread};
 
 use baton_api::{Node, NodeMode};
 use baton_local::Shape;
@@ -8,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::control_edges::{first_byte, kill, write};
 use crate::half_done::{lose_catalog, rebuild_with};
-use crate::harness::{GIB, TestCluster, wait_until};
+use crate::harness::{GIB, Ran, TestCluster, baton, fetch, wait_until};
 use crate::salvage::name_once_replaced;
 
 const FLAG: &str = "--accept-data-loss";
@@ -29,6 +30,12 @@ fn written_beside_an_absent_node() -> (TestCluster, String, [String; 3]) {
 #[test]
 fn the_second_of_a_writes_two_copies_is_not_revoked_unasked() {
     let (cluster, uri, [first, second, third]) = written_beside_an_absent_node();
+    // Or the first one's replica may be rebuilt in time, and the second could rightly go.
+    for spare in
+        (1..=6).map(|it| format!("n{it}")).filter(|it| ![&first, &second, &third].contains(&it))
+    {
+        cluster.baton(&format!("node drain {spare}")).ok();
+    }
     cluster.baton(&format!("cert revoke node {first}")).ok();
     let revoke = |flag| cluster.baton(&format!("cert revoke node {second} {flag}"));
     revoke("").failed(4, FLAG);
@@ -106,4 +113,57 @@ fn a_node_that_is_down_is_not_removed_expelled_or_revoked_with_what_a_salvage_la
     assert!(rebuilt.code != Some(0) && rebuilt.stderr.contains(FLAG), "{rebuilt:?}");
     cluster.baton(&format!("cert revoke node {first} {FLAG}")).ok();
     cluster.baton(&format!("node remove {first} --timeout 60")).ok();
+}
+
+/// L193.
+#[test]
+fn the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has_its_data() {
+    let (cluster, uri, [first, second, third]) = written_beside_an_absent_node();
+    kill(&cluster, &[&first, &second]);
+    cluster.process(&second).empty_data().unwrap();
+    cluster.revive(&second);
+    let (node, root) = (cluster.process(&first).entry(), cluster.dir().join("root"));
+    let join = |flag: &str| {
+        let invited = cluster.baton(&format!("invite {first} --as node --again"));
+        let words =
+            format!("{} --address {} {flag}", &invited.stdout["baton ".len()..], node.address);
+        (Ran::from(baton(&words).arg("--root").arg(&root)), invited.stderr)
+    };
+    let (refused, warning) = join("");
+    refused.failed(4, "last copy of data in db");
+    assert!(warning.contains(": db"), "{warning}");
+    join(FLAG).0.ok();
+
+    // The node's own machine has only lost its credentials.
+    let credentials = cluster.dir().join("credentials").join(&first);
+    [&root, &credentials].iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    for folder in [&root.join("etc/baton"), &root.join("var/lib/baton/credentials"), &credentials] {
+        fs::create_dir_all(folder).unwrap();
+    }
+    symlink(credentials, root.join("var/lib/baton/credentials/node")).unwrap();
+    fs::copy(node.argv.last().unwrap(), root.join("etc/baton/node.toml")).unwrap();
+    join("").0.ok();
+    [&first, &third].iter().for_each(|node| cluster.revive(node));
+    assert_eq!(first_byte(&uri), 7);
+}
+
+/// W246.
+#[test]
+fn a_rebuild_that_expels_one_of_two_voters_is_sure_of_what_the_other_has() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    cluster.api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    wait_until("n3 had lost its vote", || {
+        let metrics = ["n1", "n2"].map(|it| fetch(&cluster.process(it).url("/metrics")));
+        let mut lines = metrics.iter().flatten().flat_map(|it| it.lines());
+        lines.any(|it| it.contains("demotions") && it.ends_with(" 1"))
+    });
+    write(uri, 7);
+    kill(&cluster, &["n2"]);
+    cluster.revive("n3");
+    lose_catalog(&cluster);
+    let said = rebuild_with(&cluster, "--expel n2").ok();
+    assert!(!said.contains("salvage"), "{said}");
+    assert_eq!(first_byte(uri), 7);
 }

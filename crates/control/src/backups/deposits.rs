@@ -132,7 +132,7 @@ impl Deposits {
     pub async fn run(self: Arc<Self>) {
         loop {
             self.catalog.opened().await;
-            let began = Instant::now();
+            let (began, chain) = (Instant::now(), self.chain());
             let slots = self.catalog.all::<Deposited>("").await;
             let pause = super::pause_after(began);
             if let Ok(slots) = slots
@@ -143,8 +143,31 @@ impl Deposits {
                 }
                 self.spread(&slots).await;
             }
-            sleep(pause).await;
+            let until = Instant::now() + pause;
+            while Instant::now() < until && self.chain() == chain {
+                sleep(super::PAUSE_MIN / 4).await;
+            }
         }
+    }
+
+    /// Returns once a majority holds each slot under this controller's present certificate.
+    pub async fn sign_anew(&self) -> Result<()> {
+        let slots = self.catalog.all::<Deposited>("").await?;
+        let Some(RosterHead { nodes, .. }) = self.catalog.get("").await? else { return Ok(()) };
+        let mut reached = self.links.nodes();
+        reached.retain(|node, _| nodes.contains(node) && !slots.is_empty());
+        let supply = async |(node, at): (NodeId, _)| self.supply(at, &slots).await.map(|()| node);
+        let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(supply));
+        let mut saved = BTreeSet::new();
+        while !is_majority(&saved, &nodes) {
+            match asked.next().await {
+                Some(node) => saved.extend(node),
+                // With nothing to lose, full disks must not hold up a replacement.
+                None if slots.iter().all(|it| it.deposit.slot == Deposit::SEAL) => break,
+                None => return Err(Failure::Unconfirmed),
+            }
+        }
+        Ok(())
     }
 
     /// Confirms what calls have left unconfirmed, and deposits the rows of version 19.
@@ -212,17 +235,22 @@ impl Deposits {
     async fn spread(&self, slots: &[Deposited]) {
         let (mut nodes, here) = (self.links.nodes(), self.links.machines());
         nodes.retain(|&node, _| here.contains(&Machine::Node(node)));
-        let chain = self.links.credentials().certificates().chain;
-        let supply = async |party: Party| {
-            let held = receipts(&self.links, party).await?;
-            for Deposited { deposit, .. } in slots {
-                if held.get(&deposit.slot) != Some(&Receipt::new(deposit, &chain)) {
-                    ask(&self.links, party, self.save(deposit)).await?;
-                }
+        join_all(Vec::from_iter(nodes.into_values().map(|at| self.supply(at, slots)))).await;
+    }
+
+    /// Sends a node what it lacks, or holds under another certificate. `None` if that fails.
+    async fn supply(&self, node: Party, slots: &[Deposited]) -> Option<()> {
+        let (held, chain) = (receipts(&self.links, node).await?, self.chain());
+        for Deposited { deposit, .. } in slots {
+            if held.get(&deposit.slot) != Some(&Receipt::new(deposit, &chain)) {
+                ask(&self.links, node, self.save(deposit)).await?;
             }
-            Some(())
-        };
-        join_all(Vec::from_iter(nodes.into_values().map(supply))).await;
+        }
+        Some(())
+    }
+
+    fn chain(&self) -> String {
+        self.links.credentials().certificates().chain
     }
 
     async fn put_next(&self, transaction: &mut Transaction, mut deposit: Deposit) -> Result<()> {
@@ -239,8 +267,12 @@ impl Deposits {
     }
 }
 
-/// For a rebuild: each slot's latest deposit that a controller has signed. Every node must answer.
-pub async fn collect(links: &Links, nodes: &BTreeSet<NodeId>) -> Result<BTreeMap<u16, Deposit>> {
+/// For a rebuild: each slot's latest deposit that a controller has signed, and the slots that have
+/// only deposits which can't be verified. Every node must answer.
+pub async fn collect(
+    links: &Links,
+    nodes: &BTreeSet<NodeId>,
+) -> Result<(BTreeMap<u16, Deposit>, BTreeSet<u16>)> {
     let reached = links.nodes();
     let list = async |node: &NodeId| {
         let party = *reached.get(node).ok_or(Failure::Rebuilding)?;
@@ -253,6 +285,7 @@ pub async fn collect(links: &Links, nodes: &BTreeSet<NodeId>) -> Result<BTreeMap
         }
     }
     let (trust, mut found) = (links.credentials().trust(), BTreeMap::new());
+    let mut unverified = BTreeSet::from_iter(offers.keys().copied());
     for (slot, offers) in offers {
         for (version, party) in offers.into_iter().rev() {
             let Some(Done::Deposit(held)) = ask(links, party, DepositCommand::Show { slot }).await
@@ -262,11 +295,12 @@ pub async fn collect(links: &Links, nodes: &BTreeSet<NodeId>) -> Result<BTreeMap
             let held = held.filter(|it| trust.vouches_for_deposit(it)).map(|it| it.deposit);
             if let Some(deposit) = held.filter(|it| it.slot == slot && it.version >= version) {
                 found.insert(slot, deposit);
+                unverified.remove(&slot);
                 break;
             }
         }
     }
-    Ok(found)
+    Ok((found, unverified))
 }
 
 /// Those of one table.

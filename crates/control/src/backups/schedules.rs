@@ -63,7 +63,7 @@ struct Seen {
 
 impl Schedules {
     pub async fn set(&self, schedule: &BackupSchedule) -> Result<BackupSchedule> {
-        if schedule.every_s > 0 {
+        if schedule.every_s > 0 || !schedule.repository.is_empty() {
             check_repository(&schedule.repository)?;
         }
         check_finalised(&self.versions)?;
@@ -120,11 +120,12 @@ impl Schedules {
         Ok(Page { items: try_join_all(Vec::from_iter(shown)).await?, next })
     }
 
-    /// Those that have been due the longest.
-    pub fn due(&self, repository: &str) -> Result<Page<BackupJob>> {
+    /// Those that have been due the longest. A caller with a read token is no worker.
+    pub fn due(&self, repository: &str, is_worker: bool) -> Result<Page<BackupJob>> {
         check_repository(repository)?;
         let (mut seen, now) = (self.seen.lock(), now_ms());
-        if seen.repositories.as_ref().is_some_and(|named| !named.contains(repository)) {
+        if is_worker && seen.repositories.as_ref().is_some_and(|named| !named.contains(repository))
+        {
             seen.stray = Some((repository.to_owned(), Instant::now()));
         }
         let is_due = |job: &&Job| job.schedule.repository == repository && job.is_free_and_due(now);

@@ -22,6 +22,9 @@ const LOST: &str = "schedules of backups may be missing, since the nodes had no 
     catalog was rebuilt. These VMs had backups: ";
 const STALE: &str = "schedules of backups may be missing their last changes, since they are from an \
     old catalog. These prune nothing: ";
+/// A note that stays until the default schedule is set or deleted.
+pub const UNVERIFIED: &str = "schedules of backups and standbys may be missing, since the nodes' \
+    copies were signed under an authority that is no longer accepted";
 const COMMA: &str = ", ";
 
 /// Each goes on making backups. Its VM may since have been given a longer retention.
@@ -159,6 +162,11 @@ pub async fn problems(catalog: &Catalog) -> Result<Vec<Problem>> {
         let vms = report.notes.iter().find_map(|it| listed(it, start));
         problems.extend(vms.map(|vms| warning(format!("{start}{}", list(&vms)), advice)));
     }
+    problems.extend(report.notes.iter().find(|it| *it == UNVERIFIED).map(|note| {
+        let advice = "Set the schedules again. `baton backup schedule` or `unschedule` with `--all` \
+                      ends the warning.";
+        warning(note.clone(), advice)
+    }));
     let mut strays = catalog.all::<Attachment>(STANDBY_PREFIX).await?;
     let standbys = catalog.all::<Standby>("").await?;
     let owned = BTreeSet::from_iter(standbys.iter().flat_map(|it| it.volumes.values()));
@@ -187,6 +195,7 @@ pub async fn end_doubt(transaction: &mut Transaction, vm: &str) -> Result<()> {
         (Some(_), _) if vm == key(None) => None,
         (Some(lost), _) => note(LOST, lost.into_iter().filter(|it| *it != short)),
         (_, Some(stale)) => note(STALE, stale.into_iter().filter(|it| it != vm)),
+        _ if vm == key(None) && old == UNVERIFIED => None,
         (None, None) => Some(old.clone()),
     };
     let notes = Vec::from_iter(rebuilt.report.notes.iter().filter_map(rest));

@@ -88,7 +88,7 @@ impl Gate {
         }
     }
 
-    async fn admit(self: Arc<Self>, request: Request, next: Next) -> Result<Response> {
+    async fn admit(self: Arc<Self>, mut request: Request, next: Next) -> Result<Response> {
         // A join has its token in its body, which is therefore kept out of the audit log.
         if request.uri().path() == "/v1/joins" {
             let (request, _) = read_whole(request, JOIN_BYTES_MAX).await?;
@@ -96,8 +96,9 @@ impl Gate {
             return Ok(next.run(request).await);
         }
         let admin = holder(&self.admin_tokens, request.headers());
-        if admin.is_some() {
+        if let Some(admin) = admin {
             Socket::vouch_for(&request);
+            request.extensions_mut().insert(Admin(admin.to_owned()));
         } else if holder(&self.read_tokens, request.headers()).is_none() {
             return Err(Failure::Unauthorized);
         }
@@ -117,7 +118,6 @@ impl Gate {
         }
         let query = request.uri().query().map(str::to_owned);
         let (caller, _wanted) = Socket::caller_of(&mut request);
-        request.extensions_mut().insert(Admin(admin.clone()));
         // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
         let change = tokio::spawn(async move {
             let _turn = self.changes.enter().await?;
@@ -134,7 +134,7 @@ impl Gate {
     }
 }
 
-/// Who holds the token with which a change is asked for.
+/// Who holds the admin token that a call has come with.
 #[derive(Clone)]
 pub struct Admin(pub String);
 

@@ -805,7 +805,7 @@ async fn invite(
     Extension(Admin(admin)): Extension<Admin>,
     Body(body): Body<NewInvitation>,
 ) -> Result<Json<Invitation>> {
-    repeat(|| control.keys.invitations.invite(&body, &admin)).await.map(Json)
+    repeat(|| control.certificates.invite(&body, &admin)).await.map(Json)
 }
 
 /// Makes a machine's token useless. Members that have joined with it stay.
@@ -819,10 +819,14 @@ async fn withdraw_invitation(
 }
 
 /// Certifies an invited member's key. It takes the invitation's secret, and no API token.
-#[utoipa::path(post, path = "/v1/joins", request_body = Join, security(()),
+#[utoipa::path(post, path = "/v1/joins", params(JoinOptions), request_body = Join, security(()),
     responses((status = OK, body = Joined)))]
-async fn join(State(control): Control, Body(body): Body<Join>) -> Result<Json<Joined>> {
-    let joined = repeat(|| control.keys.invitations.join(&body)).await?;
+async fn join(
+    State(control): Control,
+    Filtered(options): Filtered<JoinOptions>,
+    Body(body): Body<Join>,
+) -> Result<Json<Joined>> {
+    let joined = repeat(|| control.certificates.join(&body, options)).await?;
     control.registrar.confirm().await.map(|()| Json(joined))
 }
 
@@ -946,9 +950,10 @@ async fn backup_jobs(
     responses((status = OK, body = Page<BackupJob>)))]
 async fn due_backups(
     State(control): Control,
+    admin: Option<Extension<Admin>>,
     Filtered(filter): Filtered<DueBackups>,
 ) -> Result<Json<Page<BackupJob>>> {
-    control.schedules.due(&filter.repository).map(Json)
+    control.schedules.due(&filter.repository, admin.is_some()).map(Json)
 }
 
 /// For a worker: takes a job that is due, or keeps it for another minute.

@@ -82,7 +82,11 @@ impl Invitations {
             authority: authority.fingerprint().to_string(),
             secret,
         };
-        Ok(api::Invitation { token: token.to_string(), expires_s: invitation.expires_s })
+        Ok(api::Invitation {
+            token: token.to_string(),
+            expires_s: invitation.expires_s,
+            needed_by: Vec::new(),
+        })
     }
 
     pub async fn withdraw(&self, name: &str) -> Result<()> {
@@ -141,11 +145,21 @@ impl Invitations {
     }
 
     /// Anyone may call this. Until the secret has matched, it says nothing and does little.
-    pub async fn join(&self, join: &api::Join) -> Result<api::Joined> {
-        self.join_at(join, unix_s()).await
+    /// `may_replace` is awaited if the name is to go to another key than it has.
+    pub async fn join(
+        &self,
+        join: &api::Join,
+        may_replace: impl Future<Output = Result<()>>,
+    ) -> Result<api::Joined> {
+        self.join_at(join, may_replace, unix_s()).await
     }
 
-    async fn join_at(&self, join: &api::Join, now_s: u64) -> Result<api::Joined> {
+    async fn join_at(
+        &self,
+        join: &api::Join,
+        may_replace: impl Future<Output = Result<()>>,
+        now_s: u64,
+    ) -> Result<api::Joined> {
         check_name(&join.name)?;
         let member = Identity::new(join.role.into(), &join.name);
         let mut transaction = self.catalog.transaction();
@@ -176,6 +190,9 @@ impl Invitations {
         };
         self.check_free(&mut transaction, &member, invitation.again || is_repeat).await?;
         let fingerprint = key.fingerprint().into();
+        if !enrolments::load(&self.catalog, &mut transaction, &member).await?.knows(fingerprint) {
+            may_replace.await?;
+        }
         let serial =
             self.enrol(&mut transaction, &member, fingerprint, invitation.again, is_repeat).await?;
 
@@ -306,6 +323,10 @@ mod tests {
         _folder: TempDir,
     }
 
+    async fn yes() -> Result<()> {
+        Ok(())
+    }
+
     async fn invite(valid_for_s: u64) -> Invited {
         let folder = TempDir::new().unwrap();
         let (path, me) = (folder.path(), Identity::new(Role::Control, "c1"));
@@ -339,25 +360,28 @@ mod tests {
             late.put(&row);
             late.commit().await.unwrap();
         }
-        assert!(matches!(invitations.join(join).await, Err(Failure::Uninvited(_))));
+        assert!(matches!(invitations.join(join, yes()).await, Err(Failure::Uninvited(_))));
     }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn an_invitation_that_has_expired_stays_so_when_the_clock_goes_back() {
         let later_s = unix_s() + 3600;
         let (tried, unused) = (invite(600).await, invite(600).await);
-        assert!(tried.invitations.join_at(&tried.join, later_s).await.is_err());
+        assert!(tried.invitations.join_at(&tried.join, yes(), later_s).await.is_err());
         unused.invitations.sweep(later_s).await.unwrap();
         for Invited { invitations, join, .. } in [&tried, &unused] {
-            assert_eq!(invitations.join(join).await.err(), Some(Failure::Uninvited("has expired")));
+            assert_eq!(
+                invitations.join(join, yes()).await.err(),
+                Some(Failure::Uninvited("has expired"))
+            );
         }
     }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_clock_that_is_set_back_does_not_lengthen_an_invitations_life() {
         let (now_s, Invited { invitations, join, .. }) = (unix_s(), &invite(1).await);
-        assert!(invitations.join_at(join, now_s - 3600).await.is_err());
+        assert!(invitations.join_at(join, yes(), now_s - 3600).await.is_err());
         tokio::time::sleep(Duration::from_secs(1)).await;
-        assert!(invitations.join_at(join, now_s).await.is_err());
+        assert!(invitations.join_at(join, yes(), now_s).await.is_err());
     }
 }

@@ -17,9 +17,10 @@ use baton_proto::{Identity, Role};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
+use super::holdings::forget_keys;
 use super::problems::problems;
 use super::signer::Signer;
-use crate::catalog::rows::{Holding, Host, Node, member_key};
+use crate::catalog::rows::{Enrolled, Holding, Host, Node, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result};
 use crate::members::enrolments::{self, RECORDED_AT_ONCE, is_listed};
@@ -58,11 +59,13 @@ impl Issuer {
         Self { signer, catalog, links, heard, holdings, failure, era }
     }
 
-    /// A rebuilt catalog may lack what was recorded with the verdicts.
-    fn judge_afresh_in(&self, era: u64) {
-        if self.era.swap(era, Ordering::Relaxed) != era {
+    /// A rebuilt catalog may lack what was recorded with the verdicts. Returns whether it is one.
+    fn judge_afresh_in(&self, era: u64) -> bool {
+        let is_new = self.era.swap(era, Ordering::Relaxed) != era;
+        if is_new {
             self.heard.lock().values_mut().for_each(|heard| heard.verdict = None);
         }
+        is_new
     }
 
     /// A name may have been given to another key since the verdict.
@@ -146,11 +149,16 @@ impl Issuer {
         Ok(())
     }
 
-    /// Renews certificates, and completes replacements of the authority, for ever.
-    pub async fn keep_renewing(&self, revoked: impl Fn() -> BTreeSet<Identity>) {
+    /// Renews certificates, and completes replacements of the authority, for ever. `sign_anew` has
+    /// the nodes save, under the new authority, what a rebuild of the catalog would need.
+    pub async fn keep_renewing<F: Future<Output = Result<()>>>(
+        &self,
+        revoked: impl Fn() -> BTreeSet<Identity>,
+        sign_anew: impl Fn() -> F,
+    ) {
         let mut surveyed = None;
         loop {
-            let failure = self.round(&revoked(), &mut surveyed).await.err();
+            let failure = self.round(&revoked(), &mut surveyed, sign_anew()).await.err();
             // The catalog's troubles are reported elsewhere.
             *self.failure.lock() = failure.filter(|it| !matches!(it, Failure::Catalog(_)));
             tokio::time::sleep(ROUND_INTERVAL).await;
@@ -162,21 +170,29 @@ impl Issuer {
         &self,
         revoked: &BTreeSet<Identity>,
         surveyed: &mut Option<(Instant, u64)>,
+        sign_anew: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let signing = self.signer.read(&mut self.catalog.transaction()).await?;
         self.record_own().await?;
-        self.judge_afresh_in(self.catalog.era().await?);
+        if self.judge_afresh_in(self.catalog.era().await?) {
+            *surveyed = None;
+        }
 
         let trust = &signing.trust;
         let is_replacing = trust.oldest() != trust.newest();
         let is_stale = |(at, version): (Instant, u64)| {
             version != trust.version() || at.elapsed() >= SURVEY_INTERVAL
         };
+        let mut may_retire = false;
         if is_replacing || surveyed.is_none_or(is_stale) {
             let behind = self.survey(trust, revoked).await?;
             *surveyed = Some((Instant::now(), trust.version()));
-            if is_replacing && behind.is_empty() {
-                self.signer.retire(self.catalog.transaction(), trust.oldest()).await?;
+            may_retire = is_replacing && behind.is_empty();
+            for member in revoked.iter().filter(|it| it.role == Role::Control) {
+                let authority = self.holdings.lock().get(member).map(|it| it.authority);
+                if authority.is_some_and(|it| it < trust.oldest()) {
+                    forget_keys(&self.catalog, member).await?;
+                }
             }
         }
 
@@ -195,6 +211,10 @@ impl Issuer {
             let certificates = signing.certify(&member, &key, serial)?;
             self.links.tell_machine(machine, AdminMessage::Certify(certificates));
             tokio::task::yield_now().await;
+        }
+        if may_retire {
+            sign_anew.await?;
+            self.signer.retire(self.catalog.transaction(), trust.oldest()).await?;
         }
         Ok(())
     }
@@ -231,24 +251,33 @@ impl Issuer {
         let behind = all.iter().filter(|it| it.is_behind(trust) && !revoked.contains(&it.member));
         let mut behind: Vec<_> = behind.map(|holding| holding.member.clone()).collect();
         if trust.oldest() != trust.newest() {
-            // After a rebuild, nothing is known of what an absent member holds.
+            // A rebuild by 0.2.0 has left no row of what an absent member holds.
             let (nodes, hosts) = (self.catalog.all::<Node>(""), self.catalog.all::<Host>(""));
             let nodes = nodes.await?.into_iter().map(|it| Identity::new(Role::Node, it.name));
             let hosts = hosts.await?.into_iter().map(|it| Identity::new(Role::Host, it.name));
             let known: HashSet<_> = all.iter().map(|it| &it.member).chain(revoked).collect();
-            behind.extend(nodes.chain(hosts).filter(|member| !known.contains(member)));
+            let enrolled = self.catalog.all::<Enrolled>("").await?.into_iter();
+            let enrolled = enrolled.filter(|it| it.enrolment.has_key()).map(|it| it.member);
+            let members = BTreeSet::from_iter(nodes.chain(hosts).chain(enrolled));
+            behind.extend(members.into_iter().filter(|member| !known.contains(member)));
         }
         *self.holdings.lock() = all.into_iter().map(|it| (it.member.clone(), it)).collect();
         Ok(behind)
     }
 
-    pub async fn authority(&self, revoked: &BTreeSet<Identity>) -> Result<api::Authority> {
+    pub async fn authority(
+        &self,
+        revoked: &BTreeSet<Identity>,
+        is_running: impl Fn(&Identity) -> bool,
+    ) -> Result<api::Authority> {
         let trust = self.signer.read(&mut self.catalog.transaction()).await?.trust;
+        let behind = self.survey(&trust, revoked).await?;
         Ok(api::Authority {
             number: trust.newest(),
             expires_s: trust.expires_s(),
             replacing: Some(trust.oldest()).filter(|oldest| *oldest != trust.newest()),
-            behind: self.survey(&trust, revoked).await?.iter().map(Identity::to_string).collect(),
+            behind: behind.iter().map(Identity::to_string).collect(),
+            running: behind.iter().filter(|it| is_running(it)).map(Identity::to_string).collect(),
             pem: trust.pem().into(),
         })
     }

@@ -3,6 +3,7 @@
 //! Every controller has the authority's key on its own disk, and signs for whichever members are
 //! connected to it. The catalog says which authorities are trusted, and what each member holds.
 
+pub mod holdings;
 mod invitations;
 mod issuer;
 mod problems;

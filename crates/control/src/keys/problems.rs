@@ -29,7 +29,7 @@ pub fn problems<'a>(
     let not_renewed = "A member is renewed once it reaches a controller, and can write to its \
                        `credentials`: see its log, and the controllers' clocks. Revoke one that is \
                        gone for good. I/O goes on meanwhile.";
-    if let Some(who) = name_some(&members, |it| it.expires_s <= now_s) {
+    if let Some(who) = name_some(&members, |it| (1..=now_s).contains(&it.expires_s)) {
         warn(format!("the certificates of {who} are overdue"), not_renewed);
     }
     if let Some(who) =
@@ -87,6 +87,7 @@ pub fn problems<'a>(
     for failure in failures.take(NAMED_MAX) {
         let advice = match failure {
             Failure::EarlierKey(_) => "It counts as before until then.",
+            Failure::Unconfirmed => "The old authority is accepted until then.",
             _ => "Its certificate is not renewed until then.",
         };
         warn(failure.to_string(), advice);

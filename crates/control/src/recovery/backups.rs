@@ -40,14 +40,16 @@ impl Backups {
         nodes: &BTreeSet<NodeId>,
         contents: &Contents,
     ) -> Result<Self> {
-        let mut found = match version >= Version::DEPOSITS {
+        let (mut found, mut unverified) = match version >= Version::DEPOSITS {
             true => collect(links, nodes).await?,
-            false => BTreeMap::new(),
+            false => Default::default(),
         };
         // The new catalog has no seal, so that it deposits whatever is taken from the old one.
         let is_sealed = found.remove(&Deposit::SEAL).is_some();
         let mut unknown = BTreeSet::from_iter(0..Deposit::SEAL);
         unknown.retain(|slot| !is_sealed && !found.contains_key(slot));
+        unverified.remove(&Deposit::SEAL);
+        unknown.extend(&unverified);
         for Deposited { deposit, is_confirmed } in catalog.all("").await? {
             let is_ahead = found.get(&deposit.slot).is_none_or(|it| it.version < deposit.version);
             if is_confirmed && is_ahead && deposit.slot != Deposit::SEAL {
@@ -56,6 +58,7 @@ impl Backups {
             }
         }
         let (slots, mut notes) = (Slots { found, unknown }, Vec::new());
+        notes.extend((!unverified.is_empty()).then(|| v19::UNVERIFIED.to_owned()));
         let (mut schedules, mut standbys) = (slots.rows()?, slots.rows()?);
         if !slots.unknown.is_empty() {
             schedules.extend(v19::schedules(slots.old_rows(catalog).await?, contents, &mut notes));

@@ -18,6 +18,7 @@ use crate::catalog::Row;
 use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::*;
 use crate::failure::Result;
+use crate::keys::holdings;
 use crate::members::{Links, Targets};
 
 /// The tables that are made afresh.
@@ -61,6 +62,8 @@ pub(super) async fn write(
 
     rewrite.replace(&tables.salvaged).await?;
     write_members(rewrite, links, surveyed).await?;
+    let (held, trust) = (rewrite.catalog().all("").await?, links.credentials().trust());
+    rewrite.put(&holdings::presumed(&surveyed.mustered.muster.roster, &held, &trust)).await?;
     relabel(targets, &tables.volumes, contents).await?;
     write_names(rewrite, &tables.volumes, contents).await?;
     write_migrations(rewrite, tables.migrations, contents).await?;
