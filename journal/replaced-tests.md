@@ -1225,3 +1225,4 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `what_a_full_nodes_copy_of_a_reverted_volume_lacks…` | Its set-up did not always fill n1, and waited for an entry that n1 need not get ([H172](bugs/H172-a-salvage-test-waited-in-vain.md)). | It lowers n1's capacity, and waits until n1 is past the write and lacks it. Its verdict is the same, its mark is gone, and 36 of 36 runs passed. | Not yet reviewed. |
+| `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | On a busy machine its last refusal once did not come. Spare nodes could rebuild the first node's replica meanwhile, which is the likely cause. | The spare nodes are drained first. Its demands are the same. | Not yet reviewed. |
