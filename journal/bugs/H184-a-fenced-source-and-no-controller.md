@@ -1,17 +1,26 @@
-# H184: after a source's fence, the destination waits for a controller
+# H184: after a source's fence, the destination waited for a controller
 
 ## How it showed
 
-It is what remains of H181, which a tester of migrations found. If the last controller dies between the fence of an unyielded source and the switch, the destination's writes are held until one runs again (C9).
+It is what remained of H181, which a tester of migrations found. If the last controller died between the fence of an unyielded source and the switch, the destination's writes were held until one ran again (C9).
 
 ## Cause
 
-L111's fence stops the source from yielding, and only a controller reads all of the disks' logs afterwards.
+L111's fence stops the source from yielding, and only a controller read all of the disks' logs afterwards.
 
 ## Fix
 
-None yet, and none was tried. The destination would have to see in every disk's log that its source is released and has not written, and then lift its own hold. That needs a new record. Undoing the fence would bring back L111, which loses a write.
+Each log tells the destination whether its source was released with no write since the offer. Once all have said so, the destination commits `LiftHold` on the lead, which checks its own part again.
+That is the controller's own rule, on logs that can no longer change, so L111's fix is whole. An abort still wins if it reaches the lead before the claim.
+
+The lead takes the destination's word for the other disks. A host that lies gains a switch only from a source that is already fenced, in a call that was meant to end in one.
+
+What remains is [H260](H260-a-fence-with-no-verdict.md).
 
 ## Tests
 
-`a_destination_needs_no_controller_once_its_idle_source_is_fenced`, which is expected to fail.
+`a_destination_needs_no_controller_once_its_idle_source_is_fenced`, and `a_hold_ends_with_its_sources_release_only_if_every_disk_is_released_and_unwritten`.
+
+## Cost
+
+It needs version 20: one record, and a field of the hold's report.

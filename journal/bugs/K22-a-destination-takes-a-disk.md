@@ -1,24 +1,21 @@
-# K22: a hostile destination takes a disk from the source of an aborted migration
-
-## Status
-
-Open. No fix has been tried.
+# K22: a hostile destination took a disk from the source of an aborted migration
 
 ## How it showed
 
-The review of 0.2.0 found it by reading. On real processes, a destination claims a VM's second disk and not its lead. The abort gets 200, and the source's next write to that disk gets EPERM. That breaks P5.
-
-The destination keeps nothing: since [K2](K2-disk-kept-after-an-abort.md), the abort releases it.
+The review of 0.2.0 found it by reading. On real processes, a destination claimed a VM's second disk and not its lead. The abort got 200, and the source's next write to that disk got EPERM (P5).
 
 ## Cause
 
-Each volume's log takes the offered host's `Claim` by itself. Only the agent makes sure that the lead is claimed first.
+Each volume's log took the offered host's `Claim` by itself. Only the agent made sure that the lead was claimed first.
 
 ## Fix
 
-Untried. A log could take a claim only with proof that the lead has switched, which needs a new record. Or an abort could be refused once any disk has been claimed,
-but the disks whose offers it has already withdrawn must then be offered again. Giving the disk back would hide the destination's writes from a running guest.
+The other disks take a host's claim only with [a key that the lead's claim gives](../locked-claims.md).
 
 ## Tests
 
-`an_abort_leaves_the_source_a_disk_that_the_destination_claimed_out_of_turn`.
+`an_abort_leaves_the_source_a_disk_that_the_destination_claimed_out_of_turn`, and `an_agent_that_restarts_between_its_claims_gets_the_leads_key_again`. The simulator's migrations are locked too.
+
+## Cost
+
+It needs version 20: the records `Lock` and `ClaimWithKey`, and a field of a volume's state. With several disks, `begin` takes two more commits.

@@ -2,7 +2,10 @@
 //!
 //! The order in the lead's log decides between a switch and an abort. The other volumes follow it.
 
-use baton_proto::{Generation, Grant, GrantLabel, HeldOffer, Outcome, Ownership, Record, VolumeId};
+use baton_proto::{
+    ClaimKey, ClaimLock, Generation, Grant, GrantLabel, HeldOffer, Outcome, Ownership, Record,
+    VolumeId,
+};
 
 /// What a call asks of a migration.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,6 +42,17 @@ pub struct Handoff {
 }
 
 impl Handoff {
+    /// For the lead, before any offer.
+    pub fn lock_lead(self, key: ClaimKey) -> Record {
+        Record::Lock(ClaimLock { offer: self.to.generation, key, is_lead: true })
+    }
+
+    /// For each of the other volumes, given the lead's answer to its lock.
+    pub fn lock_others(self, outcome: Outcome) -> Option<Record> {
+        let Outcome::Key(key) = outcome else { return None };
+        Some(Record::Lock(ClaimLock { offer: self.to.generation, key, is_lead: false }))
+    }
+
     /// For the disk at that position. `disks` has the source's generations, the lead's first.
     pub fn offer(
         self,
@@ -68,6 +82,8 @@ impl Handoff {
             (Record::Withdraw(_), Outcome::TooLate) => Next::Decided(Verdict::Switched),
             (Record::Withdraw(_), _) => Next::Decided(Verdict::Aborted),
             (_, Outcome::Held) => Next::Retry,
+            // It has taken a deleted lead's place.
+            (_, Outcome::Locked) => Next::Commit(Record::Switch(self.to)),
             // It was withdrawn, or a salvage has lost its offer, a copy of which may yet arrive.
             (_, Outcome::Fenced | Outcome::Forgotten) => Next::Commit(self.abort()),
             _ => Next::Decided(Verdict::Switched),
@@ -86,7 +102,7 @@ impl Handoff {
         }
     }
 
-    /// For each of the other volumes.
+    /// For each of the other volumes. One that answers `Locked` needs a `Switch`.
     pub fn follow(self, verdict: Verdict) -> Record {
         match verdict {
             Verdict::Switched => Record::Claim(self.to),

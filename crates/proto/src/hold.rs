@@ -10,6 +10,9 @@
 //!                 └────────────────────┴── Withdraw, or WithdrawAsOwner ──▶ aborted
 //! ```
 //!
+//! A source that a controller has released can't yield. If it wrote to no disk first, the destination's
+//! `LiftHold` does as well.
+//!
 //! Every disk's log has the hold, and notes whether the source has written since. Only the lead's
 //! enforces it, since the others are claimed after that one. The rules are in [`Ownership`](crate::Ownership).
 
@@ -51,7 +54,12 @@ pub struct OwnerOnOffer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HoldReport {
     /// The grant owns the volume, or is offered it.
-    Current { highest: Generation, hold: Option<Box<Hold>> },
+    Current {
+        highest: Generation,
+        hold: Option<Box<Hold>>,
+        /// The hold's source has been released, and had not written to this volume since the offer.
+        is_abandoned: crate::Since<20, bool>,
+    },
     /// It does neither. If it was an owner lately, this generation has claimed the volume next.
     Over { successor: Option<Generation> },
 }
@@ -79,6 +87,11 @@ impl HoldReport {
     /// The hold, while this offer is open.
     pub fn hold_on(&self, offer: Generation) -> Option<&Hold> {
         self.hold().filter(|hold| hold.offer == offer)
+    }
+
+    pub fn is_abandoned(&self, offer: Generation) -> bool {
+        matches!(self, Self::Current { is_abandoned, .. } if is_abandoned.0)
+            && self.hold_on(offer).is_some()
     }
 
     /// Of an owner's report: whether this held offer can never be claimed.

@@ -9,13 +9,17 @@
 //! ```
 //!
 //! An offer may be [held](crate::Hold), and can then be claimed only once its source has let go.
+//! It may be [locked](crate::ClaimLock), and can then be claimed only after its VM's lead volume.
 //!
 //! Every replica runs these rules as it applies the committed entries of the volume's log. So all
 //! replicas reach the same answers, and a refusal is as final as an acknowledgement: no crash or
 //! failover can take either back.
 
+mod lock;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::lock::*;
 use crate::limits::FORMER_MAX;
 use crate::planted::Bug;
 use crate::{Generation, HostId, Outcome, Serial, SessionId, Since, Writer};
@@ -61,6 +65,8 @@ pub struct Ownership {
     former: Vec<Holder>,
     /// It lasts exactly as long as its offer.
     hold: crate::Since<19, Option<Box<Hold>>>,
+    /// Of the latest migration. It outlasts the claim, which an agent repeats if it restarts.
+    lock: Since<20, Option<Box<ClaimLock>>>,
 }
 
 impl Ownership {
@@ -205,7 +211,8 @@ impl Ownership {
 
     pub fn report_hold(&self, grant: Grant) -> HoldReport {
         if self.owner.iter().chain(&self.offered).any(|holder| holder.grant == grant) {
-            return HoldReport::Current { highest: self.highest, hold: self.hold.0.clone() };
+            let (hold, is_abandoned) = (self.hold.0.clone(), Since(self.is_hold_abandoned()));
+            return HoldReport::Current { highest: self.highest, hold, is_abandoned };
         }
         let mut since = self.former.iter().chain(&self.owner).skip_while(|it| it.grant != grant);
         HoldReport::Over { successor: since.nth(1).map(|holder| holder.grant.generation) }
@@ -231,19 +238,57 @@ impl Ownership {
         self.refuse_word(word).unwrap_or_else(|| self.withdraw(word.offer))
     }
 
-    /// A controller's claim, which no hold keeps waiting.
+    /// A source that has been released can't yield. If it had not written, no copy of its guest is stale.
+    pub fn lift_abandoned_hold(&mut self, grant: Grant) -> Outcome {
+        if !self.is_held(grant) {
+            Outcome::NoOffer
+        } else if self.is_hold_abandoned() {
+            self.lift_hold();
+            Outcome::Applied
+        } else {
+            Outcome::Held
+        }
+    }
+
+    /// It is too late for a first lock once the offer is made, since the lead may be claimed with no key.
+    pub fn lock(&mut self, new: ClaimLock) -> Outcome {
+        let lock = match self.lock.0.as_deref() {
+            Some(&old) if old.offer == new.offer && (old.is_lead || new.is_lead) => {
+                ClaimLock { is_lead: true, ..old }
+            }
+            // The lead's key is new only if its log has begun afresh.
+            Some(old) if old.offer == new.offer => new,
+            old if new.offer > self.highest && old.is_none_or(|it| it.offer < new.offer) => new,
+            _ => return Outcome::TooLate,
+        };
+        self.lock.0 = Some(Box::new(lock));
+        Outcome::Key(lock.key)
+    }
+
+    pub fn lock_on(&self, offer: Generation) -> Option<ClaimLock> {
+        self.lock.0.as_deref().copied().filter(|it| it.offer == offer)
+    }
+
+    /// A controller's claim, which no hold or lock keeps waiting.
     pub fn switch(&mut self, grant: Grant) -> Outcome {
         if self.is_held(grant) {
             self.lift_hold();
         }
-        self.claim(grant)
+        self.claim_with(grant, self.lock_on(grant.generation).map(|it| it.key))
     }
 
     /// The switch: the offered grant becomes the owner. A former owner is told that it did, since
     /// its agent acknowledges no write that has landed until it has heard so.
     pub fn claim(&mut self, grant: Grant) -> Outcome {
+        self.claim_with(grant, None)
+    }
+
+    pub fn claim_with(&mut self, grant: Grant, key: Option<ClaimKey>) -> Outcome {
+        let lock = self.lock_on(grant.generation).filter(|it| !it.is_lead && Some(it.key) != key);
         if self.is_held(grant) {
             Outcome::Held
+        } else if lock.is_some() && self.offered.as_ref().is_some_and(|it| it.grant == grant) {
+            Outcome::Locked
         } else if let Some(successor) = self.offered.take_if(|holder| holder.grant == grant) {
             self.retire_owner();
             (self.owner, self.hold.0) = (Some(successor), None);
@@ -302,6 +347,11 @@ impl Ownership {
             }
             Some(_) => None,
         }
+    }
+
+    fn is_hold_abandoned(&self) -> bool {
+        let is_released = |hold: &Hold| hold.disks.iter().any(|&(_, it)| self.has_released(it));
+        self.owner.is_none() && self.hold().is_some_and(|it| !it.is_written && is_released(it))
     }
 
     fn lift_hold(&mut self) {

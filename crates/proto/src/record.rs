@@ -125,8 +125,14 @@ pub enum Record {
     Yield(OwnerOnOffer),
     /// The owner's `Withdraw` of a held offer.
     WithdrawAsOwner(OwnerOnOffer),
-    /// A controller's `Claim`, which lifts a hold.
+    /// A controller's `Claim`, which lifts a hold and needs no key.
     Switch(Grant),
+    /// Comes ahead of a migration's offer. It is answered with the key that is in force.
+    Lock(crate::ClaimLock),
+    /// A `Claim`, with proof that the lead volume has been claimed.
+    ClaimWithKey(Grant, crate::ClaimKey),
+    /// The destination lifts its own hold, since its source was released before it had written.
+    LiftHold(Grant),
 }
 
 /// What applying a record did. It is a function of the log alone.
@@ -167,6 +173,10 @@ pub enum Outcome {
     Held,
     /// The held offer that the owner names has been withdrawn, or was never made.
     NoOffer,
+    /// A lock, or the claim of a lead volume that has one, has taken effect.
+    Key(crate::ClaimKey),
+    /// A claim that lacks the lead volume's key.
+    Locked,
 }
 
 impl Record {
@@ -176,9 +186,11 @@ impl Record {
             Self::Write { writer, .. }
             | Self::Zero { writer, .. }
             | Self::Marker { writer, .. } => Some(writer.grant),
-            Self::Open { grant, .. } | Self::Claim(grant) | Self::AskIfFinished(grant) => {
-                Some(*grant)
-            }
+            Self::Open { grant, .. }
+            | Self::Claim(grant)
+            | Self::ClaimWithKey(grant, _)
+            | Self::LiftHold(grant)
+            | Self::AskIfFinished(grant) => Some(*grant),
             Self::Yield(word) | Self::WithdrawAsOwner(word) => Some(word.owner),
             _ => None,
         }

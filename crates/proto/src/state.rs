@@ -134,6 +134,11 @@ impl State {
             Record::WithdrawAsOwner(word) => self.ownership.withdraw_as_owner(*word),
             Record::Claim(grant) => self.claim(*grant, Ownership::claim),
             Record::Switch(grant) => self.claim(*grant, Ownership::switch),
+            Record::ClaimWithKey(grant, key) => {
+                self.claim(*grant, |ownership, grant| ownership.claim_with(grant, Some(*key)))
+            }
+            Record::Lock(lock) => self.ownership.lock(*lock),
+            Record::LiftHold(grant) => self.ownership.lift_abandoned_hold(*grant),
             Record::Withdraw(generation) => self.ownership.withdraw(*generation),
             Record::Release(generation) => self.ownership.release(*generation),
             Record::Grow { blocks } => {
@@ -303,12 +308,15 @@ impl State {
 
     /// Only the source of its own migration may read what a new owner writes. Any other former
     /// owner is released here, in case no controller knew to.
-    fn claim(&mut self, grant: Grant, by: fn(&mut Ownership, Grant) -> Outcome) -> Outcome {
+    fn claim(&mut self, grant: Grant, by: impl Fn(&mut Ownership, Grant) -> Outcome) -> Outcome {
         let outcome = by(&mut self.ownership, grant);
         if let (Outcome::Applied, Some(label)) = (outcome, self.labels.grant(grant.generation)) {
             self.ownership.release_former_but(label.migration.as_ref().map(|it| it.source));
         }
-        outcome
+        match (outcome, self.ownership.lock_on(grant.generation)) {
+            (Outcome::Applied | Outcome::Repeated, Some(it)) if it.is_lead => Outcome::Key(it.key),
+            _ => outcome,
+        }
     }
 
     /// A controller releases a migration's source once every disk has switched, or else on every disk just

@@ -58,6 +58,8 @@ impl Version {
     pub const REPORTED_BASES: Self = Self(20);
     /// A backup's job has its VM's volumes, and outlasts a detach.
     pub const JOB_HISTORY: Self = Self(20);
+    /// A destination claims its other disks with the lead's key, and may lift an abandoned hold.
+    pub const LOCKED_CLAIMS: Self = Self(20);
     /// A disk can leave from an attachment of its own, though its VM has the same generation.
     pub const DISKS_ASIDE: Self = Self(20);
 }

@@ -37,7 +37,7 @@ impl Kind {
         match message {
             Message::Admin(_) => Self::Admin,
             Message::Request(request) => match request.op {
-                Op::Commit(Record::Claim(_)) => Self::Claim,
+                Op::Commit(Record::Claim(_) | Record::ClaimWithKey(..)) => Self::Claim,
                 Op::Commit(Record::Yield(_)) => Self::Yield,
                 _ => Self::Request,
             },

@@ -519,12 +519,33 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_destination_needs_no_controller_once_its_idle_source_is_fenced() {
-        baton_known_bug::known_bug!("H184" fails with "neither host can write");
         let (rig, _) = migrating().await;
         end_source_until_its_fence(&rig).await;
+        assert_destination_claims_alone(&rig);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_destination_needs_no_controller_though_its_fenced_source_had_written() {
+        baton_known_bug::known_bug!("H260" fails with "neither host can write");
+        let (rig, _) = migrating().await;
+        end_source_until_its_fence(&rig).await;
+        write_as_owner(&rig, VolumeId(1));
+        let mut members = rig.members.lock();
+        let ownership = members.volumes[&VolumeId(1)].ownership.clone();
+        members.deliver_delayed();
+        // Its libvirt says that the guest has left.
+        let (owner, offer) = (ownership.owner.unwrap().grant, ownership.highest);
+        let word = baton_proto::OwnerOnOffer { owner, session: SessionId(1), offer };
+        members.commit(VolumeId(1), Record::Yield(word));
+        drop(members);
+        assert_destination_claims_alone(&rig);
+    }
+
+    fn assert_destination_claims_alone(rig: &Rig) {
         let mut members = rig.members.lock();
         members.deliver_delayed();
         let grant = members.volumes[&VolumeId(1)].ownership.offered.as_ref().unwrap().grant;
+        members.commit(VolumeId(1), Record::LiftHold(grant));
         let claim = members.commit(VolumeId(1), Record::Claim(grant));
         assert!(
             matches!(claim, Answer::Committed { outcome: Outcome::Applied, .. }),

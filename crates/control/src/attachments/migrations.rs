@@ -27,7 +27,8 @@ use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
 use baton_plan::handoff::{Handoff, Next, Verdict, Wish};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record, Since, Version,
+    ClaimKey, Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record, Since,
+    Version,
 };
 use futures_util::future::{join_all, try_join_all};
 
@@ -255,6 +256,7 @@ impl Migrations {
             attachment,
             volumes,
             is_held,
+            can_lock: self.versions.in_force() >= Version::LOCKED_CLAIMS,
         };
         under_way.carry_out(wish).await?;
         let held = under_way.is_held && under_way.migration.state == State::Open;
@@ -378,6 +380,7 @@ struct UnderWay<'a> {
     volumes: Vec<Volume>,
     /// It has a hold, which the lead has not been seen to have lifted.
     is_held: bool,
+    can_lock: bool,
 }
 
 impl UnderWay<'_> {
@@ -438,6 +441,7 @@ impl UnderWay<'_> {
     /// must still end.
     async fn ready_destination(&mut self) -> Result<()> {
         self.attachment.check_whole()?;
+        self.lock_claims().await?;
         let name = &self.attachment.name;
         let offers = self.volumes.iter().enumerate();
         let offers = offers.map(|(index, it)| self.targets.commit(it, self.offer(index)));
@@ -450,10 +454,28 @@ impl UnderWay<'_> {
         Ok(self.transaction.commit().await?)
     }
 
+    async fn lock_claims(&self) -> Result<()> {
+        let (handoff, others) = (self.handoff(), &self.volumes[1..]);
+        if self.can_lock && !others.is_empty() {
+            let lock = handoff.lock_lead(ClaimKey(rand::random()));
+            let outcome = self.targets.commit(&self.volumes[0], lock).await?;
+            if let Some(lock) = handoff.lock_others(outcome) {
+                self.targets.commit_on_each(others, lock).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn look_at_lead(&mut self) -> Result<Option<Verdict>> {
         let described = self.targets.describe(&self.volumes[0]).await?;
         let ownership = described.description.state.ownership;
         self.is_held = is_held(&self.migration, &ownership);
+        // It has taken a deleted lead's place.
+        if let Some(lock) = ownership.lock_on(self.migration.generation).filter(|it| !it.is_lead)
+            && !self.attachment.is_partial
+        {
+            self.targets.commit(&self.volumes[0], self.handoff().lock_lead(lock.key)).await?;
+        }
         Ok(self.handoff().seen(&ownership))
     }
 
@@ -470,7 +492,10 @@ impl UnderWay<'_> {
 
     async fn complete_switch(&mut self) -> Result<()> {
         let claim = self.handoff().follow(Verdict::Switched);
-        self.targets.commit_on_each(&self.volumes[1..], claim).await?;
+        let others = &self.volumes[1..];
+        if self.targets.commit_on_each(others, claim).await?.contains(&Outcome::Locked) {
+            self.targets.commit_on_each(others, Record::Switch(self.destination())).await?;
+        }
         if self.migration.socket.is_none() {
             self.ready_destination().await?;
         }
@@ -494,7 +519,7 @@ impl UnderWay<'_> {
         if Bug::AbortSwitchesOneDisk.is_planted()
             && let Some(last) = others.last()
         {
-            targets.commit(last, Record::Claim(self.destination())).await?;
+            targets.commit(last, Record::Switch(self.destination())).await?;
         }
         let generation = self.migration.generation;
         // A salvage forgets all owners, so the lead's verdict is then no more than silence.
@@ -524,8 +549,8 @@ impl UnderWay<'_> {
         } else {
             tokio::join!(withdrawals, unexport).0?
         };
-        // Only a hostile destination claims another disk without the lead. The source has then lost
-        // that disk, and the destination must not keep it.
+        // With no lock, a hostile destination can claim another disk without the lead. The source has then
+        // lost that disk, and the destination must not keep it.
         for (volume, _) in others.iter().zip(outcomes).filter(|(_, it)| *it == Outcome::TooLate) {
             targets.commit(volume, Record::Release(generation)).await?;
             let Migration { id, to, .. } = &self.migration;

@@ -23,6 +23,7 @@ pub struct Arrival {
     /// When a held write will have waited long, and whether the driver has been told.
     overdue_at: Option<Time>,
     has_warned: bool,
+    has_sent_lift: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,7 +37,14 @@ enum Stage {
 impl Arrival {
     pub fn new(generation: Generation) -> Self {
         let stage = Stage::Unknown;
-        Self { generation, stage, is_held_by_export: false, overdue_at: None, has_warned: false }
+        Self {
+            generation,
+            stage,
+            is_held_by_export: false,
+            overdue_at: None,
+            has_warned: false,
+            has_sent_lift: false,
+        }
     }
 
     pub fn is_held(&self) -> bool {
@@ -91,7 +99,23 @@ impl Arrival {
         if self.is_held_by_export && lead.hold.take_due() {
             lead.ask_if_finished();
         }
-        earliest(asks_at, self.overdue_at)
+        earliest(earliest(asks_at, self.overdue_at), self.lift_if_abandoned(cx.now, waits, disks))
+    }
+
+    /// A controller that has fenced the source may die before its switch. The logs can't change any more,
+    /// so if none has a write since the offer, this guest is not stale. Says when to ask them again.
+    fn lift_if_abandoned(&mut self, now: Time, waits: bool, disks: &mut [Disk]) -> Option<Time> {
+        let offer = self.generation;
+        let is_abandoned =
+            |disk: &Disk| disk.hold.report().is_some_and(|it| it.is_abandoned(offer));
+        let may_lift = waits && !self.has_sent_lift && is_abandoned(&disks[0]);
+        let hold = disks[0].hold.report().and_then(|it| it.hold()).filter(|_| may_lift)?;
+        let has_said_so = |volume| disks.iter().any(|it| it.volume() == volume && is_abandoned(it));
+        if hold.disks.iter().all(|&(volume, _)| has_said_so(volume)) {
+            self.has_sent_lift = true;
+            disks[0].send_lift();
+        }
+        disks[1..].iter_mut().filter_map(|it| it.hold.poll(now, !self.has_sent_lift)).min()
     }
 
     /// Or has withdrawn the offer, and so will refuse the claim.

@@ -175,9 +175,10 @@ impl Attachment {
                 cx.events.push_back(Event::ExportChanged(self.grant.generation));
             }
         } else if is_over(&disks[0]) {
-            disks.iter_mut().for_each(Disk::send_claim);
+            let key = disks[0].claim_key;
+            disks.iter_mut().for_each(|disk| disk.send_claim(key));
         } else if wants_to_write {
-            disks[0].send_claim();
+            disks[0].send_claim(None);
         }
     }
 }

@@ -378,11 +378,15 @@ fn is_final(op: &Op, answer: &Answer) -> bool {
         // The agent checks each range itself, so this is a `Grow` that has yet to be committed.
         (_, Answer::Committed { outcome: Outcome::OutOfRange, .. }) => false,
         (_, Answer::Committed { outcome: Outcome::Early, .. }) => false,
+        // The lead has left the VM with its key, so a controller must make this disk the lead, or switch it.
+        (_, Answer::Committed { outcome: Outcome::Locked, .. }) => false,
         // No write can follow these until they have landed, so nothing less than the fence ends them.
         (
             Op::Commit(
                 Record::Open { .. }
                 | Record::Claim(_)
+                | Record::ClaimWithKey(..)
+                | Record::LiftHold(_)
                 | Record::Marker { .. }
                 | Record::Yield(_)
                 | Record::WithdrawAsOwner(_),

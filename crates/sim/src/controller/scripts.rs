@@ -71,6 +71,12 @@ impl Script {
         }
         let handoff = Handoff { to, is_held: matches!((plan, home), (Plan::Held(_), Some(_))) };
         let disks = Vec::from_iter(volumes.iter().filter_map(|&it| Some((it, home?.generation))));
+        if disks.len() > 1 && matches!(plan, Plan::Migrate { .. } | Plan::Held(_)) {
+            let lock = handoff.lock_lead(baton_proto::ClaimKey(to.generation.0));
+            if let Some(lock) = handoff.lock_others(self.commit(&volumes[..1], lock).await[0]) {
+                self.commit(&volumes[1..], lock).await;
+            }
+        }
         let offer = |position| handoff.offer(&disks, position, None);
         let is_fenced = self.commit_each(&volumes, offer).await.contains(&Outcome::Fenced);
         if is_fenced && matches!(plan, Plan::Held(None)) {
@@ -119,7 +125,10 @@ impl Script {
         require!(SafeAbort, earlier != Some(!is_switched), "{to:?} both switched and aborted");
 
         if is_switched {
-            let claims = self.commit(&volumes[1..], handoff.follow(verdict)).await;
+            let mut claims = self.commit(&volumes[1..], handoff.follow(verdict)).await;
+            if claims.contains(&Outcome::Locked) {
+                claims = self.commit(&volumes[1..], Record::Switch(to)).await;
+            }
             let is_torn = claims.contains(&Outcome::Fenced) && self.is_current(vm, to);
             require!(WholeVms, !is_torn, "{to:?} won the lead volume, and then got {claims:?}");
             if let Some(home) = home {
@@ -128,7 +137,7 @@ impl Script {
         } else {
             self.0.borrow_mut().aborted.push(to.generation);
             if Bug::AbortSwitchesOneDisk.is_planted() && volumes.len() > 1 {
-                self.commit(&volumes[1..2], Record::Claim(to)).await;
+                self.commit(&volumes[1..2], Record::Switch(to)).await;
             }
             self.commit(&volumes[1..], handoff.follow(verdict)).await;
         }

@@ -126,6 +126,10 @@ impl Disk {
         self.queue.post(Op::Commit(Record::Yield(self.on_offer(offer))), Errand::Yield);
     }
 
+    pub fn send_lift(&mut self) {
+        self.queue.post(Op::Commit(Record::LiftHold(self.grant)), Errand::LiftHold);
+    }
+
     pub fn send_withdrawal(&mut self, offer: Generation) {
         let record = Record::WithdrawAsOwner(self.on_offer(offer));
         self.queue.post(Op::Commit(record), Errand::Withdraw);

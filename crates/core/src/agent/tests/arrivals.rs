@@ -141,6 +141,50 @@ fn a_write_that_is_held_for_long_is_reported_once_and_fails_at_an_abort() {
     assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
 }
 
+/// H184, and L111.
+#[test]
+fn a_hold_ends_with_its_sources_release_only_if_every_disk_is_released_and_unwritten() {
+    for written in [None, Some(1), Some(2)] {
+        let mut story = Story::held();
+        let write = story.write(2, 0, 4 * KIB, 7);
+        for volume in [1, 2] {
+            assert_eq!(story.events, []);
+            if written == Some(volume) {
+                let writer = baton_proto::Writer { grant: SOURCE, session: SESSION, sequence: 0 };
+                let blocks = baton_proto::Blocks { first: 0, count: 1 };
+                story.commit(volume, &Record::Zero { writer, blocks });
+            }
+            story.commit(volume, &Record::Release(SOURCE.generation));
+            story.serve_for_ms(300);
+        }
+        assert_eq!(story.ownership(1).is_held(GRANT), written.is_some());
+        if written.is_none() {
+            story.release();
+            story.serve_all();
+            assert!(story.is_acknowledged(write));
+        }
+    }
+}
+
+/// K22.
+#[test]
+fn an_agent_that_restarts_between_its_claims_gets_the_leads_key_again() {
+    let mut story = Story::unoffered(2);
+    for volume in [1, 2] {
+        let (offer, key) = (GRANT.generation, baton_proto::ClaimKey(7));
+        let lock = baton_proto::ClaimLock { offer, key, is_lead: volume == 1 };
+        story.commit(volume, &Record::Lock(lock));
+    }
+    story.commit_on_all(&Record::Offer(GRANT));
+    story.commit_on_all(&Record::Claim(GRANT));
+    story.commit(2, &Record::ClaimWithKey(GRANT, baton_proto::ClaimKey(8)));
+    assert!(!story.ownership(2).has_owned(GRANT.generation));
+    story.restart();
+    let write = story.write(2, 0, 4 * KIB, 7);
+    story.serve_for_ms(100);
+    assert!(story.is_acknowledged(write));
+}
+
 #[test]
 fn a_hold_outlasts_its_lead_volume() {
     let mut story = Story::held();

@@ -391,7 +391,8 @@ fn describe(to: ShardId, request: &Request) -> String {
         }
         Op::Commit(Record::Marker { writer, .. }) => format!("marker#{}", writer.sequence),
         Op::Commit(Record::Open { .. }) => "open".into(),
-        Op::Commit(Record::Claim(_)) => "claim".into(),
+        Op::Commit(Record::Claim(_) | Record::ClaimWithKey(..)) => "claim".into(),
+        Op::Commit(Record::LiftHold(_)) => "lift".into(),
         Op::Commit(Record::AskIfFinished(_)) => "ask if finished".into(),
         Op::Read { blocks, .. } => format!("read {}", span(blocks)),
         Op::Allocation { blocks, .. } => format!("status {}", span(blocks)),

@@ -143,10 +143,19 @@ impl Target {
             {
                 group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
             }
+            Op::Commit(Record::ClaimWithKey(..) | Record::LiftHold(_))
+                if cx.store.version() < baton_proto::Version::LOCKED_CLAIMS =>
+            {
+                group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
+            }
             // A new target may have yet to apply the offer, and a refusal would end the grant for good.
-            Op::Commit(Record::Open { grant, .. } | Record::Claim(grant))
-                if matches!(caller.party, Party::Host(_))
-                    && grant.generation > group.state(cx).ownership.highest =>
+            Op::Commit(
+                Record::Open { grant, .. }
+                | Record::Claim(grant)
+                | Record::ClaimWithKey(grant, _)
+                | Record::LiftHold(grant),
+            ) if matches!(caller.party, Party::Host(_))
+                && grant.generation > group.state(cx).ownership.highest =>
             {
                 group.route(cx, caller, None);
             }
