@@ -58,7 +58,7 @@ Plain volumes took 335, 346 and 334 µs of CPU for a request at 888f33a9, and 34
 
 ## What it costs
 
-- A base stays whole until its last clone on that shard has gone. A lone clone that overwrites everything takes twice the room that it did.
+- At version 19 a base stays whole until its last clone on that shard has gone. From version 20 it [keeps only the extents that a clone needs](bugs/W250-a-deleted-image-is-never-freed.md).
 - A clone of a clone's snapshot has a base of its own, and shares nothing with its parent. A revert copies the blocks that it brings back.
 - Clones of one snapshot get a second base if its volume was detached for some of them and has been attached since.
 - A read of both own and inherited blocks waits for the drive twice.

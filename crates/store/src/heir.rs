@@ -5,7 +5,7 @@
 //! inherits, so a guest can mend a lost block by writing it, as on any volume.
 
 use baton_proto::peer::Want;
-use baton_proto::{Extent, INHERITED, Index, VolumeId};
+use baton_proto::{Extent, Index, VolumeId};
 use roaring::RoaringBitmap;
 
 use crate::drive::Queue;
@@ -53,11 +53,11 @@ impl<'a, Q: Queue> Heir<'a, Q> {
 
     /// The first incomplete extent from this one on, if that comes before `end`.
     pub fn next_incomplete(&self, mut from: Extent, end: Option<Extent>) -> Option<Extent> {
+        let gaps = self.needed_gaps();
         loop {
             let damaged = self.base().replica().missing_blocks.extents().range(from..).next();
             let unread = self.jobs.unreadable_extents(self.base_id, from).next();
-            let gap = (!self.is_filling()).then(|| first_in_both(self.gaps(), self.extents, from));
-            let next = [damaged, unread, gap.flatten()].into_iter().flatten().min();
+            let next = [damaged, unread, gaps.range(from..).next()].into_iter().flatten().min();
             let next = next.filter(|next| end.is_none_or(|end| *next < end))?;
             if self.is_lacking(next) {
                 return Some(next);
@@ -70,9 +70,7 @@ impl<'a, Q: Queue> Heir<'a, Q> {
     pub fn incomplete_beside(&self, counted: &RoaringBitmap) -> u64 {
         let mut incomplete = self.base().replica().missing_blocks.extents().clone();
         incomplete.extend(self.jobs.unreadable_extents(self.base_id, 0));
-        if !self.is_filling() {
-            incomplete |= self.gaps();
-        }
+        incomplete |= self.needed_gaps();
         ((incomplete & self.extents) - counted).iter().filter(|it| self.is_lacking(*it)).count()
             as u64
     }
@@ -96,7 +94,15 @@ impl<'a, Q: Queue> Heir<'a, Q> {
     }
 
     fn is_filling(&self) -> bool {
-        self.clone.replica().state.snapshots.origin().is_some_and(|it| it.version == INHERITED)
+        self.clone.is_filling_base()
+    }
+
+    /// The base's gaps that only another replica can fill for it.
+    fn needed_gaps(&self) -> RoaringBitmap {
+        match self.is_filling() {
+            true => RoaringBitmap::new(),
+            false => (self.gaps() - self.clone.replaced_extents()) & self.extents,
+        }
     }
 
     fn base(&self) -> &'a Volume {

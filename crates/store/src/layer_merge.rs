@@ -1,10 +1,13 @@
 //! Frees the space of deleted snapshots. Each row of a layer that no snapshot keeps apart any more
-//! merges into the row below it, and whatever it hid there is let go.
+//! merges into the row below it, and whatever it hid there is let go. So is what clones hide of their [`bases`].
+
+mod bases;
 
 use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
+use self::bases::BaseShrinker;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::jobs::{Jobs, Permit, Task};
@@ -22,11 +25,22 @@ pub struct LayerMerger {
     cursor: ExtentKey,
     rest_until: Time,
     merging: Permit,
+    bases: BaseShrinker,
 }
 
 impl LayerMerger {
     /// Returns when it wants another turn, other than for an operation's end.
     pub fn step<Q: Queue>(
+        &mut self,
+        now: Time,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+    ) -> Option<Time> {
+        let merge_at = self.merge(now, engine, jobs);
+        self.bases.step(now, engine, jobs).then_some(now).or(merge_at)
+    }
+
+    fn merge<Q: Queue>(
         &mut self,
         now: Time,
         engine: &mut Engine<Q>,

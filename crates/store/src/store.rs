@@ -537,8 +537,10 @@ impl<Q: Queue> Fills for ShardStore<Q> {
 
 impl<Q: Queue> MissingBlocks for ShardStore<Q> {
     fn has_gaps(&self, volume: VolumeId) -> bool {
-        let has_gaps = |it: &Volume| it.replica().missing_blocks.has_any_gap();
-        has_gaps(self.volume(volume)) || self.base_of(volume).is_some_and(has_gaps)
+        let (base, volume) = (self.base_of(volume), self.volume(volume));
+        let of_base = base.map(|it| it.replica().missing_blocks.unfilled());
+        volume.replica().missing_blocks.has_any_gap()
+            || of_base.is_some_and(|it| !it.is_disjoint(&volume.needed_extents()))
     }
 
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {

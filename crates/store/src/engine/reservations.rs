@@ -32,8 +32,11 @@ impl Reservations {
         for (&volume, it) in &self.0 {
             match it.base {
                 None => own += it.bytes.saturating_sub(held(volume)),
-                Some(base) if index.bases().find(base).is_some() => {}
-                Some(base) => _ = bases.insert(base, it.bytes),
+                Some(base) if has_whole(index, base) => {}
+                Some(base) => {
+                    let kept = index.bases().find(base).map_or(0, held);
+                    bases.insert(base, it.bytes.saturating_sub(kept));
+                }
             }
         }
         own + bases.values().sum::<u64>()
@@ -41,7 +44,7 @@ impl Reservations {
 
     /// Whether the store has the base, or has reserved room for it.
     pub fn has_room_for(&self, base: BaseId, index: &Index) -> bool {
-        index.bases().find(base).is_some() || self.0.values().any(|it| it.base == Some(base))
+        has_whole(index, base) || self.0.values().any(|it| it.base == Some(base))
     }
 
     /// Those whose fills have begun, with their sizes. Those that are overdue are dropped.
@@ -51,4 +54,9 @@ impl Reservations {
         let begun = self.0.extract_if(.., |&volume, _| index.get(volume).is_some_and(is_filling));
         begun.map(|(volume, it)| (volume, it.bytes)).collect()
     }
+}
+
+/// Whether the store has all of the base, or room for the rest.
+fn has_whole(index: &Index, base: BaseId) -> bool {
+    index.bases().find(base).is_some_and(|id| !index.volume(id).has_unreserved_gaps())
 }

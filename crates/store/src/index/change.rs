@@ -115,6 +115,11 @@ pub enum Change {
         volume: VolumeId,
         bytes: u64,
     },
+    /// From version 20. A base lets go of an extent that no heir needs, and has a gap there again.
+    DropFromBase {
+        base: VolumeId,
+        extent: Extent,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -204,6 +204,9 @@ impl Index {
                 self.edit_all(|it| it.lose(&loss, garbage));
             }
             Change::Expect { volume, bytes } => self.edit(volume, |it| it.expect_size(bytes))?,
+            Change::DropFromBase { base, extent } => {
+                self.edit(Some(base).filter(|it| is_base(*it))?, |it| it.unfill(extent, garbage))?
+            }
             Change::Distrust => self.edit_all(Volume::distrust),
             Change::Verified((volume, extent)) => {
                 self.edit(volume, |it| it.set_verified(extent))?
@@ -268,6 +271,8 @@ impl Index {
         let id = found.unwrap_or_else(|| self.bases.unused_id());
         if found.is_none() {
             self.insert(id, Volume::new_base(extents.clone(), base.bytes));
+        } else if self.volume(id).has_unreserved_gaps() {
+            self.edit(id, |it| it.expect_size(base.bytes.min(FOOTPRINT_BYTES_MAX)));
         }
         self.volume(id).bequeath(id, extents)
     }

@@ -46,6 +46,8 @@ pub struct Volume {
     /// The sum of the unapplied entries'.
     entries: Tally,
     merging_layers: u64,
+    /// The inherited extents of which it needs no block any more. It follows from the map.
+    replaced: RoaringBitmap,
 }
 
 /// All of a volume but its map.
@@ -134,7 +136,7 @@ impl Volume {
         let mut entries = Tally::default();
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
         let merging_layers = replica.layers.merging().count() as u64;
-        Self { replica, map, entries, merging_layers }
+        Self { replica, map, entries, merging_layers, replaced: RoaringBitmap::new() }
     }
 
     pub fn into_parts(self) -> (Replica, Map) {
@@ -609,7 +611,10 @@ impl Volume {
     }
 
     pub fn add_chunk(&mut self, number: RowId, chunk: Arc<Chunk>) {
+        let rows = if self.base().is_some() { chunk.rows().count() } else { 0 };
         self.map.add_chunk(number, chunk);
+        let added = Vec::from_iter(self.map.extents(number).take(rows).map(|(row, _)| row));
+        added.into_iter().for_each(|row| self.review_need(row.extent()));
     }
 
     pub fn into_garbage(mut self, garbage: &mut Vec<Garbage>) {
@@ -635,6 +640,7 @@ impl Volume {
             extent.row.data
         });
         self.replica.missing_blocks.set_damaged(row, damaged & data);
+        self.review_need(row.extent());
     }
 
     fn truncate(&mut self, length: usize, garbage: &mut Vec<Garbage>) {

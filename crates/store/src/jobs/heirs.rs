@@ -12,7 +12,7 @@
 use baton_core::store::{StoreEvent, Ticket};
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Want};
-use baton_proto::{INHERITED, VolumeId, union};
+use baton_proto::{Extent, INHERITED, VolumeId, union};
 use rustc_hash::FxHashMap;
 
 use super::{Block, Job, Jobs, Task};
@@ -20,7 +20,7 @@ use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::index::{BASE_GAP, Change, Place, Volume, within};
-use crate::layout::ExtentKey;
+use crate::layout::{BOTTOM, ExtentKey, RowId};
 
 /// The clones' jobs that wait for a job on their base, by that one's ticket.
 #[derive(Default)]
@@ -66,6 +66,25 @@ impl Jobs {
         self.heirs.last = ticket;
         self.heirs.waiting.insert(ticket, Waiting { job, damaged });
         self.start(engine, (base, row), task);
+    }
+
+    /// Frees an extent that no heir needs, and says so, unless it has no data. It stays while any job
+    /// is at work there, since a read may have begun before its blocks were replaced.
+    pub fn drop_from_base<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        base: VolumeId,
+        extent: Extent,
+    ) -> bool {
+        let (key, index) = ((base, RowId::new(BOTTOM, extent)), engine.index());
+        let may_go = index.extent(key).is_some_and(|it| !it.row.data.is_empty())
+            && index.needless(key) == Bits::ALL
+            && self.reading.values().chain(&self.held).all(|job| job.key != key);
+        if may_go {
+            engine.record(Change::DropFromBase { base, extent });
+            self.unreadable.forget_row(key);
+        }
+        may_go
     }
 
     /// Takes an event of a base's. Returns the clone's own, if that follows at once.
@@ -124,7 +143,10 @@ impl Jobs {
     ) -> Option<Task> {
         let Task::Gather(_, want) = &job.task else { unreachable!("it is a gather") };
         let (extent, gaps) = (want.extent, gap_of_base(&want.gaps));
-        if gaps.is_empty() && want.damaged.is_empty() {
+        // A gap that hides nothing of this clone's must not make its good blocks seem doubtful.
+        let is_dropped = engine.index().volume(job.key.0).replaced_extents().contains(extent)
+            && engine.index().volume(base).replica().missing_blocks.unfilled().contains(extent);
+        if gaps.is_empty() && (want.damaged.is_empty() || is_dropped) {
             return None;
         }
         let (mut word, is_first) =

@@ -1,5 +1,7 @@
 //! Clones that share a base.
 
+mod model;
+
 use baton_core::store::Vote;
 use baton_core::store::prelude::*;
 use baton_proto::peer::Content;
@@ -20,8 +22,13 @@ pub fn add_clone<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId) {
 
 /// Its base has data in these extents.
 pub fn add_clone_with<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId, extents: &RoaringBitmap) {
+    add_clone_of(rig, clone, extents, 0);
+}
+
+/// The same, with the room that the base is said to take.
+fn add_clone_of<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId, extents: &RoaringBitmap, bytes: u64) {
     let as_of = AsOf::Detached { highest: Default::default(), last_change: 5 };
-    let (base, state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes: 0 }, owned_state(0));
+    let (base, state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes }, owned_state(0));
     let state = state.clone().cloned_from(SOURCE, SnapshotId(1), 6, state.placement);
     let state = state.sharing(Some(base));
     let mut founding = state.clone();

@@ -12,8 +12,9 @@ use baton_proto::{Extent, INHERITED, Index, NodeId, ShardId, State, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{COUNTED_EXTENTS, FOOTPRINT_BYTES_MAX, Volume};
+use super::{COUNTED_EXTENTS, FOOTPRINT_BYTES_MAX, Garbage, Volume};
 use crate::bits::Bits;
+use crate::layout::{BOTTOM, RowId};
 
 /// The only gap that a base can have.
 pub const BASE_GAP: Range<Index> = INHERITED..INHERITED + 1;
@@ -67,6 +68,46 @@ impl Volume {
     pub fn needed_of_base(&self, extent: Extent) -> Bits {
         let oldest = self.spans_from(BASE_GAP.end).next().expect("the last span never ends");
         self.inherited(extent, oldest.end)
+    }
+
+    /// Whether it still has its origin, from which it fills all of its base.
+    pub fn is_filling_base(&self) -> bool {
+        self.replica.state.snapshots.origin().is_some_and(|it| it.version == INHERITED)
+    }
+
+    /// The extents that its base must keep for it. A deleted snapshot's count until its layer has merged.
+    pub fn needed_extents(&self) -> RoaringBitmap {
+        let inherited = self.inherited_extents().cloned().unwrap_or_default();
+        if self.is_filling_base() { inherited } else { inherited - &self.replaced }
+    }
+
+    pub fn replaced_extents(&self) -> &RoaringBitmap {
+        &self.replaced
+    }
+
+    /// One of the extent's rows has changed. The loss of a page can bring a need back.
+    pub(super) fn review_need(&mut self, extent: Extent) {
+        if !self.inherits(extent) {
+            return;
+        }
+        match self.needed_of_base(extent).is_empty() {
+            true => self.replaced.insert(extent),
+            false => self.replaced.remove(extent),
+        };
+    }
+
+    /// For a base: the extent is as it was before its fill, but no room is reserved for it.
+    pub fn unfill(&mut self, extent: Extent, garbage: &mut Vec<Garbage>) {
+        let (row, reserved) = (RowId::new(BOTTOM, extent), self.reserved_bytes());
+        self.edit(row, garbage, |extent, _, _| extent.drop_deltas(Bits::ALL));
+        self.drop_page(row, true, garbage);
+        self.set_gaps(extent, Vec::from_iter([BASE_GAP]));
+        self.expect_size(self.held_bytes() + reserved);
+    }
+
+    /// For a base: whether a new heir would fill gaps for which no room is reserved.
+    pub fn has_unreserved_gaps(&self) -> bool {
+        self.replica.missing_blocks.has_any_gap() && self.reserved_bytes() == 0
     }
 
     /// The extents in which it may inherit data.
