@@ -135,6 +135,8 @@ struct Copies {
     /// The latest that each place has taken, and that two have once all writes have ended.
     written: [u64; 3],
     revision: u64,
+    /// The latest of which a write has failed.
+    refused: u64,
     in_flight: usize,
     /// Zero, unless a write of the last try has failed.
     retry_at: Time,
@@ -224,11 +226,17 @@ impl RootWriter {
     }
 
     /// Whether some drive lacks the latest revision. Until it has it, no other may be removed.
+    ///
+    /// One that is leaving and has failed to take it holds up nothing, once the revision counts without it.
     pub fn is_stale<D: Device>(&self, lease: &Lease<D>) -> bool {
+        let revision = self.root.head.revision;
         self.root.leaving != self.root.now_leaving(lease)
             || lease.drives().iter().any(|drive| {
+                let is_excused = |it: &Copies| {
+                    drive.is_draining && it.refused == revision && self.is_durable(revision, lease)
+                };
                 let copies = self.copies.get(&drive.id);
-                copies.is_none_or(|copies| copies.revision < self.root.head.revision)
+                copies.is_none_or(|copies| copies.revision < revision && !is_excused(copies))
             })
     }
 
@@ -273,7 +281,7 @@ impl RootWriter {
         copies.in_flight -= 1;
         match done.result {
             Ok(()) => copies.written[at] = revision,
-            Err(_) => copies.retry_at = now + RETRY_PAUSE,
+            Err(_) => (copies.refused, copies.retry_at) = (revision, now + RETRY_PAUSE),
         }
         if copies.in_flight == 0 {
             copies.conclude();

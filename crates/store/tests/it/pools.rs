@@ -522,3 +522,15 @@ fn an_idle_node_of_several_drives_stops_writing() {
     rig.rest(20);
     assert_eq!(rig.store.stats().device.written_bytes, written_bytes);
 }
+
+#[test]
+fn an_empty_drive_that_takes_no_root_is_drained_once_the_others_have_it() {
+    let mut rig = node(1, 2, false);
+    rig.pool.set_draining("1", true).unwrap();
+    rig.disks[1].drive().has_bad_header = true;
+    rig.rest(3);
+    rig.commit(VOLUME, run(0), 7);
+    assert!(rig.remove_drive(1));
+    rig.disks.pop();
+    assert_eq!(rig.lose_power().read(VOLUME, run(0)), Ok(payload(7, run(0).count)));
+}
