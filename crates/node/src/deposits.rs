@@ -8,7 +8,10 @@ use baton_proto::admin::{CommandError, Done};
 use baton_proto::checksum;
 use baton_proto::deposit::{Deposit, DepositCommand, Receipt, SignedDeposit};
 
+use crate::drives::ballast;
+
 pub struct Deposits {
+    data: PathBuf,
     folder: PathBuf,
     /// Once the files have been read.
     receipts: Option<BTreeMap<u16, Receipt>>,
@@ -16,7 +19,7 @@ pub struct Deposits {
 
 impl Deposits {
     pub fn new(data: &Path) -> Self {
-        Self { folder: data.join("deposits"), receipts: None }
+        Self { data: data.into(), folder: data.join("deposits"), receipts: None }
     }
 
     /// It waits for the disk.
@@ -53,8 +56,7 @@ impl Deposits {
         }
         let mut bytes = postcard::to_stdvec(signed).expect("it is plain data");
         bytes.extend(checksum(&bytes).to_le_bytes());
-        baton_daemon::create_folder(&self.folder)?;
-        baton_daemon::write_atomically(self.folder.join(new.slot.to_string()), &bytes)?;
+        ballast::save(&self.data, &self.folder.join(new.slot.to_string()), &bytes)?;
         self.receipts().insert(new.slot, Receipt::new(new, &signed.chain));
         Ok(true)
     }
@@ -74,6 +76,28 @@ mod tests {
     fn signed(version: u64, row: &str) -> SignedDeposit {
         let deposit = Deposit { slot: 7, version, rows: [("key".into(), row.into())].into() };
         SignedDeposit { deposit, ..SignedDeposit::default() }
+    }
+
+    #[test]
+    fn deposits_are_saved_though_another_program_keeps_the_file_system_full() {
+        let data = tempfile::tempdir().unwrap();
+        let run = |program, options: &[&str]| {
+            let status =
+                std::process::Command::new(program).args(options).arg(data.path()).status();
+            assert!(status.unwrap().success());
+        };
+        run("mount", &["-t", "tmpfs", "-o", "size=4M", "baton"]);
+        ballast::keep(data.path());
+        let mut deposits = Deposits::new(data.path());
+        let saved = (1..50).try_for_each(|version| {
+            std::fs::write(data.path().join(format!("filler-{version}")), vec![1; 4 << 20])
+                .unwrap_err();
+            deposits.save(&signed(version, "a")).map(drop)
+        });
+        let shown = deposits.show(7);
+        run("umount", &["--lazy"]);
+        saved.unwrap();
+        assert_eq!(shown, Some(signed(49, "a").into()));
     }
 
     #[test]

@@ -1,11 +1,14 @@
 //! The node's drives: which it has, opening them as one pool, and changing that while it serves.
 
+pub mod ballast;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use baton_daemon::{Labelled, Labelling, write_atomically};
+use baton_daemon::{Labelled, Labelling};
 use baton_net::entropy;
 use baton_proto::Version;
 use baton_proto::admin::{CommandError, DriveCommand};
@@ -19,6 +22,7 @@ use crate::{Config, Error};
 const CHANGES_FILE: &str = "drives.toml";
 const ROSTER_FILE: &str = "roster";
 const MOUNTS_FILE: &str = "mounts";
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Its methods may wait for a drive, so no shard calls them.
 pub struct Drives {
@@ -37,6 +41,10 @@ struct List {
     capacity_bytes: Option<u64>,
     rating: Option<Rating>,
     entries: Vec<Entry>,
+    /// A drive inside the data folder has been written off in this run.
+    has_data_drive_failed: bool,
+    /// When the list or the roster last failed to be saved, if that was put off.
+    unsaved_since: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -118,10 +126,11 @@ impl Drives {
 
     /// Gives those up for good. A new count of shards alone may stay unsaved, since a full folder stops no start.
     pub fn save_roster(&mut self) -> Result<(), Error> {
+        ballast::keep(&self.list.data);
         self.roster.follow(self.pool.drive_ids());
         let (path, mounts) = (self.list.data.join(MOUNTS_FILE), self.mounts());
         if !fs::read_to_string(&path).is_ok_and(|saved| saved == mounts)
-            && write_atomically(&path, mounts.as_bytes()).is_err()
+            && ballast::save(&self.list.data, &path, mounts.as_bytes()).is_err()
         {
             // A full folder stops no start. With no list, no drive passes for destroyed.
             let _ = fs::remove_file(&path);
@@ -130,7 +139,7 @@ impl Drives {
             let path = self.list.data.join(ROSTER_FILE);
             let mut recounted = self.saved.clone();
             recounted.set_shards(self.roster.shards());
-            match write_atomically(&path, self.roster.to_string().as_bytes()) {
+            match ballast::save(&self.list.data, &path, self.roster.to_string().as_bytes()) {
                 Ok(()) => self.saved = self.roster.clone(),
                 Err(error) if self.roster == recounted => {
                     tracing::warn!(%error, "can't save the count of shards in the roster");
@@ -170,6 +179,7 @@ impl Drives {
 
     /// Safe to repeat.
     pub fn obey(&mut self, command: &DriveCommand) -> Result<(), CommandError> {
+        self.note_failures();
         match command {
             DriveCommand::List => return Ok(()),
             DriveCommand::Add(path) => self.add(Path::new(path)),
@@ -181,9 +191,27 @@ impl Drives {
                 Ok(())
             }
         }?;
-        self.save_roster().map_err(|error| CommandError::Failed(error.to_string()))?;
+        self.note_failures();
+        let saved = self.save_roster().or_else(|error| self.list.put_off(error));
+        saved.map_err(|error| CommandError::Failed(error.to_string()))?;
         info!(?command, "changed the drives");
         Ok(())
+    }
+
+    /// Saves what was changed while the data folder failed, in case that works again.
+    pub fn retry_saving(&mut self) {
+        if self.list.unsaved_since.is_some_and(|it| it.elapsed() >= SAVE_RETRY_INTERVAL) {
+            let is_saved = self.list.write().is_ok() && self.save_roster().is_ok();
+            self.list.unsaved_since = (!is_saved).then(Instant::now);
+        }
+    }
+
+    fn note_failures(&mut self) {
+        let working = self.pool.drive_ids();
+        self.list.has_data_drive_failed |= self.pool.status().drives.iter().any(|drive| {
+            Path::new(&drive.name).starts_with(&self.list.data)
+                && drive.id.is_some_and(|id| !working.contains(&id))
+        });
     }
 
     /// The drive's name in the pool and its state, if it is on the list.
@@ -287,6 +315,8 @@ impl List {
             capacity_bytes,
             rating: config.rating(),
             entries: Vec::new(),
+            has_data_drive_failed: false,
+            unsaved_since: None,
         };
         let devices = side_by_side(&paths, |path| open_device(path, &config.data));
         for ((path, device), number) in paths.iter().zip(devices).zip(1..) {
@@ -345,9 +375,27 @@ impl List {
         }
     }
 
-    fn save(&self) -> io::Result<()> {
+    fn save(&mut self) -> io::Result<()> {
+        self.write().or_else(|error| self.put_off(error))
+    }
+
+    /// A data folder that has died with its drive must not keep that drive from being replaced. A start
+    /// from the old files would miss a drive, and so would ask before it gave anything up.
+    fn put_off<E: ToString>(&mut self, error: E) -> Result<(), E> {
+        if !self.has_data_drive_failed {
+            return Err(error);
+        }
+        error!(
+            error = error.to_string(),
+            "the data folder has failed with its drive; list every drive in `drives` before the next start"
+        );
+        self.unsaved_since = Some(Instant::now());
+        Ok(())
+    }
+
+    fn write(&self) -> io::Result<()> {
         let text = toml::to_string(&self.changes()).map_err(io::Error::other)?;
-        write_atomically(self.data.join(CHANGES_FILE), text.as_bytes())
+        ballast::save(&self.data, &self.data.join(CHANGES_FILE), text.as_bytes())
     }
 }
 
@@ -360,11 +408,19 @@ impl Changes {
     }
 }
 
+/// A line that is damaged is left out. The shards' indexes make up for it, as for a roster that is lost.
 fn read_roster(file: &Path) -> io::Result<Roster> {
-    match fs::read_to_string(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Roster::default()),
-        text => text?.parse().map_err(io::Error::other),
-    }
+    let bytes = match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roster::default()),
+        bytes => bytes?,
+    };
+    let is_sound = |line: &&str| {
+        line.parse::<Roster>()
+            .inspect_err(|error| error!(?file, %error, "the roster is damaged"))
+            .is_ok()
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    Vec::from_iter(text.lines().filter(is_sound)).join("\n").parse().map_err(io::Error::other)
 }
 
 fn refusal(why: impl ToString) -> CommandError {

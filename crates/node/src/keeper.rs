@@ -9,7 +9,7 @@ use baton_proto::admin::{
 };
 use baton_proto::{Party, Time};
 use baton_store::drive::{Device, FileDevice, Provisioning};
-use baton_store::{DriveCounts, DriveState, DriveStatus};
+use baton_store::{DriveCounts, DriveState, DriveStatus, Pool};
 
 use crate::drives::{Drives, Entry};
 
@@ -19,6 +19,7 @@ const LATENCY_WINDOW: Duration = Duration::from_secs(2);
 /// A folder takes room a slab at a time, so a file system with less than this is full.
 const FREE_BYTES_MIN: u64 = 8 << 20;
 const ORDERS_MAX: usize = 64;
+const LABEL_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A controller's command, and where its answer goes.
 pub struct Order {
@@ -86,6 +87,9 @@ impl Keeper {
     }
 
     fn run(&self, mut drives: Drives, inbox: &Receiver<Order>) {
+        let pool = drives.pool().clone();
+        let thread = std::thread::Builder::new().name("labels".into());
+        thread.spawn(move || mend_labels(&pool)).expect("a node that starts can make a thread");
         loop {
             let order = inbox.recv_timeout(LOOK_INTERVAL).ok();
             let obeyed = order.map(|order| {
@@ -95,6 +99,7 @@ impl Keeper {
                 self.lock().drives = seen;
                 (drives.obey(&order.command), order)
             });
+            drives.retry_saving();
             self.look(&drives);
             if let Some((result, order)) = obeyed {
                 order.answer(result.map(|()| Done::Drives(self.reports())));
@@ -111,6 +116,14 @@ impl Keeper {
         let seen = drives.survey().into_iter().map(see).collect();
         let write_off = drives.pool().wanted_write_off();
         *self.lock() = Look { drives: seen, write_off };
+    }
+}
+
+/// It has a thread of its own, since a drive that hangs must not hold up its own write-off.
+fn mend_labels(pool: &Pool<FileDevice>) {
+    loop {
+        pool.drive_ids().into_iter().for_each(|id| pool.mend_label(id));
+        std::thread::sleep(LABEL_CHECK_INTERVAL);
     }
 }
 

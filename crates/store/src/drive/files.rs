@@ -131,6 +131,7 @@ impl FileDevice {
     ///
     /// - [`ErrorKind::WouldBlock`] or [`ErrorKind::ResourceBusy`] if it is in use or mounted;
     /// - [`ErrorKind::DirectoryNotEmpty`] if a folder holds files of someone else's, and no drive;
+    /// - [`ErrorKind::Unsupported`] if a folder's file system can't reserve room;
     /// - [`ErrorKind::NotFound`] if it is not there, or has lost a file.
     pub fn open(path: &Path) -> io::Result<Self> {
         let (files, size_bytes) = match fs::metadata(path)?.file_type().is_block_device() {
@@ -139,7 +140,11 @@ impl FileDevice {
                 let size_bytes = file.seek(SeekFrom::End(0))?;
                 (vec![file], Some(size_bytes))
             }
-            false => (open_folder(path)?, None),
+            false => {
+                let files = open_folder(path)?;
+                check_reserving(&files[0])?;
+                (files, None)
+            }
         };
         side_by_side(&files, forget_cache).into_iter().collect::<io::Result<()>>()?;
         let is_direct = rustix::fs::fcntl_getfl(&files[0])?.contains(OFlags::DIRECT);
@@ -373,6 +378,18 @@ fn open_folder(folder: &Path) -> io::Result<Vec<File>> {
     let folders: Vec<_> = folder.ancestors().take(2).collect();
     let synced = side_by_side(&folders, |folder| File::open(folder)?.sync_all());
     synced.into_iter().collect::<io::Result<()>>().map(|()| files)
+}
+
+/// Without `fallocate` no slab could be had. It tries the label's block, and a full file system passes.
+fn check_reserving(first: &File) -> io::Result<()> {
+    let reserve = || rustix::fs::fallocate(first, FallocateFlags::KEEP_SIZE, 0, 1);
+    match retry_on_intr(reserve) {
+        Err(Errno::OPNOTSUPP) => {
+            let message = "its file system has no fallocate; use one that has, such as ext4 or XFS";
+            Err(io::Error::new(ErrorKind::Unsupported, message))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Gives each item a thread, so that all of their flushes take as long as one.

@@ -71,6 +71,15 @@ impl DriveLabel {
         first.or(second)
     }
 
+    /// The place of a copy that is damaged or unreadable. The other must be this drive's, or the device
+    /// may be another's by now, or be giving wrong bytes for all.
+    pub fn bad_copy(&self, device: &impl Device) -> Option<u64> {
+        let read = |at| unseal_sector::<Self>(&read_now(device, at, 1).ok()?).map(|it| it.id);
+        let found = header::LABELS.map(read);
+        let bad = found.iter().position(Option::is_none)?;
+        found.contains(&Some(self.id)).then_some(header::LABELS[bad])
+    }
+
     pub fn is_in(block: &[u8]) -> bool {
         unseal_sector::<Self>(block).is_some()
     }

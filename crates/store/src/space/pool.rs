@@ -315,16 +315,34 @@ impl<D: Device> Pool<D> {
         self.rewrite_label(id, |label| label.format = Format::of(label.format.version.max(version)))
     }
 
+    /// Rewrites a copy of a drive's label that has gone bad. The good one is not touched.
+    pub fn mend_label(&self, id: DriveId) {
+        let Some((label, device, labelling)) = self.label_of(id) else { return };
+        let Some(place) = label.bad_copy(&device) else { return };
+        let _turn = labelling.lock();
+        let Some((label, ..)) = self.label_of(id) else { return };
+        let result = device.run(&mut Operation::write_sector(place, &label));
+        let drive =
+            self.ledger.lock().drives().find(|it| it.label.id == id).map(|it| it.name.clone());
+        tracing::warn!(
+            drive,
+            ?result,
+            "a copy of a drive's label was damaged, and is written again"
+        );
+    }
+
+    /// Of a drive that has not failed: its label, its device, and the lock for writing one to the other.
+    fn label_of(&self, id: DriveId) -> Option<(DriveLabel, D, Arc<Mutex<()>>)> {
+        let ledger = self.ledger.lock();
+        let drive = ledger.drives().find(|it| it.label.id == id && !it.has_failed)?;
+        Some((drive.label, drive.device.clone(), drive.labelling.clone()))
+    }
+
     /// Changes a label on its drive, and then in the ledger.
     fn rewrite_label(&self, id: DriveId, change: impl Fn(&mut DriveLabel)) -> io::Result<()> {
-        let current = || {
-            let ledger = self.ledger.lock();
-            let drive = ledger.drives().find(|it| it.label.id == id && !it.has_failed)?;
-            Some((drive.label, drive.device.clone(), drive.labelling.clone()))
-        };
-        let Some((.., labelling)) = current() else { return Ok(()) };
+        let Some((.., labelling)) = self.label_of(id) else { return Ok(()) };
         let _turn = labelling.lock();
-        let Some((mut label, device, _)) = current() else { return Ok(()) };
+        let Some((mut label, device, _)) = self.label_of(id) else { return Ok(()) };
         change(&mut label);
         label.write(&device)?;
         self.ledger.lock().change_label(id, change);
