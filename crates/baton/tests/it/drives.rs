@@ -1,5 +1,8 @@
 //! A node as operators build one: several drives in a pool, which come, go and fail while it serves.
 
+mod images;
+mod small_files;
+
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -389,7 +392,11 @@ fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_what_else_it_held(
 
 /// The places in n1's first drive that have this block.
 fn places_of(cluster: &TestCluster, block: &[u8]) -> Vec<(PathBuf, u64)> {
-    let files = fs::read_dir(folder(cluster, 0)).unwrap().map(|it| it.unwrap().path());
+    places_on(&folder(cluster, 0), block)
+}
+
+fn places_on(drive: &Path, block: &[u8]) -> Vec<(PathBuf, u64)> {
+    let files = fs::read_dir(drive).unwrap().map(|it| it.unwrap().path());
     let places_in = |path: PathBuf| {
         let (file, mut found, mut at) = (fs::File::open(&path).unwrap(), Vec::new(), 0);
         let mut read = vec![0; block.len()];
