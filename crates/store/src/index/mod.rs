@@ -285,6 +285,7 @@ impl Index {
             self.take(base).expect("it has an heir").into_garbage(garbage);
             self.insert(base, Volume::new_base(RoaringBitmap::new(), 0));
         }
+        self.unreserve(base);
     }
 
     fn insert(&mut self, id: VolumeId, volume: Volume) {
@@ -311,9 +312,23 @@ impl Index {
     fn edit<T>(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume) -> T) -> Option<T> {
         let volume = Arc::make_mut(self.volumes.get_mut(&id)?);
         self.tally -= volume.tally();
+        let needs = |it: &Volume| (it.is_filling_base(), it.replaced_extents().len());
+        let before = volume.base().map(|base| (base, needs(volume)));
         let result = change(volume);
         self.tally += volume.tally();
+        if let Some((base, _)) = before.filter(|it| it.1 != needs(volume)) {
+            self.unreserve(base);
+        }
         Some(result)
+    }
+
+    /// A base keeps no room once no heir needs any of its gaps.
+    fn unreserve(&mut self, id: VolumeId) {
+        let Some(base) = self.get(id).filter(|it| it.reserved_bytes() > 0) else { return };
+        let gaps = base.replica().missing_blocks.unfilled();
+        if self.bases.heirs(id).all(|heir| self.volume(heir).needed_extents().is_disjoint(gaps)) {
+            self.edit(id, |it| it.expect_size(0));
+        }
     }
 
     fn edit_all(&mut self, mut change: impl FnMut(&mut Volume)) {
