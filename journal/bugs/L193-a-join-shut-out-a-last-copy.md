@@ -12,7 +12,7 @@ A join under a node's name gives up its disks as a revocation does, but never as
 
 ## Fix
 
-A join with a new key asks it, and is refused without `--accept-data-loss`. The invitation names the volumes first.
+A join with a new key asks it, and also whether the node can stop, if that runs. Otherwise it is refused without `--accept-data-loss`. The invitation names the volumes first.
 Mending lost credentials needs no flag: `join` says if its machine has a node's data, and at which address. Both go in the query, which an older controller ignores.
 
 `status` says that a replaced machine can join again, and a salvage's plan names the nodes whose former disks may have more.

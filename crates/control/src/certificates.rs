@@ -14,6 +14,7 @@ use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
 use crate::members::{Fleet, Registrar, Versions};
 use crate::nodes::losses::Losses;
+use crate::nodes::modes::NodeModes;
 use crate::part::part;
 use crate::problems::list;
 use crate::repeat::CALL_TIMEOUT;
@@ -27,6 +28,7 @@ part! {
         versions: Arc<Versions>,
         keys: Arc<Keys>,
         losses: Arc<Losses>,
+        node_modes: Arc<NodeModes>,
         deposits: Arc<Deposits>,
     }
 }
@@ -96,7 +98,17 @@ impl Certificates {
     async fn needing(&self, node: &str, kept: Option<IpAddr>) -> Result<Vec<String>> {
         match self.catalog.get::<Node>(node).await? {
             Some(node) if node.mode != NodeMode::Removed && Some(node.address.ip()) != kept => {
-                self.registrar.refresh().await?;
+                let roster = self.registrar.refresh().await?;
+                // One that runs is stopped too.
+                if node.running_shards().any(|it| self.fleet.is_up(it))
+                    && let Err(
+                        Failure::WouldLoseMajority { volume, .. }
+                        | Failure::WouldStrandHost { volume, .. },
+                    ) =
+                        self.node_modes.check_spare_with(&node, &Default::default(), &roster).await
+                {
+                    return Ok(vec![volume]);
+                }
                 Ok(self.losses.without(&node).await?.first)
             }
             _ => Ok(Vec::new()),

@@ -306,7 +306,15 @@ impl Controller {
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
         let deposits = Deposits::new(&catalog, &links, &versions);
         let certificates = Certificates::new(
-            &name, &catalog, &fleet, &registrar, &versions, &keys, &losses, &deposits,
+            &name,
+            &catalog,
+            &fleet,
+            &registrar,
+            &versions,
+            &keys,
+            &losses,
+            &node_modes,
+            &deposits,
         );
         let confirmations = Confirmations::new(&catalog, &targets, &continuity);
         let absentees = Absentees::new(

@@ -119,9 +119,6 @@ fn a_node_that_is_down_is_not_removed_expelled_or_revoked_with_what_a_salvage_la
 #[test]
 fn the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has_its_data() {
     let (cluster, uri, [first, second, third]) = written_beside_an_absent_node();
-    kill(&cluster, &[&first, &second]);
-    cluster.process(&second).empty_data().unwrap();
-    cluster.revive(&second);
     let (node, root) = (cluster.process(&first).entry(), cluster.dir().join("root"));
     let join = |flag: &str| {
         let invited = cluster.baton(&format!("invite {first} --as node --again"));
@@ -129,6 +126,11 @@ fn the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has
             format!("{} --address {} {flag}", &invited.stdout["baton ".len()..], node.address);
         (Ran::from(baton(&words).arg("--root").arg(&root)), invited.stderr)
     };
+    // While it runs, the volume's majority needs it.
+    join("").0.failed(4, FLAG);
+    kill(&cluster, &[&first, &second]);
+    cluster.process(&second).empty_data().unwrap();
+    cluster.revive(&second);
     let (refused, warning) = join("");
     refused.failed(4, "last copy of data in db");
     assert!(warning.contains(": db"), "{warning}");
