@@ -1226,3 +1226,9 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | --- | --- | --- | --- |
 | `what_a_full_nodes_copy_of_a_reverted_volume_lacks…` | Its set-up did not always fill n1, and waited for an entry that n1 need not get ([H172](bugs/H172-a-salvage-test-waited-in-vain.md)). | It lowers n1's capacity, and waits until n1 is past the write and lacks it. Its verdict is the same, its mark is gone, and 36 of 36 runs passed. | Not yet reviewed. |
 | `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | On a busy machine its last refusal once did not come. Spare nodes could rebuild the first node's replica meanwhile, which is the likely cause. | The spare nodes are drained first. Its demands are the same. | Not yet reviewed. |
+
+## Filling three nodes alike
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `full_nodes_take_overwrites_without_end…` | A replica that fell behind during its fill had missed more than overwrites ([H236](bugs/H236-a-full-node-did-not-catch-up.md)). | The fill's last writes wait for all replicas. Its faults, limits and demands are the same. | Not yet reviewed. |

@@ -389,7 +389,14 @@ fn reverts_that_race_get_only_the_room_that_there_is() {
 fn full_nodes_take_overwrites_without_end_and_catch_up_on_those_that_they_miss() {
     let cluster = TestCluster::with(shape(3));
     let mut hog = disk(&cluster, "hog", GIB);
-    let full = (0..).find(|at| hog.write(at * MIB, &noise(*at, MIB as usize)).is_err()).unwrap();
+    let is_refused = |at: &u64| {
+        // A replica that fell behind near the end would have no room to catch up on new data.
+        if at * MIB >= CAPACITY * 85 / 100 {
+            crate::salvaged_snapshots::wait_until_level(&cluster.api, "hog");
+        }
+        hog.write(at * MIB, &noise(*at, MIB as usize)).is_err()
+    };
+    let full = (0..).find(is_refused).unwrap();
     fill(&mut hog, 0, 100 * MIB);
     for (turn, node) in (0..).zip(["n1", "n2", "n3"]) {
         cluster.process(node).kill().unwrap();
