@@ -1196,7 +1196,9 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes` | Its set-up needed [W145](bugs/W145-a-half-written-standby-can-be-attached.md). | The VM runs under 0.2.0, which is then upgraded. The checks are the same. | Not yet reviewed. |
+| `a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes` | Its set-up needed [W145](bugs/W145-a-half-written-standby-can-be-attached.md). | The VM runs under 0.2.0, which is then upgraded. The checks are the same. | Model-reviewed: as strict. |
+| `an_updates_attachment_that_comes_again…`, `deleting_a_standby_that_is_half_promoted…` | Their set-ups needed [H240](bugs/H240-a-follower-spoils-a-promotion.md). | The first attaches under 0.2.0. The second records its update first. The checks are the same. | Not yet reviewed. |
+| `a_schedule_is_confirmed_by_a_majority…` | It erases two nodes' deposits once the third has three files. At a load of 85, one of those was still from before a deletion, which so came back. | It also waits for that deletion to reach the third. The checks are the same. | Not yet reviewed. |
 
 ## Two more tests of old disks
 

@@ -356,6 +356,11 @@ fn a_schedule_is_confirmed_by_a_majority_and_reaches_the_nodes_that_were_away() 
     let confirmed = pair.schedules();
     revive(&pair.second, &["n1"]);
     pair.wait_for_deposits("n1", 3);
+    wait_until("it had the deletion too", || {
+        let files = fs::read_dir(pair.second.process("n1").entry().data.join("deposits")).unwrap();
+        let mut files = files.flatten().flat_map(|it| fs::read(it.path()));
+        !files.any(|it| String::from_utf8_lossy(&it).contains("backup-schedules/own"))
+    });
     kill(&pair.second, &NODES);
     for node in ["n2", "n3"] {
         fs::remove_dir_all(pair.second.process(node).entry().data.join("deposits")).unwrap();
