@@ -62,6 +62,8 @@ impl Version {
     pub const LOCKED_CLAIMS: Self = Self(20);
     /// A disk can leave from an attachment of its own, though its VM has the same generation.
     pub const DISKS_ASIDE: Self = Self(20);
+    /// A store frees the extents of a base that no heir needs.
+    pub const SHRINKING_BASES: Self = Self(20);
 }
 
 thread_local! {

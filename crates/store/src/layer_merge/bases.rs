@@ -14,8 +14,6 @@ use crate::engine::Engine;
 use crate::index::FOOTPRINT_BYTES_MAX;
 use crate::jobs::Jobs;
 
-/// The first that has [`DropFromBase`](crate::index::Change::DropFromBase).
-const SHRINKING_BASES: Version = Version(20);
 const EXTENTS_PER_TURN: usize = 64;
 /// The pause between two rounds of the bases.
 const REST: Duration = Duration::from_secs(1);
@@ -29,7 +27,7 @@ pub struct BaseShrinker {
 impl BaseShrinker {
     /// Looks at one base. Returns whether it wants another turn at once.
     pub fn step<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, jobs: &mut Jobs) -> bool {
-        if now < self.rest_until || engine.lease().version() < SHRINKING_BASES {
+        if now < self.rest_until || engine.lease().version() < Version::SHRINKING_BASES {
             return false;
         }
         let next =
