@@ -43,6 +43,9 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A confirmed switch is saved](confirmed-switch.md), so that a restarted agent's disks wait for no sibling.
 - [A host's timers](host-timers.md): one estimator for each path, early pings, and paths that race.
 - [Whole-VM snapshots](whole-vm-snapshots.md): a marker in each disk's writes, and the logs as the judge.
+- [A destination proves that it has claimed the lead](locked-claims.md).
+- [Withdrawn writes](withdrawn-writes.md).
+- [Remembering that nodes have been starved](remembering-starvation.md).
 
 ## The data path
 
@@ -85,6 +88,9 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
+- [The order of a disk's writes](order-of-writes.md).
+- [Turns on late shards and very long links](making-up-turns.md).
+- [What trims cost](what-trims-cost.md).
 
 ## The control plane
 
@@ -132,6 +138,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Who is busy](top.md): agents meter each disk, and are asked only when someone looks.
 - [The capacity report](capacity-report.md): each loss is booked on the other nodes ahead of time.
 - [Draining a rack](rack-drains.md): a node at a time, with a window in each node's row.
+- [A witness that may have gone back proves nothing by silence](witnesses-that-go-back.md).
 
 ## The code
 
@@ -153,7 +160,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The benchmark](benchmark.md), and its checker.
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md), and [each promise as the outside check last found it](promises-checked.md).
-- [The 134 promises against a record of 0.2.0](promises-of-0.2.0.md): kept, broken by which bug, or not checked.
+- [The 134 promises against a record of 0.2.0](promises-of-0.2.0.md): kept, broken by which bug, or not checked; and [again after the first fixes](promises-at-7bba9298.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
 - [A starved fleet](starved-fleet.md): the 98-node failure in the simulator, and its three causes.
@@ -202,7 +209,10 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L125](bugs/L125-a-follower-takes-a-used-volume.md), [L126](bugs/L126-a-forgotten-vm-is-reverted.md), [L127](bugs/L127-a-forgotten-vm-on-a-half-promoted-standby.md),
   [L130](bugs/L130-an-audit-that-never-moved-on.md), [L131](bugs/L131-a-standby-lost-a-disk.md), [L132](bugs/L132-a-place-that-left-no-trace.md),
   [L145](bugs/L145-a-rebuild-expels-the-last-whole-copy.md), [L150](bugs/L150-a-standby-goes-back.md),
-  [L140](bugs/L140-finalising-returns-before-the-deposits.md), [L155](bugs/L155-an-expulsion-trusted-a-rebooted-survivor.md).
+  [L140](bugs/L140-finalising-returns-before-the-deposits.md), [L155](bugs/L155-an-expulsion-trusted-a-rebooted-survivor.md),
+  [L160](bugs/L160-a-removed-disk-passes-for-scratch.md), [L161](bugs/L161-a-revocation-trusted-an-empty-disk.md), [L170](bugs/L170-an-expelled-target-cleared-an-old-disk.md),
+  [L171](bugs/L171-an-expelled-voter-clears-the-survivor.md), [L180](bugs/L180-a-revocation-raced-a-write-off.md), [L190](bugs/L190-a-rebuild-forgets-a-migrated-vm.md),
+  [L191](bugs/L191-going-back-did-nothing.md), [L192](bugs/L192-a-new-authority-voided-the-deposits.md), [L193](bugs/L193-a-join-shut-out-a-last-copy.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -242,7 +252,12 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W190](bugs/W190-deleting-a-half-promoted-standby.md), [W195](bugs/W195-an-abort-forgets-closed-connections.md), [W205](bugs/W205-a-cut-vdi-is-imported.md),
   [W210](bugs/W210-a-new-vm-is-born-overdue.md), [W211](bugs/W211-a-standby-stops-if-both-clocks-were-ahead.md), [W212](bugs/W212-a-first-status-calls-hosts-down.md),
   [W215](bugs/W215-a-drain-strands-a-host.md), [W216](bugs/W216-a-remnant-of-a-served-volume-may-stop.md), [W217](bugs/W217-trims-around-two-snapshots.md),
-  [W200](bugs/W200-an-undone-update-keeps-the-cluster-full.md), [W201](bugs/W201-one-schedule-ends-the-warning.md).
+  [W200](bugs/W200-an-undone-update-keeps-the-cluster-full.md), [W201](bugs/W201-one-schedule-ends-the-warning.md),
+  [W225](bugs/W225-a-revert-undoes-a-trim-on-full-nodes.md), [W230](bugs/W230-the-status-called-an-expulsion-harmless.md), [W231](bugs/W231-no-probes-before-finalising.md),
+  [W237](bugs/W237-a-write-dropped-after-finish.md), [W240](bugs/W240-a-refused-snapshot-appears.md), [W241](bugs/W241-a-rebuild-keeps-half-an-attach.md),
+  [W242](bugs/W242-a-rebuild-closes-a-new-connection.md), [W245](bugs/W245-a-changed-rack-went-unnoticed.md), [W246](bugs/W246-a-rebuild-condemned-itself.md),
+  [W247](bugs/W247-an-idle-schedule-was-not-checked.md), [W250](bugs/W250-a-deleted-image-is-never-freed.md), [W255](bugs/W255-a-repeated-detach-skips-its-fence.md),
+  [W256](bugs/W256-a-salvages-repeat-was-refused.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
@@ -250,7 +265,10 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [K13](bugs/K13-another-project-joins-a-vm.md), [K14](bugs/K14-invitations-that-come-back.md), [K15](bugs/K15-accusations-of-a-revoked-node.md),
   [K16](bugs/K16-revoking-a-namesake.md), [K17](bugs/K17-rows-without-data.md), [K18](bugs/K18-a-namesake-after-a-rebuild.md),
   [K19](bugs/K19-a-change-with-no-audit-line.md), [K20](bugs/K20-a-revocation-that-no-node-had.md), [K21](bugs/K21-an-invitation-outlives-its-token.md),
-  [K22](bugs/K22-a-destination-takes-a-disk.md), [K23](bugs/K23-a-rebuild-undoes-a-revocation.md).
+  [K22](bugs/K22-a-destination-takes-a-disk.md), [K23](bugs/K23-a-rebuild-undoes-a-revocation.md),
+  [K30](bugs/K30-a-replaced-catalog-and-an-old-disk.md), [K32](bugs/K32-block-status-takes-an-agents-memory.md), [K33](bugs/K33-a-buckets-error-had-its-secrets.md),
+  [K34](bugs/K34-a-typo-logged-a-token.md), [K35](bugs/K35-a-reader-wrote-into-status.md), [K36](bugs/K36-a-rebuild-forgot-who-holds-what.md),
+  [K37](bugs/K37-a-read-token-that-is-an-admins.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
@@ -293,7 +311,16 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H173](bugs/H173-a-snapshot-holds-up-a-jobs-end.md), [H175](bugs/H175-a-blank-hold-kept-everything.md), [H176](bugs/H176-a-scratch-disk-ended-pruning.md),
   [H177](bugs/H177-a-full-bucket-was-never-pruned.md), [H180](bugs/H180-grow-fails-with-copy-on-read.md), [H181](bugs/H181-a-fence-without-a-switch.md),
   [H182](bugs/H182-a-failed-connection-leaves-a-migration.md), [H183](bugs/H183-a-departure-without-a-socket.md), [H184](bugs/H184-a-fenced-source-and-no-controller.md),
-  [H190](bugs/H190-a-resting-job-deletes-a-manual-snapshot.md), [H191](bugs/H191-future-backups-must-all-go.md), [H197](bugs/H197-a-restart-exceeds-the-capacity.md).
+  [H190](bugs/H190-a-resting-job-deletes-a-manual-snapshot.md), [H191](bugs/H191-future-backups-must-all-go.md), [H197](bugs/H197-a-restart-exceeds-the-capacity.md),
+  [H195](bugs/H195-a-write-off-waited-though-it-cost-no-vote.md), [H196](bugs/H196-an-heir-with-no-replica.md), [H200](bugs/H200-an-exported-standby-counts-as-used.md),
+  [H230](bugs/H230-a-read-only-data-folder.md), [H231](bugs/H231-saves-go-to-deleted-files.md), [H232](bugs/H232-a-failed-bind-is-never-retried.md),
+  [H233](bugs/H233-a-stalled-hypervisor-loses-its-disks.md), [H234](bugs/H234-closed-probes-keep-their-places.md), [H235](bugs/H235-a-link-in-a-private-tmp.md),
+  [H236](bugs/H236-a-full-node-did-not-catch-up.md), [H240](bugs/H240-a-follower-spoils-a-promotion.md), [H241](bugs/H241-a-rebuild-disowns-a-new-standby.md),
+  [H245](bugs/H245-force-shut-out-running-members.md), [H250](bugs/H250-no-promotion-on-full-file-systems.md), [H251](bugs/H251-no-drive-for-a-full-node.md),
+  [H252](bugs/H252-a-rotten-label-is-never-mended.md), [H253](bugs/H253-a-dead-first-drive-cannot-be-replaced.md), [H254](bugs/H254-a-full-drive-never-drains.md),
+  [H255](bugs/H255-a-blank-data-folder-forgets-drives.md), [H256](bugs/H256-a-new-clone-inherits-unnoticed-rot.md), [H257](bugs/H257-rotten-log-headers-on-two-nodes.md),
+  [H258](bugs/H258-no-word-on-ext3.md), [H260](bugs/H260-a-fence-with-no-verdict.md), [H261](bugs/H261-a-signal-ends-the-scripts-finish.md),
+  [H262](bugs/H262-a-migration-in-a-growths-pause.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -308,4 +335,6 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T37](bugs/T37-slow-allocation.md), [T33](bugs/T33-a-storm-of-resends.md), [T36](bugs/T36-a-committed-log-that-never-drains.md), [T39](bugs/T39-a-storm-without-cpu.md), [T40](bugs/T40-an-election-that-cannot-end.md), [T42](bugs/T42-moves-off-a-half-full-node.md), [T43](bugs/T43-a-write-off-on-a-full-node.md),
   [T41](bugs/T41-half-the-cpu-at-the-peak.md), [T44](bugs/T44-a-returned-replica-never-votes.md), [T45](bugs/T45-a-restart-leaves-writes-held.md),
   [T46](bugs/T46-demotions-fall-behind.md), [T47](bugs/T47-a-shortage-that-goes-round.md), [T60](bugs/T60-a-replica-in-a-voters-rack.md),
-  [T61](bugs/T61-slow-drives-hide-a-lossy-node.md), [T62](bugs/T62-very-far-on-a-starved-machine.md), [T65](bugs/T65-a-test-counted-on-even-placement.md).
+  [T61](bugs/T61-slow-drives-hide-a-lossy-node.md), [T62](bugs/T62-very-far-on-a-starved-machine.md), [T65](bugs/T65-a-test-counted-on-even-placement.md),
+  [T86](bugs/T86-a-rebuild-test-short-of-cpu.md), [T93](bugs/T93-one-block-stalls-all-writes.md), [T94](bugs/T94-zeroing-runs-up-a-debt.md),
+  [T95](bugs/T95-clients-take-the-nodes-descriptors.md), [T96](bugs/T96-a-long-zeroing-holds-later-writes.md).
