@@ -8,7 +8,7 @@ A tester of repositories replaced a VM's swap volume at each boot. Since the fix
 
 ## Decision
 
-A volume counts no more once it has been replaced, and its replacement too, while the VM kept its first disk. A replacement is a new volume with the same name, or the same place and size (narrowed by [L160](L160-a-removed-disk-passes-for-scratch.md)). So a deleted VM's backups stay, as do those of a disk that was removed, or replaced once. Pruning names each backup that it keeps only for a volume that a living VM has lost.
+A volume counts no more once it has been replaced, and its replacement too, while the VM kept its first disk. A replacement is a new volume with the same name. The same place and size counted too, until [L200](L200-place-and-size-are-a-guess.md). So a deleted VM's backups stay, as do those of a disk that was removed, or replaced once. Pruning names each backup that it keeps only for a volume that a living VM has lost.
 
 **Tests:** `a_disk_that_is_new_at_each_boot_keeps_no_backups_but_a_deleted_vm_does`.
 

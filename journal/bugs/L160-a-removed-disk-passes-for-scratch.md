@@ -20,4 +20,4 @@ Place and size name a replacement only if nothing else fits: the VM has as many 
 
 ## Cost
 
-Two scratch disks of one size that both get new names at each boot keep their backups. Pruning names each such backup.
+See [L200](L200-place-and-size-are-a-guess.md), whose fix has replaced this one.

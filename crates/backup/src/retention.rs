@@ -127,8 +127,8 @@ fn without_scratch(all: Vec<Series>, manifests: &[Manifest]) -> Vec<Series> {
     all.iter().filter(|it| next(it).and_then(next).is_none()).cloned().collect()
 }
 
-/// The new volume that has this one's name in the next backup, or its place and size if it can
-/// be the replacement of no other. It is the same VM only while it has the same first disk.
+/// The new volume that has this one's name in the next backup. It is the same VM only while it has
+/// the same first disk.
 fn replacement<'a>(
     series: &Series,
     all: &'a [Series],
@@ -140,24 +140,11 @@ fn replacement<'a>(
     };
     let at = |backup: &Manifest, place| all.iter().find(|it| it.get(&backup.id) == Some(&place));
     let old = &last.disks[place];
-    if series.values().any(|it| *it == 0)
-        || !at(last, 0)?.contains_key(&next.id)
-        || next.left_out.contains(&old.volume)
-    {
+    if series.values().any(|it| *it == 0) || !at(last, 0)?.contains_key(&next.id) {
         return None;
     }
-    let by_name = next.disks.iter().position(|it| it.volume == old.volume);
-    let has_left = |&(place, disk): &(usize, &Disk)| {
-        disk.size_bytes == old.size_bytes
-            && at(last, place).is_some_and(|it| !it.contains_key(&next.id))
-    };
-    let is_alike = last.disks.iter().enumerate().filter(has_left).count() == 1
-        && next
-            .disks
-            .get(place)
-            .is_some_and(|it| it.size_bytes == old.size_bytes && last.disk(&it.volume).is_none())
-        && next.disks.len() == last.disks.len();
-    at(next, by_name.or(is_alike.then_some(place))?).filter(|it| it.keys().next() == Some(&next.id))
+    let place = next.disks.iter().position(|it| it.volume == old.volume)?;
+    at(next, place).filter(|it| it.keys().next() == Some(&next.id))
 }
 
 /// Whether the VM lives on without this volume.

@@ -209,7 +209,7 @@ async fn a_blank_hold_keeps_its_own_backup_and_no_other() {
 async fn a_disk_that_is_new_at_each_boot_keeps_no_backups_but_a_deleted_vm_does() {
     for (volumes, expired, spared) in [
         ([("root", "r"), ("swap", "s#")], 3, 1),
-        ([("root", "r"), ("swap#", "s#")], 3, 1),
+        ([("root", "r"), ("swap#", "s#")], 0, 4),
         ([("root", "r#"), ("swap", "s#")], 0, 0),
         ([("root", "r#"), ("data", "d")], 0, 4),
     ] {
@@ -229,14 +229,18 @@ async fn a_disk_that_is_new_at_each_boot_keeps_no_backups_but_a_deleted_vm_does(
     }
 }
 
-/// L160.
+/// L160, L200.
 #[tokio::test]
 async fn a_removed_disk_keeps_its_backup_though_a_scratch_disk_takes_its_place() {
-    for later in [&["root", "swap"][..], &["root", "swap#"], &["root", "swap#", "logs"]] {
+    for (first, later) in [
+        (&["root", "data", "swap"][..], &["root", "swap"][..]),
+        (&["root", "data", "swap#"], &["root", "swap#"]),
+        (&["root", "data", "swap#"], &["root", "swap#", "logs"]),
+        (&["root", "data"], &["root", "swap#"]),
+    ] {
         let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
         let (mut disk, mut ids) = (Model::default(), Vec::new());
-        for (boot, volumes) in [("1", &["root", "data", later[1]][..]), ("2", later), ("3", later)]
-        {
+        for (boot, volumes) in [("1", first), ("2", later), ("3", later)] {
             let mut new = disk.snapshot(None);
             new.disks.resize_with(volumes.len(), || disk.snapshot(None).disks.remove(0));
             for (disk, name) in new.disks.iter_mut().zip(volumes) {
