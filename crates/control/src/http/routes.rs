@@ -314,7 +314,7 @@ async fn take_snapshot(
     State(control): Control,
     Body(body): Body<NewSnapshot>,
 ) -> Result<Json<Snapshot>> {
-    repeat(|| control.snapshots.take(&body)).await.map(Json)
+    control.snapshots.take(&body).await.map(Json)
 }
 
 /// Lists the snapshots.

@@ -19,6 +19,7 @@ pub mod keepers;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use baton_api::{self as api, Meant, Page};
 use baton_proto::admin::{Command, Deletion};
@@ -42,6 +43,7 @@ use crate::members::Targets;
 use crate::metrics::Metrics;
 use crate::numbers::Numbers;
 use crate::part::part;
+use crate::repeat::repeat;
 
 /// The bytes that each snapshot holds alone, of the volumes that answer.
 type HeldAlone = HashMap<(VolumeId, SnapshotId), u64>;
@@ -70,6 +72,12 @@ part! {
 
 impl Snapshots {
     pub async fn take(&self, new: &api::NewSnapshot) -> Result<api::Snapshot> {
+        let own = AtomicU64::new(0);
+        repeat(|| self.try_to_take(new, &own)).await
+    }
+
+    /// `own` is the id of the snapshot that an earlier try of this call has ordered.
+    async fn try_to_take(&self, new: &api::NewSnapshot, own: &AtomicU64) -> Result<api::Snapshot> {
         [&new.name].into_iter().chain(&new.volumes).try_for_each(|name| check_name(name))?;
         let distinct: BTreeSet<_> = new.volumes.iter().collect();
         if distinct.len() != new.volumes.len() || !(1..=DISKS_MAX).contains(&distinct.len()) {
@@ -81,7 +89,7 @@ impl Snapshots {
             let named = transaction.get_each::<Volume>(&new.volumes).await?;
             let is_same = taken.disks.iter().map(|disk| &disk.volume).eq(&new.volumes)
                 && taken.volume_ids().zip(named).all(|(id, it)| it.is_none_or(|it| it.id == id));
-            if !is_same {
+            if !is_same && taken.id.0 != own.load(Relaxed) {
                 return Err(Failure::Exists("snapshot", new.name.clone()));
             }
             return Ok(shown(taken.clone(), &HashMap::new()));
@@ -103,6 +111,7 @@ impl Snapshots {
                 self.record(&mut transaction, &new.name, &mut volumes, &states).await?
             }
         };
+        own.store(snapshot.id.0, Relaxed);
         // The record may have been slow to commit. Without markers, the reconciler undoes it.
         Caller::check_current()?;
         let ordered = async { self.order(taker?, snapshot.id, &volumes).await }.await;
@@ -354,7 +363,6 @@ fn shown(snapshot: Snapshot, held: &HeldAlone) -> api::Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::repeat::repeat;
     use crate::rig::Rig;
 
     /// W240. A call that is contended starts again, just as a repeat does.
@@ -375,10 +383,30 @@ mod tests {
             }
             let intent = Intent::new(Meant::default(), Caller::new(|| true));
             repeat(|| rig.calls.volume_deletions.delete("a", &intent)).await.unwrap();
-            let answer = repeat(|| snapshots.take(&new)).await;
+            let answer = snapshots.take(&new).await;
             rig.members.lock().deliver_delayed();
             snapshots.finish("s").await.unwrap();
             assert_eq!([answer.is_ok(), snapshots.get("s").await.is_ok()], [is_marked; 2]);
         }
+    }
+
+    /// W243.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_call_knows_its_snapshot_though_its_volumes_name_has_passed_on() {
+        let rig = Rig::new().await;
+        rig.add_volume("a").await;
+        let new = api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()] };
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Label(_)));
+        let mut take = std::pin::pin!(rig.calls.snapshots.take(&new));
+        tokio::select! {
+            ended = &mut take => panic!("{ended:?}"),
+            () = rig.until_a_record_is_delayed() => {}
+        }
+        let intent = Intent::new(Meant::default(), Caller::new(|| true));
+        repeat(|| rig.calls.volume_deletions.delete("a", &intent)).await.unwrap();
+        rig.add_volume("a").await;
+        assert_eq!(take.await.unwrap().disks[0].volume_id, Some(1));
+        let later = rig.calls.snapshots.take(&new).await;
+        assert!(matches!(later, Err(Failure::Exists(..))), "{later:?}");
     }
 }
