@@ -34,7 +34,7 @@ pub fn wish_without(
     };
     if side == Side::Destination && is_given_up {
         Wish::Abort
-    } else if !is_left_on(Side::Source) {
+    } else if side != Side::Destination && !is_left_on(Side::Source) {
         Wish::Finish
     } else if rest.iter().all(|it| it.0 != volume) && !may_have_moved {
         Wish::Abort
@@ -55,6 +55,13 @@ mod tests {
             rest.retain(|it| *it != ended);
             wish_without(ended, &rest, &["a", "b"], may_have_moved)
         })
+    }
+
+    /// H242.
+    #[test]
+    fn a_destination_can_give_up_after_its_source_is_fenced() {
+        let wish = |ended, rest| wish_without((ended, Destination), rest, &["a", "b"], false);
+        assert_eq!([wish("a", &[("b", Destination)]), wish("b", &[])], [Wish::Look, Wish::Abort]);
     }
 
     #[test]

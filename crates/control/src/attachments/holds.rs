@@ -86,7 +86,8 @@ impl MigrationHolds {
             (Some(Whereabouts::Left), _) => Ok(Wish::Finish),
             (Some(Whereabouts::Stayed), _) | (_, Unyielded::Idle) => Ok(Wish::Abort),
             // It has just said that the guest has left, so an abort would most likely stop a good one.
-            _ => Err(Failure::SourceSilent(migration.id.clone(), migration.from.clone())),
+            (Some(_), _) => Err(Failure::GuestStayed(migration.id.clone(), migration.from.clone())),
+            (None, _) => Err(Failure::SourceSilent(migration.id.clone(), migration.from.clone())),
         }
     }
 
