@@ -22,3 +22,7 @@ A first try asked for consecutive generations, but they come from one counter fo
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Its case passes. Beyond that the change was only read.

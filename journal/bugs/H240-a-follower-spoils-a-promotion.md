@@ -21,3 +21,7 @@ The attach's own transaction reads the standby's record, and admits only the upd
 ## Cost
 
 One more row is read for each update.
+
+## What a tester of the fix found
+
+16 standbys of three disks went through four rebuilds in mid-update, with followers of both releases. Each was promoted with every disk from one backup.

@@ -21,3 +21,7 @@ A rebuild gives a standby each volume that its unfinished update names, if the l
 ## Cost
 
 Someone else's volume of that name and size is taken too, if it is blank and was never attached.
+
+## What a tester of the fix found
+
+16 standbys of three disks went through four rebuilds in mid-update, with followers of both releases. Each was promoted with every disk from one backup.

@@ -14,3 +14,7 @@ At first a lost catalog took the notes with it. They are now deposited on the no
 **Tests:** `repositories::faults::an_unmounted_repository_is_missed_though_its_backups_have_left_no_snapshot`.
 
 **Cost:** One call for each backup, and a table in version 20. Until a repository's first backup after finalising, only snapshots and jobs tell of it.
+
+## What a tester of the fix found
+
+The guard held after every node was emptied in turn, and the catalog was rebuilt twice.

@@ -27,3 +27,7 @@ We first asked for a controller's word instead, as for [L85](L85-an-old-disk-tha
 ## Cost
 
 An empty entry or two when a demoted member returns from a reboot. If it hears only the target, it waits for two more questions, under a second. Beside a target of 0.2.0 it waits for the next write.
+
+## What a tester of the fix found
+
+A rebooted, demoted member that is cut from one voter got its vote back, and inherited one after an expulsion.

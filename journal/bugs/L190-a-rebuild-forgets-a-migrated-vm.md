@@ -21,3 +21,7 @@ A held offer stands for its released source, unless the lead has withdrawn it. T
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+160 VMs of three disks met a rebuild at a random step. No data was wrong, and no attach was left half done. One got stuck, which is H242.

@@ -21,3 +21,7 @@ A call whose volumes no longer fit concludes the pending snapshot first, and ans
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+1,200 races with deletions, detaches, unplugs and reverts were consistent. A new volume under the name is W243.

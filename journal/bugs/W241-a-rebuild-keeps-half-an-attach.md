@@ -21,3 +21,7 @@ No disk is claimed before all have their offers.
 ## Cost
 
 Each claim waits for the slowest disk's offer.
+
+## What a tester of the fix found
+
+160 VMs of three disks met a rebuild at a random step. No data was wrong, and no attach was left half done. One got stuck, which is H242.

@@ -21,3 +21,7 @@ The offer comes first. A migration that a rebuild finds without its connection g
 ## Cost
 
 None. Another call for the same volume can still log the connection early, if it runs in the same moment.
+
+## What a tester of the fix found
+
+160 VMs of three disks met a rebuild at a random step. No data was wrong, and no attach was left half done. One got stuck, which is H242.
