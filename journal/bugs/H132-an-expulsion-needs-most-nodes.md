@@ -34,3 +34,7 @@ The revocation itself still gets 503 until a majority has it. `node expel` then 
 ## Cost
 
 No format changes. The command first spends its usual time on repeats, though the volumes go on within a second or two.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -27,3 +27,7 @@ These fail without the fix, all in the store's `trims.rs`: `a_full_node_keeps_to
 
 No format has changed. A node that becomes full, and has pages without data, walks its index once in the background and reads those.
 A node that could not commit at all within its capacity ([H28](H28-trims-outgrow-the-leap.md)) still borrows room for its logs when it starts, and gives it back.
+
+## What a tester of the fix found
+
+Loads against a model passed on full nodes, with trims, snapshots, clones, restarts and rollbacks to 0.2.0. No room leaked.

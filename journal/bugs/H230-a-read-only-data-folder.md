@@ -19,3 +19,7 @@ A start only reads them, and one whole copy will do. Each save opens its file. N
 ## Cost
 
 None. Sockets still need a folder that can be written.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -19,3 +19,7 @@ Each save opens its file by its path. Once a second, and before each confirmatio
 ## Cost
 
 A few system calls for each save, off the I/O thread.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -19,3 +19,7 @@ In both cases the export is recorded all the same, and its socket is tried again
 ## Cost
 
 An agent may now start while one of its exports has no socket. Its log says so.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

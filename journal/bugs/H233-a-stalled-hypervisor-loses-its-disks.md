@@ -22,3 +22,7 @@ The peer's id is now read through `nix`. The type that `rustix` has for it can't
 ## Cost
 
 An attachment's clients may hold 64 MiB more, and 128 KiB for each connection. A process that leaves 64 MiB unread, and then waits for a request that doesn't fit, waits until it reads. An agent in a process namespace of its own can't tell processes apart, and takes each connection for another.
+
+## What a tester of the fix found
+
+13 stalled connections of one process stayed open, with a peak of 152 MiB.

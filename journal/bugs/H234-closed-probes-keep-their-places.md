@@ -19,3 +19,7 @@ It is kept only if a write, trim or zeroing comes before that disconnect.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -19,3 +19,7 @@ The agent refuses to start if it needs that link, and its /tmp is the private on
 ## Cost
 
 None for a set-up that worked.
+
+## What a tester of the fix found
+
+It was only read.

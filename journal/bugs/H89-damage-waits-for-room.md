@@ -24,3 +24,7 @@ A replica that waits for room goes on to the extents that are damaged. Of a patc
 A damaged extent that also lacks writes is fetched whole, and most of the patch is dropped.
 
 A node with nothing left but its logs' reserve stores no patch, as it takes no overwrite. Such a replica is moved or [dropped](../letting-a-copy-go.md).
+
+## What a tester of the fix found
+
+Rot on a full node gave no wrong read, and left no layer unmerged. That the new path ran was not confirmed. The changed tests are as strict.

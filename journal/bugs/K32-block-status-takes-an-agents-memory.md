@@ -19,3 +19,7 @@ It weighs as much as its longest answer: 2 MiB for each GiB and context. It stil
 ## Cost
 
 A disk has at most eight questions about a whole GiB under way.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

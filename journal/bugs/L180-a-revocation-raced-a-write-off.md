@@ -21,3 +21,7 @@ An approval reads the roster's version before its check, and commits a new one b
 ## Cost
 
 A write-off is approved unasked only while the catalog takes writes. An operator's still needs no catalog.
+
+## What a tester of the fix found
+
+Of three revocations at once, through two controllers, exactly one passed. The race with a write-off was only read.

@@ -19,3 +19,7 @@ Once such a read has waited for a second, writes pass those that they don't over
 ## Cost
 
 None. Other writes still wait for that first second. The waiting writes still count towards the disk's 16 MiB.
+
+## What a tester of the fix found
+
+Up to 200 partial writes, trims and zeroings went to unreachable blocks. Other writes waited 1 s, and the order was right when the node returned.

@@ -19,3 +19,7 @@ Clients never get the last 48 descriptors, nor two for each shard that an export
 ## Cost
 
 An agent at its limit serves that many fewer clients. With a limit under about 60 it serves none.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -31,3 +31,7 @@ Both must flush that. If either's mark of the other then stands still for 1.5 s,
 ## Cost
 
 At version 18, a check commits one small record for each pair of nodes. One pair of shards stands for its nodes, so a cut of a single port can be missed. No format changes.
+
+## What a tester of the fix found
+
+At version 18 a cut between followers was refused at once, with old and new nodes. At version 19 the answer was still yes 1 s after the cut, and no by 4 s.

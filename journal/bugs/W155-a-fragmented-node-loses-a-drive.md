@@ -27,3 +27,7 @@ The first of those fails if the last check is left out.
 ## Cost
 
 No format has changed. Only a node that is short of whole slabs moves anything.
+
+## What a tester of the fix found
+
+A fragmented node of 16 shards lost a drive, and moved about 3,000 blocks under overwrites and 16 power cuts. Its data was right, also back on 0.2.0.

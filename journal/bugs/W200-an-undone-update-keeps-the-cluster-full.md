@@ -30,3 +30,7 @@ So does `a_promoted_standby_frees_the_room_of_an_update_that_would_also_have_zer
 ## Cost
 
 No format has changed. The replica that is left behind lacks the reverted blocks until it has repaired them. A follower keeps 16 bytes in memory for each range that an update zeroes.
+
+## What a tester of the fix found
+
+200 reverts matched a model under power cuts. On fuller nodes two were still filling after 60 s, which may be W225.

@@ -22,3 +22,7 @@ Every remnant that the catalog or the node knows of is looked at, whatever has b
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

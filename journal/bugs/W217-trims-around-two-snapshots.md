@@ -27,3 +27,7 @@ These fail without the fix, all in the store's `trims.rs`: `clones_that_trim_aro
 ## Cost
 
 No format has changed. Rows may take more memory before a node counts as full: about 8 KB for each MiB that a volume stores or inherits, if that MiB is changed after each of 128 snapshots.
+
+## What a tester of the fix found
+
+Loads against a model passed on full nodes, with trims, snapshots, clones, restarts and rollbacks to 0.2.0. No room leaked.

@@ -21,3 +21,7 @@ The status runs the command's own check, and names the volumes at risk. If that 
 ## Cost
 
 While a volume waits for a vote, `status` takes up to a second longer.
+
+## What a tester of the fix found
+
+`status` agreed with the revocation's check, with an empty disk and with an old one. With the old one both were wrong (L181).
