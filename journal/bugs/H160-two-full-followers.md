@@ -26,4 +26,4 @@ The tester's case passed three times in three, and so did its control, once.
 
 No format or message has changed. Each withdrawal costs an election.
 
-One wait stays, since it guards a write. If the target restarts within those seconds, one follower is exhausted and the other is down, the one that is down may have helped to commit the entry.
+Two waits stay, since each guards a write: [H215](H215-reboot-beside-full-followers.md) and [H216](H216-restart-beside-a-full-and-a-dead-follower.md).

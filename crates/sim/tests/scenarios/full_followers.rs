@@ -50,3 +50,26 @@ fn writes_that_overfill_one_follower_are_answered_though_the_other_has_died() {
         Ok(())
     });
 }
+
+/// The followers can't tell that they never acknowledged the writes, and have no room to take them.
+#[test]
+fn writes_that_overfill_both_followers_are_answered_though_all_nodes_reboot() {
+    baton_known_bug::known_bug!("H215" fails with "a request is still unanswered");
+    overfill(&[1, 2], |world| {
+        world.run_for(ms(900))?;
+        (0..3).for_each(|node| world.inflict(Fault::PowerOff(node), ms(1)));
+        Ok(())
+    });
+}
+
+/// The target can't tell that the dead follower never helped to commit the writes.
+#[test]
+fn writes_that_overfill_one_follower_are_answered_though_the_other_dies_and_the_target_restarts() {
+    baton_known_bug::known_bug!("H216" fails with "a request is still unanswered");
+    overfill(&[1], |world| {
+        world.inflict(Fault::Kill(2), FOREVER);
+        world.run_for(ms(900))?;
+        world.inflict(Fault::Kill(TARGET), ms(1));
+        Ok(())
+    });
+}

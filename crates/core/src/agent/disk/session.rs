@@ -167,7 +167,8 @@ impl Disk {
     /// that were only behind the refused one are tried again: a trim or an overwrite needs no room.
     fn settle_abandoned(&mut self, cx: &mut Context, next_sequence: u64) {
         let Phase::Reopening(error) = self.session.phase else { return };
-        let refused_job = self.session.abandoned.first().map(|it| it.write.job);
+        let Some(refused) = self.session.abandoned.first().map(|it| it.write.job) else { return };
+        let refused_issued_at = self.jobs[refused].issued_at;
         while let Some(Sent { write, sequence }) = self.session.abandoned.pop() {
             let (was_refused, job) = (self.session.abandoned.is_empty(), &mut self.jobs[write.job]);
             let is_hopeless = match job.is_trim() {
@@ -175,7 +176,11 @@ impl Disk {
                 // write that the target had yet to apply.
                 true => was_refused && (job.is_retried || error != IoError::NoSpace),
                 // Each refusal costs a new session, so a deep queue of them must not take its turns for ever.
-                false => Some(write.job) == refused_job || cx.now - job.issued_at >= RECENT / 2,
+                // A job that the refused one has passed is old for another reason, such as a slow zeroing.
+                false => {
+                    let is_old = cx.now - job.issued_at >= RECENT / 2;
+                    write.job == refused || (is_old && job.issued_at >= refused_issued_at)
+                }
             };
             if sequence < next_sequence {
                 self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));

@@ -135,3 +135,37 @@ fn a_long_zeroing_holds_up_only_the_writes_that_overlap_it() {
     story.serve_all();
     assert_eq!(story.read(1, 127 * MIB, 8 * KIB), [[2; 4096], [0; 4096]].concat());
 }
+
+/// W226.
+#[test]
+fn a_slow_zeroing_and_a_write_that_waits_for_it_get_no_later_writes_refusal() {
+    let mut story = limited();
+    let early = [zero_in_place(&mut story, 0, 40 * MIB), story.write(1, 39 * MIB, 4 * KIB, 2)];
+    story.serve_all();
+    let mut later = Vec::new();
+    for _ in 0..200 {
+        later.push(story.write(1, 400 * MIB, 4 * KIB, 3));
+        story.wait_ms(100);
+        while let Some(next) = story.sent().first() {
+            match next.ends_with(" 102400+1") {
+                true => _ = story.answer_one(0, Answer::Refused(Refusal::NoSpace)),
+                false => story.serve_one(0),
+            }
+        }
+    }
+    assert_eq!(early.map(|id| story.result(id).map(Result::err)), [Some(None); 2]);
+    assert!(later.iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
+}
+
+#[test]
+fn writes_that_wait_for_a_zeroing_leave_room_for_other_requests() {
+    baton_known_bug::known_bug!("H217" fails with "the disk takes no more requests");
+    let mut story = limited();
+    zero_in_place(&mut story, 0, 40 * MIB);
+    (0..32).for_each(|it| _ = story.write(1, 32 * MIB + it * MIB / 4, MIB / 4, 2));
+    for _ in 0..500 {
+        story.wait_ms(10);
+        story.serve_all();
+    }
+    assert!(story.agent.accepts(key(1)), "the disk takes no more requests");
+}
