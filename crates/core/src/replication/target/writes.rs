@@ -104,7 +104,9 @@ impl Target {
                 cx.stats.fenced_writes +=
                     u64::from(matches!(outcome, Outcome::Fenced | Outcome::Forgotten));
             }
-            Some(Record::Yield(_) | Record::Switch(_)) if outcome == Outcome::Applied => {
+            Some(Record::Yield(_) | Record::Switch(_))
+                if matches!(outcome, Outcome::Applied | Outcome::Key(_)) =>
+            {
                 super::holds::tell_destination(cx, group);
             }
             // Followers begin to fill as soon as they hear that it is committed.
