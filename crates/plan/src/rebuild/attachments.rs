@@ -154,13 +154,16 @@ pub(super) fn gather(
         });
         let under_way = parts.iter().filter_map(|it| it.under_way).max_by_key(|it| it.generation);
         // Every disk is offered before the destination gets its export, so any other had been set aside.
-        if let Some(offer) = under_way
+        let arrivals = parts.iter().map(|it| it.holder).filter(|it| it.migration.is_some());
+        if let Some(offer) = arrivals.chain(under_way).max_by_key(|it| it.generation)
             && (matches!(sockets.of(&offer.host, offer.generation), Socket::At(_))
                 || parts.iter().any(|it| it.holder.generation == offer.generation))
         {
             let has_left = |part: &mut Part| {
                 let volume = &volumes[&part.id];
-                volume.standing.is_sure() && volume.state.ownership.highest < offer.generation
+                volume.standing.is_sure()
+                    && !volume.is_salvaged
+                    && volume.state.ownership.highest < offer.generation
             };
             for part in parts.extract_if(.., has_left) {
                 let (name, host) = (aside::name(name, part.id), &part.holder.host);

@@ -150,6 +150,16 @@ fn a_disk_that_a_migration_has_left_behind_does_not_become_its_lead() {
     assert_eq!(Vec::from_iter(vm.disks.iter().map(|it| it.volume.0)), [2]);
 }
 
+/// W257.
+#[test]
+fn a_disk_that_a_finished_migration_has_left_behind_goes_on_leaving() {
+    let moved = [own(grant(4, "h1", 1, None)), own(grant(9, "h2", 0, Some(4)))].concat();
+    let finished = moved.into_iter().chain([Record::Release(Generation(4))]);
+    let states = [log("a", own(grant(4, "h1", 0, None))), log("b", finished)];
+    let [left, vm] = &conclude(survey(&states)).attachments[..] else { panic!("not two") };
+    assert!(left.name.starts_with(&crate::aside::prefix(&vm.name)) && !left.disks[0].is_claimed);
+}
+
 /// L190.
 #[test]
 fn a_held_migration_is_recovered_whole_though_its_source_is_fenced() {
