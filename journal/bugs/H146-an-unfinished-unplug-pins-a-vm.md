@@ -25,3 +25,7 @@ It may share its generation, and so its export, with the VM. Three things follow
 ## Cost
 
 No format changes, but a controller of 0.2.0 would close a shared export, and would confirm a repeated unplug. So until version 20 only a connection's disk with a generation of its own is set aside.
+
+## What a tester of the fix found
+
+A frozen host did no harm, nor did a lost catalog, except after a finished migration (W257).

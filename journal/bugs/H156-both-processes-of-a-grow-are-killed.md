@@ -27,3 +27,7 @@ Once the guest has stopped, the note gets a digest of its registers and its coun
 
 The pause is three calls of the monitor longer. The guest waits for the second run.
 If the kill came before the digest was written, or the guest has since run without changing it, the next run ends whatever pause it finds.
+
+## What a tester of the fix found
+
+Under real libvirt, both processes were killed at 10 moments. Each repeat left the guest running at its new size, and an operator's later pause was kept.

@@ -24,3 +24,7 @@ What remains is [H260](H260-a-fence-with-no-verdict.md).
 ## Cost
 
 It needs version 20: one record, and a field of the hold's report.
+
+## What a tester of the fix found
+
+The controller was killed 22 times around the fence. Each idle source let its destination write, and the one late write kept the hold.

@@ -15,3 +15,7 @@ Both run with those signals ignored. Each still ends by its own timeout.
 ## Tests
 
 `a_signal_to_the_scripts_group_does_not_end_its_finish`.
+
+## What a tester of the fix found
+
+Repeated signals to the group all ended with a finished migration.

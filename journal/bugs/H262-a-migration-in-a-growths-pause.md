@@ -15,3 +15,7 @@ The script leaves a paused guest where it is if its QEMU has [H156](H156-both-pr
 ## Tests
 
 `a_guest_that_a_growth_has_paused_is_not_moved_away_from_its_resumption`.
+
+## What a tester of the fix found
+
+The script refuses such a guest, but for H263.

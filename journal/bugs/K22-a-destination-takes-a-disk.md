@@ -19,3 +19,7 @@ The other disks take a host's claim only with [a key that the lead's claim gives
 ## Cost
 
 It needs version 20: the records `Lock` and `ClaimWithKey`, and a field of a volume's state. With several disks, `begin` takes two more commits.
+
+## What a tester of the fix found
+
+About 6,400 migrations of three disks gave no wrong answer, with late writes, racing aborts and kills, on new, mixed and finalising clusters. No hostile destination was run. The fix brought in T103.

@@ -24,3 +24,7 @@ As it starts, the driver writes each old record's id into its connector. Where a
 ## Cost
 
 One query for each volume when `cinder-volume` starts. A record that an old driver makes after that start gets its id at the next one.
+
+## What a tester of the fix found
+
+Detaches of old and mixed records at once, on 8 servers, left no writer. The changed test no longer covers old records that are made after the driver's start.
