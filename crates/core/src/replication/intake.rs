@@ -45,7 +45,7 @@ impl Intake {
         }
         let taken = count_takeable(cx, entries.iter());
         let kept = entries.split_off(taken);
-        if drop_if_full(cx, group, entries) || kept.is_empty() {
+        if drop_if_full(cx, group, entries, (epoch, *commit)) || kept.is_empty() {
             return;
         }
         let backlog = self.backlog.get_or_insert_with(|| {
@@ -69,7 +69,7 @@ impl Intake {
         cx.backlogs_mut().release(weight(&entries));
         let (previous, commit) = (backlog.previous, backlog.commit);
         backlog.previous = entries.last().map_or(previous, |entry| entry.stamp);
-        if drop_if_full(cx, group, &mut entries) {
+        if drop_if_full(cx, group, &mut entries, (backlog.epoch, commit)) {
             backlog.clear(cx);
         } else if !backlog.entries.is_empty() {
             cx.backlogs_mut().push(group.volume);
@@ -119,7 +119,12 @@ fn count_takeable<'a>(cx: &Context, entries: impl Iterator<Item = &'a Entry>) ->
 
 /// Drops the writes that a full disk or a learner has no room for, and all behind them. Returns whether it did.
 /// The target hears of the disk by its heartbeats, or from the learner, and sends them again once it has room.
-fn drop_if_full(cx: &Context, group: &mut Group, entries: &mut Vec<Entry>) -> bool {
+fn drop_if_full(
+    cx: &Context,
+    group: &mut Group,
+    entries: &mut Vec<Entry>,
+    (epoch, commit): (Epoch, Index),
+) -> bool {
     let sent = entries.len();
     if !group.repaired {
         entries.truncate(Repair::check_room_to_build(cx, group, entries));
@@ -131,11 +136,15 @@ fn drop_if_full(cx: &Context, group: &mut Group, entries: &mut Vec<Entry>) -> bo
         Space::Scarce => cx.short_of_room_for() >= SILENCE,
         Space::Exhausted => false,
     };
-    let is_refused = |entry: &Entry| match entry.record {
-        Record::Write { is_edge: false, blocks, .. } => {
-            space == Space::Exhausted || !cx.store.is_overwrite(group.volume, blocks)
-        }
-        _ => false,
+    let (mut writes, mut total) = (0, 0);
+    let is_refused = |entry: &Entry| {
+        let Record::Write { is_edge, blocks, .. } = entry.record else { return false };
+        (writes, total) = (writes + 1, total + u64::from(blocks.count));
+        // A new target can't withdraw such a write, and serves nothing until it is committed.
+        let is_inherited = entry.stamp.epoch < epoch && entry.stamp.index > commit;
+        !(is_edge
+            || (space < Space::Exhausted && cx.store.is_overwrite(group.volume, blocks))
+            || (space == Space::Exhausted && is_inherited && cx.store.has_room_for(writes, total)))
     };
     if !has_room && let Some(at) = entries.iter().position(is_refused) {
         entries.truncate(at);

@@ -135,29 +135,34 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
     });
 }
 
+/// Node 1 uses up its last room while node 2 is away.
+fn exhaust_a_follower(world: &mut World, away_for: Duration) -> Verdict {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    // An empty store gives back its stock of homes but for one slab, which trims' edges then use up.
+    rest(world)?;
+    for volume in world.volumes() {
+        world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);
+    }
+    world.run_for(ms(25_000))?;
+    world.inflict(Fault::Disk(1, full), FOREVER);
+    world.run_for(ms(3000))?;
+    world.request(Verb::Write, LEAD, 0..EXTENT_SECTORS);
+    drain(world, ms(500))?;
+    world.inflict(Fault::Pause(2), away_for);
+    world.run_for(ms(4000))?;
+    for unit in 1..16 {
+        world.request(Verb::Trim, LEAD, 128 * unit + 35..128 * unit + 53);
+        drain(world, STALL_MAX)?;
+    }
+    world.run_for(ms(4000))?;
+    assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
+    Ok(())
+}
+
 #[test]
 fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
-    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     tell(|world| {
-        // An empty store gives back its stock of homes but for one slab, which trims' edges then use up.
-        rest(world)?;
-        for volume in world.volumes() {
-            world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);
-        }
-        world.run_for(ms(25_000))?;
-        world.inflict(Fault::Disk(1, full), FOREVER);
-        world.run_for(ms(3000))?;
-        world.request(Verb::Write, LEAD, 0..EXTENT_SECTORS);
-        drain(world, ms(500))?;
-        world.inflict(Fault::Pause(2), FOREVER);
-        world.run_for(ms(4000))?;
-        for unit in 1..16 {
-            world.request(Verb::Trim, LEAD, 128 * unit + 35..128 * unit + 53);
-            drain(world, STALL_MAX)?;
-        }
-        world.run_for(ms(4000))?;
-        assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
-
+        exhaust_a_follower(world, FOREVER)?;
         for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
             world.request(verb, LEAD, sectors);
             drain(world, STALL_MAX)?;
@@ -576,4 +581,32 @@ fn a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_
         world.request(Verb::Trim, world.volumes()[1], 0..8);
         drain(world, STALL_MAX)
     });
+}
+
+/// The next target's log ends in a write that was acknowledged, but that it does not know to be committed.
+fn lose_the_target_beside_an_exhausted_follower(last_write: std::ops::Range<u64>) {
+    tell(|world| {
+        exhaust_a_follower(world, ms(10_000))?;
+        world.run_for(ms(5000))?;
+        assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
+        world.request(Verb::Write, LEAD, last_write.clone());
+        world.run_for(us(300))?;
+        drain(world, STALL_MAX)?;
+        world.inflict(Fault::Kill(TARGET), FOREVER);
+        world.request(Verb::Read, LEAD, last_write.clone());
+        world.run_for(ms(1))?;
+        drain(world, ms(10_000))
+    });
+}
+
+/// T100.
+#[test]
+fn a_target_is_replaced_beside_an_exhausted_follower_after_a_short_write() {
+    lose_the_target_beside_an_exhausted_follower(0..8);
+}
+
+#[test]
+fn a_target_is_replaced_beside_an_exhausted_follower_after_a_long_write() {
+    baton_known_bug::known_bug!("T100" fails with "still unanswered after 10s");
+    lose_the_target_beside_an_exhausted_follower(0..EXTENT_SECTORS);
 }

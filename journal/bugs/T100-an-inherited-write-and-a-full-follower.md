@@ -1,0 +1,29 @@
+# T100: a volume hangs when its target stops beside a follower with no room at all
+
+**Fixed, but for writes that the follower's log can't hold.** It loses no data.
+
+## How it showed
+
+A scenario for [T43](T43-a-write-off-on-a-full-node.md) found it in the simulator. One follower was `Exhausted`, and the target stalled. The other follower was elected, and then answered no request, not even a read.
+It was not tried on real processes.
+
+## Cause
+
+A new target does not know that the last writes in its log were committed. It can't [withdraw](../withdrawn-writes.md) them, since they may have been acknowledged, and it serves nothing until a second replica has them.
+An exhausted follower dropped every write (`drop_if_full`), though its log still had room for some.
+
+## Fix
+
+An exhausted follower takes a write of an earlier epoch that its target has yet to commit, if its store has the spare slabs for that write and its homes. That is the measure by which it admits any batch of writes, and it leaves the emergency checkpoints theirs.
+
+## What is left
+
+If those writes need more than the spare slabs, the volume waits until the old target returns or the follower gets room. To count a follower that has not stored them would leave a write that may never have been acknowledged with one copy.
+
+## Tests
+
+`a_target_is_replaced_beside_an_exhausted_follower_after_a_short_write` fails under all eight seeds without the fix. `…_after_a_long_write` is marked, and fails under all eight.
+
+## Cost
+
+No format or message has changed. At a change of target, an exhausted node may take the writes that were then in flight.
