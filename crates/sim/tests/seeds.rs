@@ -31,7 +31,6 @@ fn a_thousand_seeds_keep_the_ten_seconds_while_faults_last() {
 
 #[test]
 fn a_write_ends_beside_a_stalled_node_and_a_full_one_that_loses_a_drive() {
-    baton_known_bug::known_bug!("T43" may fail with "a request waits beside a majority");
     assert_all_hold(Clusters::Any, [4_034_994].into_par_iter());
 }
 
@@ -216,7 +215,6 @@ fn a_disk_that_goes_on_behind_its_bookmark_is_caught() {
 
 #[test]
 fn a_drain_ends_despite_an_unreadable_block_in_quarantine() {
-    baton_known_bug::known_bug!("H94" may fail with "a drive is not drained");
     assert_all_hold(Clusters::Any, [5_006_039].into_par_iter());
 }
 

@@ -1,9 +1,12 @@
 //! One drive of a node's several: lost, old, dead, added or drained. And power cuts in write-back.
 
+use std::cell::Cell;
+
 use baton_core::store::prelude::*;
-use baton_proto::peer::PeerMessage;
+use baton_proto::admin::Command;
+use baton_proto::peer::{PeerMessage, Space};
 use baton_proto::planted::Bug;
-use baton_proto::{DiskId, Message};
+use baton_proto::{CopyId, DiskId, Message};
 use baton_sim::{Ailments, Bay, Fault, Verb};
 use baton_store::DriveState;
 
@@ -439,4 +442,68 @@ fn a_reboot_beside_a_log_on_a_dead_drive_waits_only_for_the_write_off() {
         wait(world, ms(11_000), "the drive is written off", is_out)?;
         drain(world, STALL_MAX)
     });
+}
+
+/// The node's copy becomes a remnant, whose block then rots on the only drive. The volume's replicas
+/// have the same block intact.
+fn drain_beside_a_rotten_remnant(world: &mut World) -> Verdict<CopyId> {
+    rest(world)?;
+    fill(world)?;
+    world.run_for(ms(8000))?;
+    let copy = world.order_freeze(LEAD, NODE, false).expect("it is whole");
+    wait(world, ms(1000), "it is frozen", |world| world.remnant(copy).is_some())?;
+    world.place(LEAD, [TARGET, SPARE, 2]);
+    wait(world, ms(20_000), "it is replaced", |it| it.has_voter_on(LEAD, SPARE) && is_whole(it))?;
+    world.spoil(&[NODE], LEAD, 800);
+    assert!(world.add_drive(NODE).is_some() && world.set_draining(NODE, 0, true));
+    Ok(copy)
+}
+
+#[test]
+fn a_drain_ends_though_a_remnant_has_a_rotten_block_that_the_replicas_have_too() {
+    baton_known_bug::known_bug!("H94" fails with "the drive is drained");
+    tell_of_drives(1, |world| {
+        drain_beside_a_rotten_remnant(world)?;
+        wait(world, ms(120_000), "the drive is drained", |world| world.is_drained(NODE, 0))
+    });
+}
+
+#[test]
+fn a_drain_ends_once_a_remnant_with_a_rotten_block_is_discarded() {
+    tell_of_drives(1, |world| {
+        let CopyId { volume, copy, .. } = drain_beside_a_rotten_remnant(world)?;
+        world.run_for(ms(5000))?;
+        world.tell(NODE, Command::Discard { volume, copy });
+        wait(world, ms(5000), "the drive is drained", |world| world.is_drained(NODE, 0))
+    });
+}
+
+/// T43. A full node writes off a dead drive, which under some seeds leaves it no room for any write.
+/// Another stalls just then, and the next write needs one of the two.
+#[test]
+fn a_write_is_answered_though_a_full_node_writes_off_a_drive_as_a_follower_stalls() {
+    let vms = vec![vec![[TARGET, NODE, 2]]; 8];
+    let exhausted = Cell::new(0);
+    tell_in(&Shape { drives: Drives { count: 2, are_thick: false }, vms, ..shape() }, |world| {
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+        }
+        world.run_for(ms(3000))?;
+        let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+        world.inflict(Fault::Disk(NODE, full), FOREVER);
+        world.kill_drive(NODE, 0);
+        let is_out = |world: &World| world.drive_state(NODE, 0) == Some(DriveState::Failed);
+        wait(world, ms(20_000), "the drive is written off", is_out)?;
+        // A replica that has begun again has no vote, so the stall would leave no majority.
+        if !world.volumes().into_iter().all(|it| world.has_voter_on(it, NODE)) {
+            return Ok(());
+        }
+        world.inflict(Fault::Pause(2), FOREVER);
+        world.request(Verb::Write, LEAD, 0..8);
+        world.run_for(ms(500))?;
+        let space = world.shard(NODE).expect("it runs").report().health.space;
+        exhausted.set(exhausted.get() + u32::from(space == Space::Exhausted));
+        drain(world, ms(9500))
+    });
+    assert!(exhausted.get() > 0, "the node always had some room");
 }
