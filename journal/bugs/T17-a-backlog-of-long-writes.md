@@ -19,8 +19,9 @@ The wait is in inverse proportion to the CPU, and with one core no time was idle
 
 ## Tests
 
-`a_backlog_of_long_writes_is_served_in_time_by_nodes_that_share_one_core`, which may fail.
+`a_backlog_of_long_writes_is_served_in_time_by_nodes_that_share_one_core` is marked, and must fail. By itself its backlog took 10.6 s, so the verdict depended on the machine.
+Now busy threads take most of that core for the first 10 s, as other runs did when the bug showed. The test then waits for the writes, so a hang or an error does not pass for T17.
 
 ## Review
 
-A tester ran the marked test, and the backlog was not served in 10 s. It shows the stall, with two reservations. It may pass, and a debug build or other work on its core is enough to fail it. And it never waits for the writes, so a hang for good would pass for T17 too.
+A tester ran an earlier form of the test, and the backlog was not served in 10 s. It shows the stall, with two reservations. It may pass, and a debug build or other work on its core is enough to fail it. And it never waits for the writes, so a hang for good would pass for T17 too.

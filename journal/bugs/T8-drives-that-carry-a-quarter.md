@@ -38,6 +38,7 @@ A write passes two queues, at its target's drive and on the way to a follower, a
 
 `a_disk_whose_queue_moves_slowly_comes_to_have_all_of_it_in_flight` and `overdue_writes_get_larger_shares_of_a_busy_drive_and_not_of_a_link`.
 The last two rows are marked: `no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_third_of_the_load`, and `…_a_quarter_of_the_load`.
+The simulator has no races, so both must fail. They wait 11.4 and 17.2 s.
 
 ## Cost
 

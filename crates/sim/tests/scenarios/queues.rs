@@ -166,7 +166,7 @@ fn no_queue_is_starved_when_a_node_dies_and_returns_among_slow_disks() -> Verdic
 
 #[test]
 fn no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_quarter_of_the_load() -> Verdict {
-    baton_known_bug::known_bug!("T8" may fail with "a write waited for");
+    baton_known_bug::known_bug!("T8" fails with "a write waited for");
     let mut fleet = Fleet::new(1, &DRAIN, in_three_racks)?;
     limit_disks(&mut fleet.world, 6 * MB);
     fleet.write_for(ms(4000))?;
@@ -191,7 +191,7 @@ fn no_queue_is_starved_when_a_node_dies_among_disks_that_need_seven_seconds() ->
 /// Bare drives that served the same writes in order would keep none waiting for over 8.3 s.
 #[test]
 fn no_queue_is_starved_when_a_node_dies_among_disks_that_carry_a_third_of_the_load() -> Verdict {
-    baton_known_bug::known_bug!("T8" may fail with "a write waited for");
+    baton_known_bug::known_bug!("T8" fails with "a write waited for");
     let mut fleet = Fleet::new(1, &DRAIN, in_three_racks)?;
     limit_disks(&mut fleet.world, 8 * MB);
     fleet.write_for(ms(4000))?;
