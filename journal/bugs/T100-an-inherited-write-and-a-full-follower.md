@@ -19,6 +19,7 @@ An exhausted follower takes a write of an earlier epoch that its target has yet 
 ## What is left
 
 If those writes need more than the spare slabs, the volume waits until the old target returns or the follower gets room. To count a follower that has not stored them would leave a write that may never have been acknowledged with one copy.
+[H215](H215-reboot-beside-full-followers.md) and [H216](H216-restart-beside-a-full-and-a-dead-follower.md) wait for the same reason.
 
 ## Tests
 
