@@ -1234,3 +1234,9 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `full_nodes_take_overwrites_without_end…` | A replica that fell behind during its fill had missed more than overwrites ([H236](bugs/H236-a-full-node-did-not-catch-up.md)). | The fill's last writes wait for all replicas. Its faults, limits and demands are the same. | Not yet reviewed. |
+
+## A backlog on one core
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_backlog_of_long_writes_is_served_in_time…` | It passed either way, and a hang would have passed for [T17](bugs/T17-a-backlog-of-long-writes.md). | Busy threads share the core for the first 10 s, so it must fail. Every write must then succeed. Its backlog and limit are the same. | Not yet reviewed. |
