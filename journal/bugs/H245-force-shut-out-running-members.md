@@ -21,3 +21,7 @@ The API says which of the members that are behind are running. The command waits
 ## Cost
 
 A connected member that takes no certificate delays a forced replacement by 15 s, which is the default anyway.
+
+## What a tester of the fix found
+
+Only the node that was dead was shut out.

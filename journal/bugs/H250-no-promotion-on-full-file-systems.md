@@ -21,3 +21,7 @@ Deposits, the list of drives, the roster and the list of mounts are all saved th
 
 2 MiB of each node's data folder. A program that takes every freed block uses the ballast up after about a hundred saves, and a folder that is full at the first start gets none.
 The controller's message then still doesn't pass on the nodes' errors.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

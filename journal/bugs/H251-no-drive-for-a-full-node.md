@@ -19,3 +19,7 @@ H250's ballast.
 ## Cost
 
 See H250.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -20,3 +20,7 @@ A malformed line of the roster is left out, and the shards' indexes make up for 
 ## Cost
 
 Two reads of each drive a minute.
+
+## What a tester of the fix found
+
+Labels were mended across an upgrade and a rollback. Rot that leaves the roster well formed is H265.

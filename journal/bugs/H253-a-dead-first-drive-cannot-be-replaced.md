@@ -21,3 +21,7 @@ A start with a blank data folder still forgets added drives: [H255](H255-a-blank
 ## Cost
 
 Such a change is only in memory until the folder works again.
+
+## What a tester of the fix found
+
+The guide's steps work. A start from the old files held I/O until a current peer returned.

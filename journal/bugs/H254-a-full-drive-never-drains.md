@@ -21,3 +21,7 @@ Allocating each folder's whole header was tried too. It costs 4 MiB a drive, whi
 ## Cost
 
 A drive that stays and lacks a root still holds up the others' drains, until it has room or is drained itself.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

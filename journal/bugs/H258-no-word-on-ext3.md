@@ -19,3 +19,7 @@ Opening a folder tries the call once. If it is not supported, the drive is refus
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+The refusal is clear, but leaves its files in the folder.

@@ -21,3 +21,7 @@ A user and a password are taken out of the endpoint. Of an S3 error only its cod
 ## Cost
 
 An error no longer has the bucket's id for the request.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

@@ -21,3 +21,7 @@ An error in any role's config gives the line's number, the column and the settin
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Of 14 malformed lines, one still showed the token: with name and token swapped, the error for a weak token prints it as the holder's name.

@@ -21,3 +21,7 @@ Only one with an admin token is, which every worker has.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

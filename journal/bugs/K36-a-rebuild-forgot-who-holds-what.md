@@ -23,3 +23,7 @@ A replacement also waits for any enrolled member that has no row, as after a reb
 ## Cost
 
 `expires_s` is 0 for a member that has not connected since a rebuild. No format changes.
+
+## What a tester of the fix found
+
+An absent host is waited for after a rebuild. A revoked host and a removed node hold nothing up.

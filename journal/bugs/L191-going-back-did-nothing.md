@@ -27,3 +27,7 @@ A bare API call with the same body as the one that made the volume stays a repea
 ## Cost
 
 A command line that is run again after the volume has been attached makes another volume. The earlier one is kept. No format changes.
+
+## What a tester of the fix found
+
+Going back to a remnant or to the old volume gave the right data, the latter also after a rebuild. Repeats changed nothing.

@@ -26,3 +26,7 @@ A deposit that a revoked controller has signed is still believed. It may be the 
 ## Cost
 
 An unforced replacement waits for a majority that can write. No format changes.
+
+## What a tester of the fix found
+
+Forced and unforced replacements around rebuilds went as the guide says.

@@ -22,3 +22,7 @@ With a spare rack the sample may miss it, but the volumes then spread out by the
 ## Cost
 
 `status` reads one more page of the catalog.
+
+## What a tester of the fix found
+
+The warning also shows after `rack` is edited, and outlasts a rebuild.

@@ -21,3 +21,7 @@ It is also sure if the voters that have shown no log are no quorum, and are all 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Its case passes. Nothing more was tried.

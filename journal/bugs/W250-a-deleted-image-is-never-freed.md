@@ -29,3 +29,7 @@ The store's `bases/model.rs` checks every block of every clone and snapshot thro
 
 It needs version 20. A MiB stays while any block of it is needed. A later clone copies what was dropped again.
 A clone's write updates the bitmap, which was not timed. The planner still counts a clone with all of its base.
+
+## What a tester of the fix found
+
+No wrong read or leak came of rot, lost drives, a lagging replica, snapshots, reverts, nearly full nodes, power cuts or an upgrade. A salvage of a shrunken base was not tried. The planner still counts the whole base (H259).

@@ -21,3 +21,7 @@ Unless the caller names the present revision or id, the volume's own name in `of
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Repeats were accepted. The 503 that showed the bug was not forced.
