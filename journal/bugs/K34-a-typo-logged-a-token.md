@@ -24,4 +24,4 @@ None.
 
 ## What a tester of the fix found
 
-Of 14 malformed lines, one still showed the token: with name and token swapped, the error for a weak token prints it as the holder's name.
+Of 14 malformed lines, one still showed the token: with name and token swapped, the error for a weak token printed it as the holder's name. A name that could be a token is now cut short there.

@@ -142,7 +142,9 @@ impl Config {
         } else if self.admin_tokens.is_empty() {
             Err(ConfigError::NoAdmin)
         } else if let Some((holder, _)) = tokens.find(|(_, token)| is_weak(token)) {
-            Err(ConfigError::WeakToken(holder.clone()))
+            // The name and the token may have been swapped.
+            let shown = if is_weak(holder) { holder.clone() } else { format!("{holder:.4}…") };
+            Err(ConfigError::WeakToken(shown))
         } else if let Some((holder, _)) = self.read_tokens.iter().find(|it| is_admins(it.1)) {
             Err(ConfigError::SharedToken(holder.clone()))
         } else if let Some(url) = self.etcd.iter().find(|url| !is_url(url)) {

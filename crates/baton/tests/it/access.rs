@@ -460,6 +460,7 @@ fn a_slip_in_a_tokens_line_is_refused_without_showing_the_token() {
         (format!("read_tokens = \"{token}\""), "expected a map"),
         (format!("read_token.ann = \"{token}\""), "unknown field"),
         (format!("read_tokens.ann = \"{token}\""), "is an admin token too"),
+        (format!("read_tokens.\"{token}\" = \"ann\""), "printable characters"),
     ] {
         fs::write(&path, format!("{line}\n{config}")).unwrap();
         let said = Ran::from(baton("control check --config").arg(&path));
