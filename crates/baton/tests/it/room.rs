@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use baton_api::{Node, NodeMode, Page, Status, Volume, VolumeHealth};
+use baton_api::{Attachment, Node, NodeMode, Page, Status, Volume, VolumeHealth};
 use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use serde_json::json;
@@ -438,4 +438,41 @@ fn a_node_that_is_down_is_not_charged_again_for_the_image_that_its_clones_share(
     cluster.revive("n3");
     wait_until("it was full", || !api.volume("second").filling);
     api.wait_healthy("second");
+}
+
+/// n4 has room for all that the clone holds, but not for its image as well.
+#[test]
+fn a_clone_that_has_replaced_its_image_is_rebuilt_where_it_fits() {
+    baton_known_bug::known_bug!("H259" fails with "the clone waits for room");
+    let cluster = TestCluster::with(shape(4));
+    let (api, bytes) = (&cluster.api, 150 * MIB);
+    let node = |name| api.get(&format!("nodes/{name}")).ok::<Node>();
+    let has_one_copy = |name| node(name).used_bytes / MIB == bytes / MIB;
+    cluster.process("n4").kill().unwrap();
+    wait_until("n4 was down", || !node("n4").up);
+    fill(&mut disk(&cluster, "image", bytes), 0, bytes);
+    api.snapshot("base", &["image"]);
+    crate::salvaged_snapshots::wait_until_level(api, "image");
+    try_to_clone(api, "vm").ok::<Volume>();
+    wait_until("it was full", || !api.volume("vm").filling);
+    for path in ["attachments/image", "snapshots/base", "volumes/image"] {
+        assert!(api.delete(path).status < 300);
+    }
+    wait_until("the image was gone", || ["n1", "n2", "n3"].into_iter().all(has_one_copy));
+    let vm = json!({ "name": "vm", "host": "h1", "volumes": ["vm"] });
+    let vm: Attachment = api.post("attachments", vm).ok();
+    fill(&mut Client::connect(&vm.exports["vm"]).unwrap(), 0, bytes);
+    crate::salvaged_snapshots::wait_until_level(api, "vm");
+    wait_until("the base was freed", || ["n1", "n2", "n3"].into_iter().all(has_one_copy));
+
+    configure(cluster.process("n4"), |config| config.capacity = Some(256 * MIB));
+    cluster.revive("n4");
+    wait_until("n4 had room", || node("n4").up && node("n4").free_for_copies_bytes > bytes);
+    cluster.process("n3").kill().unwrap();
+    wait_until("n4 had the clone", || {
+        let is_kept_waiting = status(api).waiting_for_room.count > 0;
+        assert!(!is_kept_waiting, "the clone waits for room");
+        has_one_copy("n4")
+    });
+    api.wait_healthy("vm");
 }

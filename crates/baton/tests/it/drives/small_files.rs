@@ -162,3 +162,21 @@ fn a_volume_outlasts_a_rotten_log_header_on_each_of_two_nodes_that_then_restart(
     }
     wait_until("the volume was served again", || cluster.api.volume("v").target.is_some());
 }
+
+#[test]
+fn a_rotten_id_in_a_roster_is_not_taken_for_a_lost_drive() {
+    baton_known_bug::known_bug!("H265" fails with "the volume was served again");
+    let cluster = cluster_with(2, 1);
+    let tenants = Tenants::fill(&cluster, 1, MIB);
+    crate::salvaged_snapshots::wait_until_level(&cluster.api, "v0");
+    ["n3", "n1"].iter().for_each(|node| cluster.process(node).kill().unwrap());
+    wait_until("it had no target", || cluster.api.volume("v0").target.is_none());
+    let path = cluster.process("n1").entry().data.join("roster");
+    let text = fs::read_to_string(&path).unwrap();
+    let (line, mut roster) = (text.find("current").unwrap(), text.into_bytes());
+    *roster[line..].iter_mut().find(|it| it.is_ascii_digit()).unwrap() ^= 1;
+    fs::write(path, roster).unwrap();
+    cluster.process("n1").start().unwrap();
+    wait_until("the volume was served again", || cluster.api.volume("v0").target.is_some());
+    tenants.assert_intact();
+}
