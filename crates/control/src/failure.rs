@@ -204,6 +204,11 @@ pub enum Failure {
     )]
     WouldStrandHost { node: String, volume: String, host: String },
     #[error(
+        "clone {clone} still fills from volume {volume}, which its node {on} reaches only by way of \
+         node {node}: mend the links to the volume's other nodes, or wait until the clone is full"
+    )]
+    WouldStrandClone { node: String, volume: String, clone: String, on: String },
+    #[error(
         "{node} has a remnant of volume {volume}, which a salvaged volume, a clone or an export still \
          reads: wait until that has its own copies, or close the export"
     )]
@@ -471,6 +476,7 @@ impl Failure {
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. }
             | WouldStrandHost { .. }
+            | WouldStrandClone { .. }
             | RemnantIsRead { .. }
             | Irreplaceable(_)
             | BeingRemoved(_) => Code::Unsafe,

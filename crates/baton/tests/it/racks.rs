@@ -6,11 +6,12 @@ use std::time::Duration;
 use baton_api::{CanStop, Node, NodeMode};
 use baton_local::Shape;
 use baton_nbd_client::Client;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::control_edges::{kill, status};
-use crate::half_done::{cluster_that_can_be_cut, cut};
-use crate::harness::{GIB, Load, TestCluster, run, wait_until};
+use crate::drives::configure;
+use crate::half_done::{allow_cuts, cluster_that_can_be_cut, cut};
+use crate::harness::{GIB, Load, MIB, TestCluster, noise, run, wait_until};
 use crate::wrong_mtu::has_run_isolated;
 
 fn drained(cluster: &TestCluster) -> Vec<String> {
@@ -138,6 +139,84 @@ fn a_target_may_not_stop_while_no_large_packet_passes_between_its_followers() {
     }
     disk.write(0, &[1; 4096]).unwrap();
     assert_needed(&cluster, &target);
+}
+
+/// H220.
+#[test]
+fn a_rack_with_many_volumes_is_drained_with_a_window_beside_hosts_that_reach_no_node() {
+    if has_run_isolated(
+        "racks::a_rack_with_many_volumes_is_drained_with_a_window_beside_hosts_that_reach_no_node",
+    ) {
+        return;
+    }
+    allow_cuts();
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    // The rack's nodes have half of the volumes each, and are asked about 256 at a time.
+    for host in ["h1", "h2"] {
+        let disks = Vec::from_iter((0..16).map(|it| format!("{host}-disk{it}")));
+        api.vm(host, host, &Vec::from_iter(disks.iter().map(String::as_str)), MIB);
+        thread::scope(|scope| {
+            for maker in 0..20 {
+                scope.spawn(move || {
+                    for name in (0..28).map(|it| format!("{host}-{maker}-{it}")) {
+                        let volume = json!({ "name": name, "size_bytes": MIB });
+                        wait_until("it was created", || {
+                            api.post("volumes", volume.clone()).body["name"] == name
+                        });
+                    }
+                });
+            }
+        });
+    }
+    wait_until("all had settled", || cluster.baton("node can-stop n1 n4").code == Some(0));
+    for node in ["n1", "n2", "n3", "n4"] {
+        ["h1", "h2"].into_iter().for_each(|host| cut(&cluster, host, node));
+    }
+    wait_until("the rack was drained", || {
+        let ran = cluster.baton("rack drain r1 --window 1h");
+        // A busy machine can cause a refusal.
+        assert!(matches!(ran.code, Some(0 | 4)), "{ran:?}");
+        ran.code == Some(0)
+    });
+    assert_eq!(drained(&cluster), ["n1", "n4"]);
+}
+
+/// W232.
+#[test]
+fn the_only_node_that_a_filling_clone_reaches_may_not_stop() {
+    if has_run_isolated("racks::the_only_node_that_a_filling_clone_reaches_may_not_stop") {
+        return;
+    }
+    allow_cuts();
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let (api, (mut disk, target, rest)) = (&cluster.api, attach_disk(&cluster));
+    (0..128).for_each(|at| disk.write(at * MIB, &noise(at, MIB as usize)).unwrap());
+    api.snapshot("gold", &["disk"]);
+    let origin = nodes_of_disk(&cluster);
+    let apart =
+        Vec::from_iter((1..=6).map(|it| format!("n{it}")).filter(|it| !origin.contains(it)));
+    for node in &apart {
+        kill(&cluster, &[node]);
+        configure(&cluster, node, |it| it.emulate = Some(toml::from_str("mib_s = 1").unwrap()));
+        cluster.revive(node);
+    }
+    let mut names = (0..).map(|it| format!("clone{it}"));
+    wait_until("a clone had a replica apart from its origin", || {
+        let name = api.clone_of("gold", "disk", &names.next().unwrap()).name;
+        api.volume(&name).replicas.iter().any(|it| apart.contains(&it.node))
+    });
+    let can_stop = |node: &str| cluster.baton(&format!("node can-stop {node}")).code == Some(0);
+    wait_until("the target could stop", || can_stop(&target));
+
+    apart.iter().for_each(|a| rest.iter().for_each(|b| cut(&cluster, a, b)));
+    wait_until("the refusal named the clone", || {
+        let ran = cluster.baton(&format!("node drain {target}"));
+        assert_eq!(ran.code, Some(4), "{ran:?}");
+        ran.stderr.contains("still fills from volume disk")
+    });
+    run("nft flush chain ip cut in").ok();
+    wait_until("the links were mended", || can_stop(&target));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_proto::admin::{Command, Done};
-use baton_proto::{HostId, Member, Party, ShardId, Version};
+use baton_proto::{Member, Party, ShardId, Version};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -64,12 +64,12 @@ impl Round<'_> {
         join_all(asked).await.into_iter().flatten().collect()
     }
 
-    /// Whether the host reaches some of the `stopping` shards, and none of the `staying`. One that
-    /// doesn't answer holds nothing up, since it may be gone for good.
-    pub async fn strands(&self, host: HostId, stopping: &[Member], staying: &[Member]) -> bool {
+    /// Whether a host, or a clone's shard, reaches some of the `stopping` shards, and none of the
+    /// `staying`. One that doesn't answer holds nothing up, since it may be gone for good.
+    pub async fn strands(&self, user: Party, stopping: &[Member], staying: &[Member]) -> bool {
         let reaches_any = async |members: &[Member]| {
             let asked = FuturesUnordered::new();
-            members.iter().for_each(|it| asked.push(self.reaches(Party::Host(host), it.shard)));
+            members.iter().for_each(|it| asked.push(self.reaches(user, it.shard)));
             asked.any(std::future::ready).await
         };
         let has_no_other = async { (!reaches_any(staying).await).then_some(()).ok_or(()) };
@@ -78,7 +78,8 @@ impl Round<'_> {
             reaches_any(stopping).await.then_some(()).ok_or(())
         };
         self.tests.versions.in_force() >= Version::PROBES
-            && self.tests.links.is_up(Party::Host(host))
+            && self.tests.links.is_up(user)
+            && staying.iter().all(|it| Party::Shard(it.shard) != user)
             && tokio::try_join!(has_no_other, has_this).is_ok()
     }
 

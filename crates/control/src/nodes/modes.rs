@@ -8,17 +8,19 @@ use baton_api::{self as api, NodeMode};
 use baton_plan::drain::{self, Fitness};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::peer::Space;
-use baton_proto::{Member, NodeId, Pin, Reader, ShardId, Since, VolumeId};
-use futures_util::future::{join_all, try_join_all};
+use baton_proto::{HostId, Member, NodeId, Party, Pin, Reader, ShardId, Since, State, VolumeId};
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, Volume};
 use crate::failure::{Failure, Result, known};
 use crate::members::enrolments;
-use crate::members::{Described, Fleet, Registrar, Roster, Targets};
+use crate::members::{Fleet, Registrar, Roster, Targets};
 use crate::nodes::drives::Drives;
-use crate::nodes::link_tests::LinkTests;
+use crate::nodes::link_tests::{LinkTests, Round};
 use crate::nodes::stakes::{ASKED_AT_ONCE, Stakes};
 use crate::nodes::views::NodeViews;
 use crate::part::part;
@@ -40,6 +42,33 @@ struct Progress {
     at: Instant,
     /// It counts only while no member has changed, and nothing has failed.
     cluster: (Option<RosterVersion>, Instant),
+}
+
+/// Those who use a volume, and the members by way of which they may reach it.
+struct Users {
+    volume: String,
+    hosts: BTreeSet<HostId>,
+    clones: Vec<VolumeId>,
+    stopping: Vec<Member>,
+    /// Only voters.
+    staying: Vec<Member>,
+}
+
+impl Users {
+    fn of(volume: &Volume, state: &State, node: &Node, stays: impl Fn(ShardId) -> bool) -> Self {
+        let (stopping, mut staying): (Vec<Member>, Vec<_>) =
+            state.members.iter().partition(|it| it.shard.node == node.id());
+        staying.retain(|it| it.is_voter() && stays(it.shard));
+        let mut hosts = BTreeSet::from_iter(state.snapshots.hosts());
+        hosts.extend(state.ownership.owner.as_ref().map(|it| it.grant.host));
+        hosts.extend(state.ownership.offered.as_ref().map(|it| it.grant.host));
+        let clones = state.snapshots.clones().collect();
+        Self { volume: volume.name.clone(), hosts, clones, stopping, staying }
+    }
+}
+
+fn fills_from_replicas(clone: &Volume) -> bool {
+    clone.source.as_ref().is_some_and(|it| it.placement.remnant().is_none())
 }
 
 part! {
@@ -160,21 +189,7 @@ impl NodeModes {
             is_cut.then(|| name_cut([a, b]))
         };
         let round = self.link_tests.begin();
-        // Returns the cuts between the voters that stay, and a host that reaches none of those.
-        let test_links = async |volume: &Volume, described: &Described| {
-            let state = &described.description.state;
-            let (stopping, mut staying): (Vec<Member>, Vec<_>) =
-                state.members.iter().partition(|it| it.shard.node == node.id());
-            staying.retain(|it| it.is_voter() && !fitness(it.shard).may_stop);
-            let mut hosts = BTreeSet::from_iter(state.snapshots.hosts());
-            hosts.extend(state.ownership.owner.as_ref().map(|it| it.grant.host));
-            hosts.extend(state.ownership.offered.as_ref().map(|it| it.grant.host));
-            let asked =
-                Vec::from_iter(hosts.iter().map(|&it| round.strands(it, &stopping, &staying)));
-            let (cuts, stranded) =
-                tokio::join!(round.cuts(volume, described, &staying), join_all(asked));
-            (cuts, hosts.into_iter().zip(stranded).find_map(|(host, is)| is.then_some(host)))
-        };
+        let stays = |shard: ShardId| shard.node != node.id() && !fitness(shard).may_stop;
         let remnants = self.stakes.remnants_on(node).await?;
         let check = async |(id, name): &(VolumeId, Option<String>)| {
             if remnants.contains(id) {
@@ -202,18 +217,18 @@ impl NodeModes {
                 let found = drain::Volume { replicas, placed, leaving };
                 if found.can_spare(node.id(), fitness, are_linked) {
                     let Some(described) = &described else { break };
-                    let (cuts, stranded) = test_links(&volume, described).await;
+                    let users = Users::of(&volume, &described.description.state, node, stays);
+                    let cuts = round.cuts(&volume, described, &users.staying).await;
                     let passed = |a, b| !cuts.contains(&[a, b]) && !cuts.contains(&[b, a]);
                     let has_majority = cuts.is_empty()
                         || found
                             .can_spare(node.id(), fitness, |a, b| are_linked(a, b) && passed(a, b));
-                    let (node, volume) = (node.name.clone(), volume.name);
                     if !has_majority {
+                        let (node, volume) = (node.name.clone(), volume.name);
                         let obstacles = cuts.into_iter().map(name_cut).collect();
                         return Err(Failure::WouldLoseMajority { node, volume, obstacles });
                     }
-                    let Some(host) = stranded.map(|it| roster.host_name(it)) else { break };
-                    return Err(Failure::WouldStrandHost { node, volume, host });
+                    return Ok(Some(users));
                 }
                 if is_last_look {
                     let rest = Vec::from_iter(placed.into_iter().filter(|it| it.node != node.id()));
@@ -225,7 +240,7 @@ impl NodeModes {
                 }
                 tokio::time::sleep(SETTLING_TIME / 6).await;
             }
-            Ok(())
+            Ok(None)
         };
         let (key, cluster) =
             ((node.id(), others.clone()), (roster.version, self.fleet.unsettled_at()));
@@ -237,16 +252,58 @@ impl NodeModes {
         // A volume that has left the node may still have a remnant there. Only the others are named.
         let mut volumes = BTreeMap::from_iter(remnants.iter().map(|&id| (id, None)));
         volumes.extend(stakes.into_iter().map(|it| (it.id, Some(it.name))));
+        // It takes long to find that a link is silent, so the next volumes are asked meanwhile.
+        let (mut tests, mut next) = (FuturesUnordered::new(), None);
         for some in Vec::from_iter(volumes.split_off(&first)).chunks(ASKED_AT_ONCE) {
             if began.elapsed() > ASKING_TIME {
-                let progress = Progress { next: some[0].0, at: Instant::now(), cluster };
-                self.unfinished.lock().insert(key, progress);
-                return Err(Failure::TimedOut);
+                next = Some(some[0].0);
+                break;
             }
-            let checks: Vec<_> = some.iter().map(check).collect();
-            try_join_all(checks).await?;
+            let mut checks = try_join_all(Vec::from_iter(some.iter().map(check)));
+            let users = loop {
+                tokio::select! {
+                    users = &mut checks => break users?,
+                    Some::<Result<()>>(tested) = tests.next() => tested?,
+                }
+            };
+            for users in users.into_iter().flatten() {
+                tests.push(self.check_users(node, users, &stays, &round, roster));
+            }
         }
-        Ok(())
+        tests.try_collect::<()>().await?;
+        let Some(next) = next else { return Ok(()) };
+        self.unfinished.lock().insert(key, Progress { next, at: Instant::now(), cluster });
+        Err(Failure::TimedOut)
+    }
+
+    /// No host, and no shard of a clone that still fills, may reach the volume only by way of the node.
+    async fn check_users(
+        &self,
+        node: &Node,
+        Users { volume, hosts, clones, stopping, staying }: Users,
+        stays: &(dyn Fn(ShardId) -> bool + Sync),
+        round: &Round<'_>,
+        roster: &Roster,
+    ) -> Result<()> {
+        let test = async |user: Party, refusal: Failure| {
+            if round.strands(user, &stopping, &staying).await { Err(refusal) } else { Ok(()) }
+        };
+        let (names, mut tests) = (|| (node.name.clone(), volume.clone()), Vec::new());
+        for id in hosts {
+            let ((node, volume), host) = (names(), roster.host_name(id));
+            tests.push(test(Party::Host(id), Failure::WouldStrandHost { node, volume, host }));
+        }
+        for id in clones {
+            let Some(clone) = self.catalog.volume(id).await? else { continue };
+            let shards = clone.placement.shards.into_iter().chain(clone.leaving.iter().copied());
+            for shard in shards.filter(|&it| stays(it) && fills_from_replicas(&clone)) {
+                let ((node, volume), on) = (names(), roster.node_name(shard));
+                let refusal =
+                    Failure::WouldStrandClone { node, volume, clone: clone.name.clone(), on };
+                tests.push(test(Party::Shard(shard), refusal));
+            }
+        }
+        try_join_all(tests).await.map(drop)
     }
 
     /// Nothing stands in for a remnant that is being read.
@@ -271,8 +328,7 @@ impl NodeModes {
     /// while that is served.
     async fn reads_replicas(&self, volume: &Volume, pin: &Pin) -> Result<bool> {
         let Reader::Clone(clone) = pin.reader else { return Ok(false) };
-        let source = self.catalog.volume(clone).await?.and_then(|it| it.source);
-        Ok(source.is_some_and(|it| it.placement.remnant().is_none())
+        Ok(self.catalog.volume(clone).await?.is_some_and(|it| fills_from_replicas(&it))
             && self.targets.is_served(volume).await)
     }
 

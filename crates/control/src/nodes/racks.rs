@@ -43,6 +43,7 @@ impl Racks {
             Err(
                 why @ (Failure::WouldLoseMajority { .. }
                 | Failure::WouldStrandHost { .. }
+                | Failure::WouldStrandClone { .. }
                 | Failure::RemnantIsRead { .. }),
             ) => Some(why.to_string()),
             checked => checked.map(|()| None)?,
@@ -57,7 +58,9 @@ impl Racks {
         if window_s.is_some() && self.versions.in_force() < Version::FLEET_TOOLS {
             return Err(Failure::Unfinalised("a drain's window"));
         }
-        let nodes = self.nodes_in(rack).await?;
+        let mut nodes = self.nodes_in(rack).await?;
+        // Windows are renewed last, since any commit makes an unfinished check start afresh.
+        nodes.sort_by_key(|it| it.mode == NodeMode::Draining);
         let together = nodes.iter().map(Node::id).collect();
         if let Some(node) = nodes.iter().find(|it| !it.is_staying()) {
             return Err(Failure::BeingRemoved(node.name.clone()));
