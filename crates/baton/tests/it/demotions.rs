@@ -1,5 +1,6 @@
 //! A node that stays away, and reboots beside it.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use baton_api::{Node, Status};
@@ -8,7 +9,7 @@ use baton_nbd_client::Client;
 use serde_json::json;
 
 use crate::drives::{cluster_with, configure};
-use crate::harness::{MIB, TestCluster, fetch, noise, wait_until};
+use crate::harness::{MIB, TestCluster, fetch, noise, run, wait_until};
 use crate::old_disks::{IN_TIME, attach, begin_read, kill, write};
 
 fn reboot(cluster: &TestCluster, nodes: &[&str]) {
@@ -175,6 +176,38 @@ fn a_voter_whose_disk_is_out_of_its_bay_is_not_revoked_unasked_as_the_other_rebo
         answer.refused(409, "data in disk");
         cluster.api.get("nodes/n2/expulsion").body["waiting"] == 1
     });
+}
+
+/// L181.
+#[test]
+fn a_voter_with_an_old_disk_in_its_bay_is_not_revoked_unasked_after_the_other_reboots() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    let (data, old) = (cluster.process("n2").entry().data, cluster.dir().join("old"));
+    let copy = |from: &Path, to: &Path| {
+        run(&format!("cp -aT --sparse=always {} {}", from.display(), to.display())).ok()
+    };
+    kill(&cluster, &["n2"]);
+    copy(&data, &old);
+    cluster.revive("n2");
+    cluster.api.wait_healthy("disk");
+    demote_n3(&cluster, &uri);
+    kill(&cluster, &["n1", "n2"]);
+    cluster.process("n2").empty_data().unwrap();
+    copy(&old, &data);
+    cluster.forget_boot("n1");
+    ["c1", "n2", "n3", "n1"].into_iter().for_each(|it| cluster.revive(it));
+    wait_until("n1 had reported the wait", || {
+        cluster.api.get("nodes/n2/expulsion").body["waiting"] == 1
+    });
+    // Any answers that could end the doubt have come by the end of this.
+    let began = Instant::now();
+    wait_until("it had been refused for long", || {
+        cluster.baton("cert revoke node n2").failed(4, "data in disk");
+        began.elapsed() > IN_TIME / 2
+    });
+    cluster.baton("node expel n2 --accept-data-loss").ok();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
 }
 
 /// W230.

@@ -300,7 +300,9 @@ impl Doubt {
     fn have_voters_answered(&self, cx: &Context, group: &Group, survey: &Survey) -> bool {
         let voters = || survey.voters();
         let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
-        let has_majority = is_quorum(&self.electorate(cx, group, survey.members), has_spoken);
+        // A copy in quarantine makes no majority: as with an empty disk, the real one may be out of its bay.
+        let counts = |it: &Member| it.id == group.me || (has_spoken(it) && !self.has_lost_disk(it));
+        let has_majority = is_quorum(&self.electorate(cx, group, survey.members), counts);
         if survey.target.is_some() && voters().all(|it| it.id != group.me) {
             // If we had been promoted, one of any majority would know of it. So would a target that is in
             // every majority, as one of only two voters is; unless it has been expelled, and so can commit
