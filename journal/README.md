@@ -212,7 +212,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L140](bugs/L140-finalising-returns-before-the-deposits.md), [L155](bugs/L155-an-expulsion-trusted-a-rebooted-survivor.md),
   [L160](bugs/L160-a-removed-disk-passes-for-scratch.md), [L161](bugs/L161-a-revocation-trusted-an-empty-disk.md), [L170](bugs/L170-an-expelled-target-cleared-an-old-disk.md),
   [L171](bugs/L171-an-expelled-voter-clears-the-survivor.md), [L180](bugs/L180-a-revocation-raced-a-write-off.md), [L190](bugs/L190-a-rebuild-forgets-a-migrated-vm.md),
-  [L191](bugs/L191-going-back-did-nothing.md), [L192](bugs/L192-a-new-authority-voided-the-deposits.md), [L193](bugs/L193-a-join-shut-out-a-last-copy.md).
+  [L191](bugs/L191-going-back-did-nothing.md), [L192](bugs/L192-a-new-authority-voided-the-deposits.md), [L193](bugs/L193-a-join-shut-out-a-last-copy.md),
+  [L181](bugs/L181-a-copy-in-quarantine-clears-the-survivor.md), [L200](bugs/L200-place-and-size-are-a-guess.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -257,7 +258,9 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W237](bugs/W237-a-write-dropped-after-finish.md), [W240](bugs/W240-a-refused-snapshot-appears.md), [W241](bugs/W241-a-rebuild-keeps-half-an-attach.md),
   [W242](bugs/W242-a-rebuild-closes-a-new-connection.md), [W245](bugs/W245-a-changed-rack-went-unnoticed.md), [W246](bugs/W246-a-rebuild-condemned-itself.md),
   [W247](bugs/W247-an-idle-schedule-was-not-checked.md), [W250](bugs/W250-a-deleted-image-is-never-freed.md), [W255](bugs/W255-a-repeated-detach-skips-its-fence.md),
-  [W256](bugs/W256-a-salvages-repeat-was-refused.md).
+  [W256](bugs/W256-a-salvages-repeat-was-refused.md),
+  [W226](bugs/W226-a-zeroing-gets-anothers-enospc.md), [W232](bugs/W232-a-drain-strands-a-filling-clone.md), [W243](bugs/W243-a-call-refuses-its-own-snapshot.md),
+  [W257](bugs/W257-a-rebuild-gives-a-left-disk-back.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
@@ -320,7 +323,10 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H252](bugs/H252-a-rotten-label-is-never-mended.md), [H253](bugs/H253-a-dead-first-drive-cannot-be-replaced.md), [H254](bugs/H254-a-full-drive-never-drains.md),
   [H255](bugs/H255-a-blank-data-folder-forgets-drives.md), [H256](bugs/H256-a-new-clone-inherits-unnoticed-rot.md), [H257](bugs/H257-rotten-log-headers-on-two-nodes.md),
   [H258](bugs/H258-no-word-on-ext3.md), [H260](bugs/H260-a-fence-with-no-verdict.md), [H261](bugs/H261-a-signal-ends-the-scripts-finish.md),
-  [H262](bugs/H262-a-migration-in-a-growths-pause.md).
+  [H262](bugs/H262-a-migration-in-a-growths-pause.md),
+  [H215](bugs/H215-reboot-beside-full-followers.md), [H216](bugs/H216-restart-beside-a-full-and-a-dead-follower.md), [H217](bugs/H217-writes-behind-a-zeroing-stall-the-disk.md),
+  [H220](bugs/H220-a-rack-drain-with-a-window-never-ends.md), [H242](bugs/H242-a-fenced-source-pins-its-vm.md), [H259](bugs/H259-a-shrunken-clone-waits-for-room.md),
+  [H263](bugs/H263-a-growth-ends-between-two-looks.md), [H265](bugs/H265-a-rotten-id-invents-a-drive.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -337,4 +343,5 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T46](bugs/T46-demotions-fall-behind.md), [T47](bugs/T47-a-shortage-that-goes-round.md), [T60](bugs/T60-a-replica-in-a-voters-rack.md),
   [T61](bugs/T61-slow-drives-hide-a-lossy-node.md), [T62](bugs/T62-very-far-on-a-starved-machine.md), [T65](bugs/T65-a-test-counted-on-even-placement.md),
   [T86](bugs/T86-a-rebuild-test-short-of-cpu.md), [T93](bugs/T93-one-block-stalls-all-writes.md), [T94](bugs/T94-zeroing-runs-up-a-debt.md),
-  [T95](bugs/T95-clients-take-the-nodes-descriptors.md), [T96](bugs/T96-a-long-zeroing-holds-later-writes.md).
+  [T95](bugs/T95-clients-take-the-nodes-descriptors.md), [T96](bugs/T96-a-long-zeroing-holds-later-writes.md),
+  [T100](bugs/T100-an-inherited-write-and-a-full-follower.md), [T103](bugs/T103-a-switch-did-not-tell-the-destination.md).
