@@ -25,14 +25,15 @@ Only the last was built.
 [`Starvation`](../crates/core/src/health/starvation.rs) begins when a peer is sick for lack of CPU, or when a lost peer turns out to have paused for under 2 s. Later pauses renew it, and so do the shard's own spells.
 It lasts five to ten minutes, in which:
 
-- a lack of CPU condemns only after 30 s, unless a request would wait 3 s;
-- a silent peer gets four times the longest pause seen, between 0.4 and 2 s. A sick peer had 2 s already.
+- a lack of CPU condemns only after 30 s, unless a request would wait 3 s, its time in the queue included;
+- a silent peer gets four times the longest pause seen, between 0.4 and 2 s. A sick peer had 2 s already. Pauses in a row get 3 s in all.
 
 A pause is a gap in the times that a peer's heartbeats bear. A lost connection leaves one too, so the gap counts only if the peer's latency has risen with it. That needs no new message.
 
 ## What went wrong
 
 - At first a moment of heavy loss ended the wait. In one run on real sockets, one starved node of six was then condemned. The likely cause is a few needless retransmissions. Only the main symptom counts now.
+- At first neither wait looked at queues, which stood for up to 31 s ([T87](bugs/T87-a-starved-node-is-waited-for.md)).
 - Pauses of over 2 s still move targets each time. They are outages, and waiting would spend too much of P4's 10 s.
 - A shard hears only its own peers. In a large cluster several nodes may each be the first that their peers see.
 - The memory is lost in a restart.

@@ -37,4 +37,4 @@ Each of these failed without the fix.
 
 ## Cost
 
-For up to ten minutes after starvation, a starved node keeps its targets for 30 s, and a failover from a silent node takes up to 2 s. A crash is noticed as quickly as before. No format or message has changed.
+For up to ten minutes after starvation, a starved node keeps its targets for up to 30 s (but see [T87](T87-a-starved-node-is-waited-for.md)), and a failover from a silent node takes up to 2 s. A crash is noticed as quickly as before. No format or message has changed.

@@ -18,7 +18,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, REDIAL_TIME, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use crate::health::{CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
+use crate::health::{CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX, Stutter};
 use crate::silence::{Bystander, Punctuality};
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, JITTER, LASTING, STUCK_AFTER};
@@ -67,6 +67,7 @@ pub struct Peer {
     /// Its latency when the replicas last weighed its sickness.
     reviewed_latency: Duration,
     link: LinkMonitor,
+    stutter: Stutter,
     /// Its last heartbeat, to be echoed.
     to_echo: Option<Heard>,
     /// When a replica here last had it as a member, and when it last asked for heartbeats.
@@ -176,7 +177,8 @@ impl Peer {
             _ if now - self.spoke_at < HICCUP => SLACK_MAX / 2,
             _ => Duration::ZERO,
         };
-        let leeway = leeway.max(monitor.starvation().leeway().unwrap_or_default());
+        let for_starvation = monitor.starvation().leeway().unwrap_or_default();
+        let leeway = leeway.max(for_starvation.min(self.stutter.leeway_left()));
         if silence >= SILENCE + slack.max(leeway) {
             Touch::Lost
         } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
@@ -246,6 +248,10 @@ impl Peers {
         self.monitor.note_request(bytes);
     }
 
+    pub fn note_backlog(&mut self, backlog: Duration) {
+        self.monitor.note_backlog(backlog);
+    }
+
     /// What controllers are told. A shard that hears nobody has no peers to compare itself with.
     pub fn standing(&self, now: Time) -> Verdict {
         let known = self.peers.values().filter(|peer| peer.life.is_some());
@@ -309,7 +315,11 @@ impl Peers {
             let latency = Duration::from_micros(heartbeat.latency_us.into());
             let was_lost = old_life == Some(life) && old_touch == Touch::Lost;
             let may_recur = was_lost || heartbeat.is_overloaded;
-            self.monitor.note_gap(heard.sent - old.sent, latency, may_recur);
+            let gap = heard.sent - old.sent;
+            self.monitor.note_gap(gap, latency, may_recur);
+            // One that is late only through its own work would take that along to the next target.
+            let is_busy = heartbeat.is_overloaded && !heartbeat.verdict.is_slow();
+            peer.stutter.note_gap(gap, is_busy);
         }
         if heartbeat.needed {
             peer.asked_at = Some(now);

@@ -123,6 +123,10 @@ impl Judge {
         self.verdict().is_slow() && self.worst.is_some_and(|it| it.symptom == Symptom::Cpu)
     }
 
+    pub fn slow_for(&self) -> Duration {
+        self.slow_for
+    }
+
     pub fn has_evidence(&self) -> bool {
         !self.evidence.is_zero()
     }

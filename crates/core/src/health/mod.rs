@@ -35,6 +35,7 @@ use self::judge::{Judge, Norm};
 pub use self::link::LinkMonitor;
 use self::load::LoadMonitor;
 use self::starvation::Starvation;
+pub use self::starvation::Stutter;
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
 
@@ -140,6 +141,8 @@ pub struct Monitor {
     ticked_at: Option<Time>,
     /// The time since the judge last had anything to compare.
     unjudged: Duration,
+    /// The longest that hosts have reported in that time.
+    backlog: Duration,
 }
 
 impl Monitor {
@@ -182,7 +185,9 @@ impl Monitor {
         if let Some((whole, links)) = whole.zip(links) {
             let span = std::mem::take(&mut self.unjudged);
             let own = latency.without(own_queue);
-            let may_pass = self.starvation.is_recent() && self.latency.0 < STUCK_AFTER;
+            // A queue takes many turns. One that stood before the shard was slow is not its doing.
+            let waited = std::mem::take(&mut self.backlog).min(self.judge.slow_for());
+            let may_pass = self.starvation.is_recent() && waited + self.latency.0 < STUCK_AFTER;
             self.judge.weigh(span, own, whole, links, may_pass);
             let is_slow = is_far_slower(latency.total(), whole.typical);
             self.load.weigh(span, is_slow, self.judge.has_evidence());
@@ -192,6 +197,11 @@ impl Monitor {
     /// The shard has taken a read as a target, or a write as any member.
     pub fn note_request(&mut self, bytes: usize) {
         self.load.note_request(bytes);
+    }
+
+    /// A request has come from a VM that has had some waiting for this long.
+    pub fn note_backlog(&mut self, backlog: Duration) {
+        self.backlog = self.backlog.max(backlog);
     }
 
     /// A peer's heartbeats have had this gap by its own clock, and it now advertises this `latency`. Those

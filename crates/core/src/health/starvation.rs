@@ -3,14 +3,15 @@
 //! Unlike a bad drive or link, that passes by itself, and tends to visit one node after another. Nothing
 //! tells the first such node from a sick or a dead one, so it loses its targets. They would gain nothing
 //! by leaving each later one too. So a shard that has seen one waits out the next: it is slower to call
-//! itself sick for lack of CPU, and to count a silent peer as lost.
+//! itself sick for lack of CPU, and to count a silent peer as lost. Both waits end once requests have been
+//! held up for [`STUCK_AFTER`].
 
 use std::time::Duration;
 
 use baton_proto::limits::SILENCE;
 
 use super::{FAR_SLOWER, SLACK_MAX};
-use crate::tuning::ANSWER_TIME;
+use crate::tuning::{ANSWER_TIME, STUCK_AFTER};
 
 /// Starvation is forgotten after one or two such periods without a sign of it.
 const PERIOD: Duration = Duration::from_secs(300);
@@ -52,6 +53,26 @@ impl Starvation {
     pub fn leeway(&self) -> Option<Duration> {
         let longest = self.pauses[0].max(self.pauses[1])?;
         Some((FAR_SLOWER * longest).clamp(SILENCE, PAUSE_MAX) - SILENCE)
+    }
+}
+
+/// The time that one peer has spent in long pauses, less the time between them. A request may have to
+/// wait through them all, so they share one allowance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stutter(Duration);
+
+impl Stutter {
+    /// Takes in the time between two of its heartbeats.
+    pub fn note_gap(&mut self, gap: Duration, is_busy: bool) {
+        self.0 = match gap >= SILENCE && !is_busy {
+            true => (self.0 + gap).min(STUCK_AFTER),
+            false => self.0.saturating_sub(gap),
+        };
+    }
+
+    /// The most that it may still have of [`Starvation::leeway`].
+    pub fn leeway_left(self) -> Duration {
+        STUCK_AFTER.saturating_sub(self.0 + SILENCE)
     }
 }
 

@@ -23,7 +23,9 @@ struct Queue {
     /// The chance of another in each millisecond, in millionths.
     chance: u64,
     unanswered: usize,
-    /// When the first `DEPTH` of those were sent, and how many of them the agent has taken.
+    /// How many more than `DEPTH` it sends at once.
+    extra_depth: usize,
+    /// When the first of the unanswered were sent, and how many of them the agent has taken.
     sent: VecDeque<Time>,
     taken: usize,
 }
@@ -99,7 +101,7 @@ impl Fleet {
             }
             for (&volume, queue) in &mut *queues {
                 queue.unanswered += usize::from(dice.below(1_000_000) < queue.chance);
-                queue.sent.resize(queue.unanswered.min(DEPTH), now);
+                queue.sent.resize(queue.unanswered.min(DEPTH + queue.extra_depth), now);
                 if queue.taken < queue.sent.len() && world.accepts(volume) {
                     let (first, kib) = (dice.below(16) * 128, dice.pick(&[4, 4, 4, 4, 16, 16, 64]));
                     world.request(Verb::Write, volume, first..first + 2 * kib);
@@ -248,6 +250,49 @@ fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_target
         let stays = |volume: &VolumeId| world.targets(*volume).last() == Some(&SICK);
         assert_eq!(world.volumes().into_iter().find(stays), None);
         Ok(())
+    })
+}
+
+/// T87. One pause makes the fleet patient. In the story another node is then starved, and one of its
+/// volumes has a long queue.
+fn is_not_waited_out(story: impl Fn(&mut Fleet, Pid) -> Verdict) -> Verdict {
+    const SICK: Pid = 2;
+    let served = |world: &World| {
+        world.volumes().into_iter().find(|volume| world.targets(*volume).last() == Some(&SICK))
+    };
+    let mut fleet = Fleet::light(0)?;
+    fleet.world.inflict(Fault::Pause(0), ms(1000));
+    fleet.write_for(ms(15_000))?;
+    let busy = served(&fleet.world).expect("each node has targets");
+    let queue = fleet.queues.entry(busy).or_default();
+    (queue.unanswered, queue.extra_depth) = (queue.unanswered + 3000, 3000);
+    story(&mut fleet, SICK)?;
+    assert_ne!(fleet.world.targets(busy).last(), Some(&SICK), "the queue still waits for it");
+    // A target shows only by serving.
+    fleet.queues.values_mut().for_each(|queue| queue.unanswered += 1);
+    story(&mut fleet, SICK)?;
+    fleet.assert_only_slowed(&[0, SICK]);
+    assert_eq!(served(&fleet.world), None, "the starved node has kept a target");
+    Ok(())
+}
+
+#[test]
+fn pauses_with_no_calm_between_them_are_not_waited_out() -> Verdict {
+    [500, 1400, 1800].into_iter().try_for_each(|pause| {
+        is_not_waited_out(|fleet, node| {
+            (0..3600_u64.div_ceil(pause)).try_for_each(|_| {
+                fleet.world.inflict(Fault::Pause(node), ms(pause));
+                fleet.write_for(ms(pause + 2))
+            })
+        })
+    })
+}
+
+#[test]
+fn starvation_that_keeps_a_queue_waiting_is_not_waited_out() -> Verdict {
+    is_not_waited_out(|fleet, node| {
+        fleet.world.inflict(Fault::Starve(node, ms(300)), ms(6000));
+        fleet.write_for(ms(6000))
     })
 }
 

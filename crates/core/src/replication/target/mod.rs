@@ -136,6 +136,8 @@ impl Target {
         if let Err(refusal) = check(caller.party, &request.op) {
             return group.answer(cx, caller, Answer::Refused(refusal));
         }
+        let backlog = Duration::from_millis(request.backlog_ms.into());
+        cx.peers.note_backlog(backlog);
         match request.op {
             // An older build could not read the log.
             Op::Commit(Record::Yield(_) | Record::WithdrawAsOwner(_)) | Op::Hold(_)
@@ -171,7 +173,6 @@ impl Target {
             Op::Commit(
                 record @ (Record::Write { .. } | Record::Zero { .. } | Record::Marker { .. }),
             ) => {
-                let backlog = Duration::from_millis(request.backlog_ms.into());
                 self.followers.set_backlogged_since(cx.now.saturating_sub(backlog));
                 self.take_write(cx, group, caller, record);
             }
