@@ -344,4 +344,5 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T61](bugs/T61-slow-drives-hide-a-lossy-node.md), [T62](bugs/T62-very-far-on-a-starved-machine.md), [T65](bugs/T65-a-test-counted-on-even-placement.md),
   [T86](bugs/T86-a-rebuild-test-short-of-cpu.md), [T93](bugs/T93-one-block-stalls-all-writes.md), [T94](bugs/T94-zeroing-runs-up-a-debt.md),
   [T95](bugs/T95-clients-take-the-nodes-descriptors.md), [T96](bugs/T96-a-long-zeroing-holds-later-writes.md),
-  [T100](bugs/T100-an-inherited-write-and-a-full-follower.md), [T103](bugs/T103-a-switch-did-not-tell-the-destination.md).
+  [T100](bugs/T100-an-inherited-write-and-a-full-follower.md), [T103](bugs/T103-a-switch-did-not-tell-the-destination.md),
+  [T87](bugs/T87-a-starved-node-is-waited-for.md), [T88](bugs/T88-a-harsh-shortage-still-moves-targets.md).

@@ -217,6 +217,12 @@ fn a_shortage_of_cpu_that_goes_round_moves_only_the_first_racks_targets() -> Ver
 }
 
 #[test]
+fn a_harsh_shortage_that_goes_round_moves_only_the_first_racks_targets() -> Verdict {
+    baton_known_bug::known_bug!("T88" fails with "no worse off than the rest");
+    goes_round(0, |node| Fault::Starve(node, ms(1500)), 10_000, 12_000)
+}
+
+#[test]
 fn pauses_that_go_round_move_only_the_first_racks_targets() -> Verdict {
     [(300, 12_000), (700, 2000), (1500, 4000)]
         .into_iter()
