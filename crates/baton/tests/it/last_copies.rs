@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::control_edges::{first_byte, kill, write};
 use crate::half_done::{lose_catalog, rebuild_with};
 use crate::harness::{GIB, Ran, TestCluster, baton, fetch, wait_until};
+use crate::replaced_machines::Successor;
 use crate::salvage::name_once_replaced;
 
 const FLAG: &str = "--accept-data-loss";
@@ -147,6 +148,37 @@ fn the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has
     join("").0.ok();
     [&first, &third].iter().for_each(|node| cluster.revive(node));
     assert_eq!(first_byte(&uri), 7);
+}
+
+#[test]
+fn a_machine_takes_its_name_back_unasked_from_one_that_never_had_a_copy() {
+    baton_known_bug::known_bug!("H246" fails with "last copy of data in db");
+    let cluster = TestCluster::start();
+    // The old machine is refused only once this one has connected.
+    let new = Successor::join(&cluster, "n1");
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    cluster.api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    write(uri, 7);
+    let address = || cluster.api.get("nodes/n1").ok::<Node>().address;
+    let old = address();
+    kill(&cluster, &["n1"]);
+    let running = new.start();
+    wait_until("the empty machine had the name", || address() != old);
+    drop(running);
+
+    let (node, root) = (cluster.process("n1").entry(), cluster.dir().join("root"));
+    for folder in ["etc/baton", "var/lib/baton/credentials"] {
+        fs::create_dir_all(root.join(folder)).unwrap();
+    }
+    let credentials = cluster.dir().join("credentials/n1");
+    symlink(credentials, root.join("var/lib/baton/credentials/node")).unwrap();
+    fs::copy(node.argv.last().unwrap(), root.join("etc/baton/node.toml")).unwrap();
+    let invited = cluster.baton("invite n1 --as node --again").ok();
+    let words = format!("{} --address {}", &invited["baton ".len()..], node.address);
+    Ran::from(baton(&words).arg("--root").arg(&root)).ok();
+    cluster.revive("n1");
+    assert_eq!(first_byte(uri), 7);
 }
 
 /// W246.
