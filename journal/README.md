@@ -271,7 +271,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [K22](bugs/K22-a-destination-takes-a-disk.md), [K23](bugs/K23-a-rebuild-undoes-a-revocation.md),
   [K30](bugs/K30-a-replaced-catalog-and-an-old-disk.md), [K32](bugs/K32-block-status-takes-an-agents-memory.md), [K33](bugs/K33-a-buckets-error-had-its-secrets.md),
   [K34](bugs/K34-a-typo-logged-a-token.md), [K35](bugs/K35-a-reader-wrote-into-status.md), [K36](bugs/K36-a-rebuild-forgot-who-holds-what.md),
-  [K37](bugs/K37-a-read-token-that-is-an-admins.md).
+  [K37](bugs/K37-a-read-token-that-is-an-admins.md),
+  [K31](bugs/K31-an-old-controller-makes-an-old-disk-sure.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
@@ -326,7 +327,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H262](bugs/H262-a-migration-in-a-growths-pause.md),
   [H215](bugs/H215-reboot-beside-full-followers.md), [H216](bugs/H216-restart-beside-a-full-and-a-dead-follower.md), [H217](bugs/H217-writes-behind-a-zeroing-stall-the-disk.md),
   [H220](bugs/H220-a-rack-drain-with-a-window-never-ends.md), [H242](bugs/H242-a-fenced-source-pins-its-vm.md), [H259](bugs/H259-a-shrunken-clone-waits-for-room.md),
-  [H263](bugs/H263-a-growth-ends-between-two-looks.md), [H265](bugs/H265-a-rotten-id-invents-a-drive.md).
+  [H263](bugs/H263-a-growth-ends-between-two-looks.md), [H265](bugs/H265-a-rotten-id-invents-a-drive.md),
+  [H246](bugs/H246-undoing-a-join-is-refused.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -345,4 +347,5 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T86](bugs/T86-a-rebuild-test-short-of-cpu.md), [T93](bugs/T93-one-block-stalls-all-writes.md), [T94](bugs/T94-zeroing-runs-up-a-debt.md),
   [T95](bugs/T95-clients-take-the-nodes-descriptors.md), [T96](bugs/T96-a-long-zeroing-holds-later-writes.md),
   [T100](bugs/T100-an-inherited-write-and-a-full-follower.md), [T103](bugs/T103-a-switch-did-not-tell-the-destination.md),
-  [T87](bugs/T87-a-starved-node-is-waited-for.md), [T88](bugs/T88-a-harsh-shortage-still-moves-targets.md).
+  [T87](bugs/T87-a-starved-node-is-waited-for.md), [T88](bugs/T88-a-harsh-shortage-still-moves-targets.md),
+  [T80](bugs/T80-a-reboot-waits-for-a-silent-node.md).

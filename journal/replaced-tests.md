@@ -1240,3 +1240,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `a_backlog_of_long_writes_is_served_in_time…` | It passed either way, and a hang would have passed for [T17](bugs/T17-a-backlog-of-long-writes.md). | Busy threads share the core for the first 10 s, so it must fail. Every write must then succeed. Its backlog and limit are the same. | Not yet reviewed. |
+
+## A judge that is still to be tightened
+
+`judge_deletions`, as H96's fix left it, was model-reviewed: **stricter in one way, and looser in another.** A member that was merely down at the confirmation counts as a lost holder, and nothing demands the spare's tombstone. It should require two holders at the confirmation, and three when a spare has answered.

@@ -42,3 +42,7 @@ The judge notes which disks have a deletion as it is confirmed, and excuses only
 
 A deletion waits for one more flush, and leaves 12 bytes on each of two more shards for good. A node that is emptied is not sent them again.
 A snapshot's deletion gets none, since backups make thousands a day. It is as safe as a write.
+
+## What a tester of the fix found
+
+The volume stayed deleted with an old or an emptied disk. It came back under `--accept-data-loss` when the spare was paused during the deletion, and then died. The simulator's judge does not demand the spare's tombstone, so only the scenario and the real test show this fix.

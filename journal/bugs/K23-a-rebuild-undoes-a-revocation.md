@@ -30,3 +30,7 @@ With no expulsion, the same loss needs an emptied disk beside an old one. Nothin
 
 On three nodes, `--expel` needs the flag if another node has rebooted since it last met a controller. Until the cluster is at version 20, nodes can't be asked, so it always does.
 On more nodes nothing changes, since two lost disks needed the flag already. One new command, and one small file in `runtime`.
+
+## What a tester of the fix found
+
+`--expel` on three nodes is refused just when the guide says. K31 gets past it.

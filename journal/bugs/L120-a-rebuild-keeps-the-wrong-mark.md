@@ -21,3 +21,7 @@ L85's: no mark is needed to keep such a replica from going on. The rebuild still
 ## Tests
 
 `a_rebuilt_catalog_tells_an_old_disk_that_has_met_the_laggard`, and `an_old_disk_that_is_still_placed…`.
+
+## What a tester of the fix found
+
+Reboots beside an emptied or old disk served within 2 s, with 3,000 volumes, in a move, and with mixed releases. The exception is T80. The two histories were not run on real processes.

@@ -24,3 +24,7 @@ Mending lost credentials needs no flag: `join` says if its machine has a node's 
 ## Cost
 
 Replacing a dead machine needs the flag wherever revoking it would. No stored format changes.
+
+## What a tester of the fix found
+
+A join that would stop a volume is refused, but so is its undoing (H246).

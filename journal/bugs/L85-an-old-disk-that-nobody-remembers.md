@@ -34,3 +34,7 @@ It gets no answer if the volume is deleted or has left its shard, or while a nod
 
 A reboot beside a voter whose disk was replaced waits for up to one more report, a second. If the volume is being moved to a node that is down, it waits for that node, or for `trust-disks`.
 The question and its answer use two fields that were unused. A controller of 0.2.0 gives no answer, so its word for the disk still stands for every volume.
+
+## What a tester of the fix found
+
+Reboots beside an emptied or old disk served within 2 s, with 3,000 volumes, in a move, and with mixed releases. The exception is T80. The two histories were not run on real processes.

@@ -184,6 +184,33 @@ fn an_old_catalog_that_one_stale_node_vouches_for_answers_no_call() {
 }
 
 #[test]
+fn a_controller_and_a_node_that_are_restored_together_let_no_rebuild_undo_a_revocation_unasked() {
+    baton_known_bug::known_bug!("K31" fails with "the revocation is undone");
+    let cluster = TestCluster::start();
+    cluster.baton("cert revoke host first").ok();
+    kill(&cluster, &["h1", "h2", "n1", "n3", "c1"]);
+    copy_machine(&cluster, false);
+    let go_back = crate::roster::back_up(&cluster, "n1");
+    revive(&cluster, &["c1", "n1"]);
+    cluster.baton("cert revoke host h2").ok();
+
+    kill(&cluster, &["c1", "n1", "n2"]);
+    copy_machine(&cluster, true);
+    go_back();
+    cluster.forget_boot("n1");
+    revive(&cluster, &["c1", "n1"]);
+    wait_until("n1 had met the old catalog", || cluster.api.get("nodes/n1").body["up"] == true);
+    lose_catalog(&cluster);
+    cluster.revive("n3");
+    rebuild_with(&cluster, "--expel n2");
+    if status(&cluster.api).catalog == CatalogState::Old {
+        cluster.revive("n2");
+        rebuild(&cluster.api, &[]);
+    }
+    assert!(cluster.baton("cert revoked").ok().contains("h2"), "the revocation is undone");
+}
+
+#[test]
 fn a_deleted_volume_stays_deleted_through_a_rebuild() {
     let cluster = TestCluster::start();
     let api = &cluster.api;

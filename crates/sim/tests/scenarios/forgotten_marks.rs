@@ -160,3 +160,20 @@ fn a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost() 
         });
     }
 }
+
+#[test]
+fn a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third() {
+    baton_known_bug::known_bug!("T80" fails with "the doubt ends");
+    tell(|world| {
+        rest(world)?;
+        world.partition(&[CONTROLLER], &[1], FOREVER);
+        world.inflict(Fault::PowerCut(0), ms(100));
+        world.wipe(2, ms(100));
+        world.run_for(ms(1000))?;
+        wait(world, ms(10_000), "the doubt ends", |it| {
+            it.shard(0).is_some_and(|it| !it.has_doubts())
+        })?;
+        world.request(Verb::Write, LEAD, BLOCK);
+        drain(world, STALL_MAX)
+    });
+}
