@@ -1197,8 +1197,8 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `a_vm_that_has_run_on_a_standby_that_was_left_detached_keeps_its_writes` | Its set-up needed [W145](bugs/W145-a-half-written-standby-can-be-attached.md). | The VM runs under 0.2.0, which is then upgraded. The checks are the same. | Model-reviewed: as strict. |
-| `an_updates_attachment_that_comes_again…`, `deleting_a_standby_that_is_half_promoted…` | Their set-ups needed [H240](bugs/H240-a-follower-spoils-a-promotion.md). | The first attaches under 0.2.0. The second records its update first. The checks are the same. | Not yet reviewed. |
-| `a_schedule_is_confirmed_by_a_majority…` | It erases two nodes' deposits once the third has three files. At a load of 85, one of those was still from before a deletion, which so came back. | It also waits for that deletion to reach the third. The checks are the same. | Not yet reviewed. |
+| `an_updates_attachment_that_comes_again…`, `deleting_a_standby_that_is_half_promoted…` | Their set-ups needed [H240](bugs/H240-a-follower-spoils-a-promotion.md). | The first attaches under 0.2.0. The second records its update first. The checks are the same. | Model-reviewed: as strict. |
+| `a_schedule_is_confirmed_by_a_majority…` | It erases two nodes' deposits once the third has three files. At a load of 85, one of those was still from before a deletion, which so came back. | It also waits for that deletion to reach the third. The checks are the same. | Model-reviewed: as strict. |
 
 ## Two more tests of old disks
 
@@ -1211,29 +1211,29 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The store's wide model | H197's fix led seed 118 to what was left of [H89](bugs/H89-damage-waits-for-room.md), which is now fixed in the shard. The model has a stand-in for that. | The stand-in calls `repairs_in_place`, as a shard does. Its seeds, demands and limits are the same. | Not yet reviewed. |
-| `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | Behind its mark, it demanded both that extent 0 lacks nothing and that it lacks a write. | Extent 0 must have no damage, and still lack the write. Any other extent must lack nothing, as before. | Not yet reviewed. |
+| The store's wide model | H197's fix led seed 118 to what was left of [H89](bugs/H89-damage-waits-for-room.md), which is now fixed in the shard. The model has a stand-in for that. | The stand-in calls `repairs_in_place`, as a shard does. Its seeds, demands and limits are the same. | Model-reviewed: as strict. |
+| `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | Behind its mark, it demanded both that extent 0 lacks nothing and that it lacks a write. | Extent 0 must have no damage, and still lack the write. Any other extent must lack nothing, as before. | Model-reviewed: as strict. |
 
 ## Witnesses that go back
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node` | Behind its mark, it demanded a revocation that no node had ([K23](bugs/K23-a-rebuild-undoes-a-revocation.md)). | `…an_old_disk_since…` demands a refusal, and the revocation once that node is back. | Not yet reviewed. |
-| `a_revocation_outlasts_a_rebuild_that_expels_a_node` | It expelled a node beside a rebooted one, which can't be told from K23. | The node only restarts. `a_rebuild_expels_a_node_beside_a_rebooted_one…` has the reboot, the refusal, the flag and the same checks. | Not yet reviewed. |
-| The simulator's `judge_deletions` | It excused any harmed member of the copy that was found, and no other node ([H96](bugs/H96-a-deletion-lost-with-two-disks.md)). | Every disk that was seen to have the deletion must be harmed or expelled. At least two must be lost, and one of them harmed. | Not yet reviewed. |
+| `a_revocation_outlasts_an_old_disk_and_a_rebuild_that_expels_a_node` | Behind its mark, it demanded a revocation that no node had ([K23](bugs/K23-a-rebuild-undoes-a-revocation.md)). | `…an_old_disk_since…` demands a refusal, and the revocation once that node is back. | Model-reviewed: as strict. |
+| `a_revocation_outlasts_a_rebuild_that_expels_a_node` | It expelled a node beside a rebooted one, which can't be told from K23. | The node only restarts. `a_rebuild_expels_a_node_beside_a_rebooted_one…` has the reboot, the refusal, the flag and the same checks. | Model-reviewed: as strict. |
+| The simulator's `judge_deletions` | It excused any harmed member of the copy that was found, and no other node ([H96](bugs/H96-a-deletion-lost-with-two-disks.md)). | Every disk that was seen to have the deletion must be harmed or expelled. At least two must be lost, and one of them harmed. | Model-reviewed: partly looser; see below. |
 
 ## A full node's copy
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `what_a_full_nodes_copy_of_a_reverted_volume_lacks…` | Its set-up did not always fill n1, and waited for an entry that n1 need not get ([H172](bugs/H172-a-salvage-test-waited-in-vain.md)). | It lowers n1's capacity, and waits until n1 is past the write and lacks it. Its verdict is the same, its mark is gone, and 36 of 36 runs passed. | Not yet reviewed. |
-| `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | On a busy machine its last refusal once did not come. Spare nodes could rebuild the first node's replica meanwhile, which is the likely cause. | The spare nodes are drained first. Its demands are the same. | Not yet reviewed. |
+| `what_a_full_nodes_copy_of_a_reverted_volume_lacks…` | Its set-up did not always fill n1, and waited for an entry that n1 need not get ([H172](bugs/H172-a-salvage-test-waited-in-vain.md)). | It lowers n1's capacity, and waits until n1 is past the write and lacks it. Its verdict is the same, its mark is gone, and 36 of 36 runs passed. | Model-reviewed: as strict. |
+| `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | On a busy machine its last refusal once did not come. Spare nodes could rebuild the first node's replica meanwhile, which is the likely cause. | The spare nodes are drained first. Its demands are the same. | Model-reviewed: as strict. |
 
 ## Filling three nodes alike
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `full_nodes_take_overwrites_without_end…` | A replica that fell behind during its fill had missed more than overwrites ([H236](bugs/H236-a-full-node-did-not-catch-up.md)). | The fill's last writes wait for all replicas. Its faults, limits and demands are the same. | Not yet reviewed. |
+| `full_nodes_take_overwrites_without_end…` | A replica that fell behind during its fill had missed more than overwrites ([H236](bugs/H236-a-full-node-did-not-catch-up.md)). | The fill's last writes wait for all replicas. Its faults, limits and demands are the same. | Model-reviewed: as strict. |
 
 ## A backlog on one core
 
@@ -1244,3 +1244,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 ## A judge that is still to be tightened
 
 `judge_deletions`, as H96's fix left it, was model-reviewed: **stricter in one way, and looser in another.** A member that was merely down at the confirmation counts as a lost holder, and nothing demands the spare's tombstone. It should require two holders at the confirmation, and three when a spare has answered.
+
+## A reversed expectation
+
+`a_disk_that_is_new_at_each_boot…` now expects a scratch disk that is renamed at each boot to keep its backups, since pruning them was [L200](bugs/L200-place-and-size-are-a-guess.md). Model-reviewed: exact as before, but H176 is back for such disks.

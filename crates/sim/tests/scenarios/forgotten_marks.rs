@@ -167,7 +167,7 @@ fn a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_th
     tell(|world| {
         rest(world)?;
         world.partition(&[CONTROLLER], &[1], FOREVER);
-        world.inflict(Fault::PowerCut(0), ms(100));
+        world.inflict(Fault::PowerOff(0), ms(100));
         world.wipe(2, ms(100));
         world.run_for(ms(1000))?;
         wait(world, ms(10_000), "the doubt ends", |it| {
