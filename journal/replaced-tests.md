@@ -1248,3 +1248,9 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 ## A reversed expectation
 
 `a_disk_that_is_new_at_each_boot…` now expects a scratch disk that is renamed at each boot to keep its backups, since pruning them was [L200](bugs/L200-place-and-size-are-a-guess.md). Model-reviewed: exact as before, but H176 is back for such disks.
+
+## A replica that is spared the log
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_clone_that_does_not_fit_is_read_after_each…` | Between its faults it waited for an entry that a node at 94% is not sent ([H320](bugs/H320-a-test-waited-for-a-spared-replica.md)). | That wait passes over such a node. Its faults and demands are the same. | Not yet reviewed. |
