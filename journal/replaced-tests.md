@@ -1047,7 +1047,7 @@ A join now needs a majority of the nodes, a rebuild needs all of them, and a rem
 | The simulator's progress without one node | It knew of no wait for one of two voters. | It excuses that wait if a shard reports it and the stores bear it out. All must go on after an expulsion, or the node's return. | Model-reviewed: sound. It excuses only the price of demotion, and checks the report against the stores. |
 | The simulator's progress at the end | It gave only `trust-disks`, excused any unfilled clone, and asked the leader's own rule. | It may also approve the write-off of a last copy. It excuses a clone only if its origin lacks blocks, and has its own rule. A dead drive's 10 s count for one of two voters too. | Model-reviewed: **was looser in one way, and is tightened:** a running node with a last copy was excused even if no shard of it was stuck. One must now have waited 5 s for a flush. Its rule is no longer the leader's own, which is stricter. |
 | The simulator's random runs | No operator expelled a lost disk. | One does, at once, if a shard reports the wait and the stores show that it was one of two voters. | Model-reviewed: **looser,** by design: a lost disk among two voters now needs an operator. Every answer is still judged. |
-| The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Model-reviewed: **looser.** It never asks whether the voter was away, so only the scenarios on short absences and on one broken link would catch a needless demotion. A form that asks the delivered heartbeats passed 1,999 of 2,000 seeds, and waits for a fix of what it found in seed 1256. That is H87, which is open: a target keeps a repeated `MissesToo`, and after the member's return may demote it again without asking the other survivor. |
+| The simulator's judge of failure domains | Only a lost disk could leave two voters. | So may a demotion, if the member is kept and the two are in two domains. | Model-reviewed: **looser.** It never asks whether the voter was away, so only the scenarios on short absences and on one broken link would catch a needless demotion. A form that asks the delivered heartbeats passed 1,999 of 2,000 seeds, and waits for a fix of what it found in seed 1256. That is [H87](bugs/H87-a-stale-agreement.md), fixed since: a target keeps a repeated `MissesToo`, and after the member's return may demote it again without asking the other survivor. |
 | `one_rebooted_node_says_that_it_waits…`, `an_operators_word_ends_the_wait_for_a_node_whose_drive_died…` | They wanted `trust-disks` to pass over a running node, which is L57. | The node must be named, the word must do nothing while it runs, and must work once it is stopped. | Model-reviewed: as strict. The word must now also do nothing while the node runs. |
 | `a_frozen_replica_that_was_ahead_or_in_doubt…`, `status_says_what_ends_the_wait_for_a_replica_that_was_frozen…` | They demanded waits that are no longer needed. | Those cases must go on with no operator. The wait and its status are demanded of a frozen replica that is ahead, and has restarted. | Model-reviewed: stricter. |
 | The tests of `plan::write_off`, and `unverified_copies` | They called functions that are gone. | The same cases through `may_release`. | Model-reviewed: as strict. No case is gone. |
@@ -1239,7 +1239,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_backlog_of_long_writes_is_served_in_time…` | It passed either way, and a hang would have passed for [T17](bugs/T17-a-backlog-of-long-writes.md). | Busy threads share the core for the first 10 s, so it must fail. Every write must then succeed. Its backlog and limit are the same. | Not yet reviewed. |
+| `a_backlog_of_long_writes_is_served_in_time…` | It passed either way, and a hang would have passed for [T17](bugs/T17-a-backlog-of-long-writes.md). | Busy threads share the core for the first 10 s, so it must fail. Every write must then succeed. Its backlog and limit are the same. | Model-reviewed: stricter. The busy threads should go when T17 is worked on, since no fix could pass beside them. |
 
 ## A judge that is still to be tightened
 

@@ -23,3 +23,7 @@ That repeat first renewed the drained node's window. This changed the roster, so
 ## Cost
 
 A rack's drain that is refused renews no window. No format changes.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

@@ -21,3 +21,7 @@ The end of a destination's connection never finishes, and its last aborts. A sou
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

@@ -21,3 +21,7 @@ The script reads a paused guest's state again once it has found no note.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

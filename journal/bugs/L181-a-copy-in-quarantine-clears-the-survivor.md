@@ -24,3 +24,7 @@ An old disk that no witness has yet condemned still counts. That is the limit of
 ## Cost
 
 Giving up one of two voters whose disk is old needs `--accept-data-loss` if the other has since rebooted. No format changes.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

@@ -21,3 +21,7 @@ Only a volume with the same name is a replacement.
 ## Cost
 
 A VM whose scratch disk has a new name at each boot keeps backups of each boot until they are deleted. Pruning names them.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

@@ -18,7 +18,7 @@ None of its own. H65's marked test fails if the attempt comes back.
 
 ## Cost
 
-H65 is open.
+H65 was open again, until [one rule for letting a copy go](../letting-a-copy-go.md).
 
 ## Review
 

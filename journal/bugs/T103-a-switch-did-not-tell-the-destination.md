@@ -21,3 +21,7 @@ The target tells the destination after either outcome.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

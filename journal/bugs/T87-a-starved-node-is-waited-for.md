@@ -37,3 +37,7 @@ The tester's case, on real processes and a busy machine:
 ## Cost
 
 A shortage that goes round, and keeps a VM's queue full for 3 s at each node, moves targets each time. No format or message has changed.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it, but saw one wait of 9.1 s.

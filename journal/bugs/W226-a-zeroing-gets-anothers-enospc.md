@@ -23,3 +23,7 @@ To count the age from a piece's first retry would have done too, but each batch 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

@@ -23,3 +23,7 @@ Before version 20 there are no probes: see [W231](W231-no-probes-before-finalisi
 ## Cost
 
 A check reads each filling clone's row, and probes its links. No format changes.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

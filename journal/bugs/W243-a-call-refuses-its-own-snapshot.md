@@ -21,3 +21,7 @@ A call remembers the id of the snapshot that it has ordered.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.

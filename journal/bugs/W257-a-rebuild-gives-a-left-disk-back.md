@@ -21,3 +21,7 @@ A finished one does too.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A tester who had fifteen minutes for this and eleven other fixes could not break it on real processes.
