@@ -52,4 +52,4 @@ An answered write has only two copies for up to 10 ms, or 50 ms on a shard that 
 
 - The first try switched itself off whenever a round trip took 1 ms, which on a busy machine was most of the time. We took that for proof that there was nothing to gain.
 - We first deferred on quiet paths too. That delayed one small write by 1 ms in a test of late drives, and a long write then took 20 s in place of 9.
-  A store tells late drives from busy ones by two commits of unlike sizes, and had depended on that small write coming first. That is T38, which is open, and needs no deferred copy.
+  A store tells late drives from busy ones by two commits of unlike sizes, and had depended on that small write coming first. That is T38, which needs no deferred copy. [Turns](turns.md) shortened it, and what is left is [T6](bugs/T6-long-writes-on-slow-drives.md).
