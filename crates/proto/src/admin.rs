@@ -55,6 +55,8 @@ pub enum AdminMessage {
         /// release 0.2.0 or earlier, which would never answer for them.
         #[serde(rename = "placed")]
         progress: Vec<(VolumeId, crate::Index)>,
+        /// The same, for volumes with a shard that the controller has not heard.
+        partial: Since<20, Vec<(VolumeId, Progress)>>,
     },
     Command {
         tag: u64,
@@ -95,17 +97,24 @@ pub enum AdminMessage {
 }
 
 impl AdminMessage {
-    pub fn witness(
-        to: &Report,
-        mark: Option<Mark>,
-        mut progress: Vec<(VolumeId, crate::Index)>,
-    ) -> Self {
+    pub fn witness(to: &Report, mark: Option<Mark>, mut found: Vec<(VolumeId, Progress)>) -> Self {
+        let complete = found.extract_if(.., |(_, it)| it.unheard.is_empty());
+        let mut progress = Vec::from_iter(complete.map(|(volume, it)| (volume, it.applied)));
         if progress.is_empty() {
             // No volume has this id.
             progress.push((VolumeId(0), 0));
         }
-        Self::Witness { boot: to.boot, disk: to.disk, mark, progress }
+        Self::Witness { boot: to.boot, disk: to.disk, mark, progress, partial: Since(found) }
     }
+}
+
+/// How far a controller has found a volume to have come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last entry that the latest copy has applied.
+    pub applied: crate::Index,
+    /// The shards that did not answer, and may have a later copy.
+    pub unheard: Vec<ShardId>,
 }
 
 /// A member that is shut out, or just one of its keys, which another has replaced.

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use baton_plan::witness::progress;
-use baton_proto::admin::{AdminMessage, Report};
-use baton_proto::{Index, Party, ShardId, VolumeId};
+use baton_proto::admin::{AdminMessage, Progress, Report};
+use baton_proto::{Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
@@ -60,7 +60,7 @@ impl Testimony {
         }
     }
 
-    async fn progress(&self, asker: ShardId, id: VolumeId) -> Option<(VolumeId, Index)> {
+    async fn progress(&self, asker: ShardId, id: VolumeId) -> Option<(VolumeId, Progress)> {
         let (volume, roster) = (self.catalog.volume(id).await.ok()??, self.fleet.roster());
         let placed = volume.placement.shards;
         // This controller may have yet to hear of a node that has just joined.

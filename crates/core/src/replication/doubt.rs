@@ -19,6 +19,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_proto::admin::Progress;
 use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
 use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
 use baton_proto::{Index, ReplicaId, Succession, Version, VolumeId, is_quorum};
@@ -46,8 +47,9 @@ pub struct Doubt {
     is_waived: bool,
     /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
     suspect_epoch: Option<Epoch>,
-    /// The last entry that the volume had applied, when a controller looked during this run.
-    witnessed: Option<Index>,
+    /// The last entry that the volume had applied, when a controller looked during this run, by the
+    /// shards that it did not hear.
+    witnessed: BTreeMap<Vec<ShardId>, Index>,
     /// The target's epoch, and where its log ended when it first answered in that.
     target_began_at: Option<Stamp>,
     ask_at: Time,
@@ -107,7 +109,8 @@ impl Doubt {
             let (boot, is_second) = (cx.identity.boot, self.is_second_round);
             let recall = Recall { boot, is_second, last: own.last, applied: survey.applied };
             let members = survey.members.iter().chain(&survey.pending).map(|it| it.shard);
-            let shards = members.chain(group.placed).chain(self.callers.iter().copied());
+            let others = self.callers.iter().chain(self.witnessed.keys().flatten());
+            let shards = members.chain(group.placed).chain(others.copied());
             for shard in BTreeSet::from_iter(shards) {
                 cx.need_peer(shard);
                 // A peer that is in touch has had its chance to condemn the disk.
@@ -141,8 +144,9 @@ impl Doubt {
     }
 
     /// Any controller's word in this run is later than all that the disk may have forgotten.
-    pub fn handle_progress(&mut self, cx: &mut Context, group: &mut Group, applied: Index) {
-        self.witnessed = Some(self.witnessed.map_or(applied, |earlier| earlier.min(applied)));
+    pub fn handle_progress(&mut self, cx: &mut Context, group: &mut Group, progress: Progress) {
+        let applied = self.witnessed.entry(progress.unheard).or_insert(progress.applied);
+        *applied = progress.applied.min(*applied);
         self.hurry(cx, group);
     }
 
@@ -322,8 +326,13 @@ impl Doubt {
     fn is_witnessed(&self, cx: &Context, survey: &Survey) -> bool {
         let is_unanswerable =
             cx.identity.has_old_controller && cx.store.version() < Version::SURE_WITNESSES;
+        let is_reached = |(unheard, applied): (&Vec<ShardId>, &Index)| {
+            survey.applied.index >= *applied
+                && unheard.iter().all(|it| self.answers.contains_key(it))
+        };
         cx.identity.is_vouched_for_by_catalog()
-            && self.witnessed.map_or(is_unanswerable, |applied| survey.applied.index >= applied)
+            && (self.witnessed.iter().any(is_reached)
+                || (is_unanswerable && self.witnessed.is_empty()))
     }
 
     /// Whether it has committed an entry that it logged during this run of ours.

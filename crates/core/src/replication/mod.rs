@@ -22,7 +22,7 @@ mod repair;
 mod target;
 mod vacancy;
 
-use baton_proto::admin::{Busy, Report, Served, Takeover};
+use baton_proto::admin::{Busy, Progress, Report, Served, Takeover};
 use baton_proto::peer::{Appended, Body, PeerMessage, Remembered};
 use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
@@ -267,9 +267,9 @@ impl Replica {
     }
 
     /// A controller has found that the volume has applied this entry.
-    pub fn handle_progress(&mut self, cx: &mut Context, applied: Index) {
+    pub fn handle_progress(&mut self, cx: &mut Context, progress: Progress) {
         if let Some(doubt) = &mut self.doubt {
-            doubt.handle_progress(cx, &mut self.group, applied);
+            doubt.handle_progress(cx, &mut self.group, progress);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done};
+use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, Progress};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ControlId, Message, Party, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
@@ -18,13 +18,15 @@ use crate::tuning::{AWAY_FOR_GOOD, LIST_MAX};
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
         match message {
-            AdminMessage::Witness { boot, disk, mark, progress }
+            AdminMessage::Witness { boot, disk, mark, progress, partial }
                 if (boot, disk) == (self.cx.identity.boot, self.cx.identity.disk()) =>
             {
                 self.hear_witness(Witness::Catalog, mark);
                 self.cx.identity.has_old_controller = progress.is_empty();
-                for (volume, applied) in progress {
-                    self.with(volume, |replica, cx| replica.handle_progress(cx, applied));
+                let complete =
+                    |(volume, applied)| (volume, Progress { applied, unheard: Vec::new() });
+                for (volume, found) in progress.into_iter().map(complete).chain(partial.0) {
+                    self.with(volume, |replica, cx| replica.handle_progress(cx, found));
                 }
             }
             AdminMessage::Salvaged(news) => {

@@ -24,9 +24,9 @@ impl Script {
             }
         };
         let shards = placed.into_iter().chain(moving.unwrap_or_default().from);
-        if let Some(index) = progress(asker, &placed, &join_all(shards.map(ask)).await) {
+        if let Some(found) = progress(asker, &placed, &join_all(shards.map(ask)).await) {
             let mark = self.catalog().marks.get(&report.disk).copied();
-            let witness = AdminMessage::witness(&report, mark, vec![(volume, index)]);
+            let witness = AdminMessage::witness(&report, mark, vec![(volume, found)]);
             self.0.borrow_mut().told.push((Party::Shard(asker), Message::Admin(witness)));
         }
         Ok(())

@@ -105,6 +105,15 @@ fn an_old_disk_that_nobody_remembers_begins_no_second_history() {
 /// The volume is still placed on the old disk's node, so only the other two can show that it has moved on.
 #[test]
 fn an_old_disk_that_is_still_placed_waits_for_the_members_that_it_has_forgotten() {
+    return_while_still_placed(false);
+}
+
+#[test]
+fn an_old_disk_waits_for_the_members_that_neither_it_nor_the_controller_can_hear() {
+    return_while_still_placed(true);
+}
+
+fn return_while_still_placed(is_controller_cut: bool) {
     tell_in(&six_nodes(), |world| {
         let (source, controller) = (world.host_pids().start, world.controller_pid());
         rest(world)?;
@@ -127,6 +136,9 @@ fn an_old_disk_that_is_still_placed_waits_for_the_members_that_it_has_forgotten(
         world.run_for(ms(500))?;
         assert!(world.try_rebuild(&[])?.is_some(), "the rebuild is refused");
         world.lose_catalog(ms(100))?;
+        if is_controller_cut {
+            world.partition(&[3, 4], &[controller], ms(9500));
+        }
         world.run_for(ms(6000))?;
         assert_eq!(world.waiting_in_doubt(), [OLD]);
         world.request(Verb::Read, LEAD, BLOCK);
@@ -161,9 +173,9 @@ fn a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost() 
     }
 }
 
+/// T80.
 #[test]
 fn a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third() {
-    baton_known_bug::known_bug!("T80" fails with "the doubt ends");
     tell(|world| {
         rest(world)?;
         world.partition(&[CONTROLLER], &[1], FOREVER);
@@ -175,5 +187,22 @@ fn a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_th
         })?;
         world.request(Verb::Write, LEAD, BLOCK);
         drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_reboot_beside_an_emptied_node_ends_though_a_moves_destination_is_down() {
+    baton_known_bug::known_bug!("T115" fails with "the doubt ends");
+    tell_in(&six_nodes(), |world| {
+        rest(world)?;
+        world.inflict(Fault::Kill(3), FOREVER);
+        world.place(LEAD, [0, 3, 2]);
+        world.run_for(ms(1000))?;
+        world.inflict(Fault::PowerOff(0), ms(100));
+        world.wipe(2, ms(100));
+        world.run_for(ms(1000))?;
+        wait(world, ms(10_000), "the doubt ends", |it| {
+            it.shard(0).is_some_and(|it| !it.has_doubts())
+        })
     });
 }
