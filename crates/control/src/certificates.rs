@@ -99,17 +99,23 @@ impl Certificates {
         match self.catalog.get::<Node>(node).await? {
             Some(node) if node.mode != NodeMode::Removed && Some(node.address.ip()) != kept => {
                 let roster = self.registrar.refresh().await?;
+                let exempt = match kept {
+                    Some(former) => self.losses.left_with(&node, former).await?,
+                    None => Default::default(),
+                };
                 // One that runs is stopped too.
                 if node.running_shards().any(|it| self.fleet.is_up(it))
                     && let Err(
                         Failure::WouldLoseMajority { volume, .. }
                         | Failure::WouldStrandHost { volume, .. },
-                    ) =
-                        self.node_modes.check_spare_with(&node, &Default::default(), &roster).await
+                    ) = self
+                        .node_modes
+                        .check_spare_but_for(&node, &Default::default(), &exempt, &roster)
+                        .await
                 {
                     return Ok(vec![volume]);
                 }
-                Ok(self.losses.without(&node).await?.first)
+                Ok(self.losses.without_but_for(&node, &exempt).await?.first)
             }
             _ => Ok(Vec::new()),
         }

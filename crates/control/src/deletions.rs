@@ -239,7 +239,7 @@ impl Deletions {
         })
     }
 
-    async fn held(&self, shard: ShardId, id: VolumeId) -> Result<Vec<HeldCopy>> {
+    pub async fn held(&self, shard: ShardId, id: VolumeId) -> Result<Vec<HeldCopy>> {
         let mut page = self.held_after(shard, VolumeId(id.0.saturating_sub(1))).await?;
         page.retain(|copy| copy.volume == id);
         Ok(page)

@@ -147,6 +147,16 @@ impl Others {
         members(self.found()).any(|it| voters.contains(&it.id) && !it.is_in_doubt)
     }
 
+    /// The latest member's shard, if that one is a whole voter, and sure to have forgotten nothing. With
+    /// it come the voters that its log names.
+    pub fn sure_voter(&self) -> Option<(ShardId, &[(ReplicaId, NodeId)])> {
+        let is_sure =
+            |it: &&VolumeCopy| it.is_whole() && !it.is_in_doubt && it.voters.contains(&it.id);
+        let latest = latest(self.found()).filter(is_sure)?;
+        let (shard, _) = self.found().iter().find(|(_, it)| it == latest)?;
+        Some((*shard, &latest.detail.0.as_ref()?.voters))
+    }
+
     fn found(&self) -> &[Found] {
         self.lineage.first().map_or(&[], Vec::as_slice)
     }

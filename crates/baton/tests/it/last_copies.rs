@@ -150,9 +150,9 @@ fn the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has
     assert_eq!(first_byte(&uri), 7);
 }
 
+/// H246.
 #[test]
 fn a_machine_takes_its_name_back_unasked_from_one_that_never_had_a_copy() {
-    baton_known_bug::known_bug!("H246" fails with "last copy of data in db");
     let cluster = TestCluster::start();
     // The old machine is refused only once this one has connected.
     let new = Successor::join(&cluster, "n1");

@@ -663,6 +663,9 @@ pub struct Node {
     /// It is drained, and until then its absence starts no rebuild.
     #[serde(default)]
     pub window_ends_ms: baton_proto::Since<19, u64>,
+    /// The disks that it has had at other addresses, and not since.
+    #[serde(default)]
+    pub former_disks: baton_proto::Since<20, Vec<(std::net::IpAddr, DiskId)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -693,6 +696,7 @@ impl Node {
             was_drained: site.mode == admin::NodeMode::Removing,
             has_lost_disk: baton_proto::Since(entry.has_lost_disk),
             window_ends_ms: baton_proto::Since(0),
+            former_disks: Default::default(),
         }
     }
 

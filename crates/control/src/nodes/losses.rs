@@ -1,7 +1,9 @@
 //! What would be lost with a node. Revoking, expelling and removing all ask here first.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_api as api;
 use baton_plan::release::is_replaceable;
@@ -51,11 +53,54 @@ impl Losses {
         awaited
     }
 
+    /// The volumes whose voter on the node is still the one on a disk of its `former` machine. The present
+    /// machine has helped to commit nothing of theirs.
+    pub async fn left_with(&self, node: &Node, former: IpAddr) -> Result<BTreeSet<VolumeId>> {
+        let (disks, mut left) = (&node.former_disks.0, BTreeSet::new());
+        if disks.iter().all(|(address, _)| *address != former) {
+            return Ok(left);
+        }
+        let sound = self.approvals.sound_beside(node).await;
+        let if_left = async |stake: &Stake| {
+            let (_, others) =
+                self.approvals.copies(stake, node.id(), None, &sound, Duration::ZERO).await;
+            let (shard, voters) = others.sure_voter()?;
+            let held = self.deletions.held(shard, stake.id).await.ok()?;
+            let state = held.into_iter().find(|it| !it.is_remnant)?.state;
+            let is_former = |id| {
+                state.members.iter().any(|it| it.id == id && disks.contains(&(former, it.disk)))
+            };
+            let own = voters.iter().filter(|(_, on)| *on == node.id());
+            // A voter that has missed a move knows nothing of what the later ones have done.
+            let is_current =
+                self.catalog.volume(stake.id).await.ok()??.placement == state.placement;
+            (is_current && own.map(|&(id, _)| is_former(id)).min()?).then_some(stake.id)
+        };
+        for some in self.stakes.of(node).await?.chunks(ASKED_AT_ONCE) {
+            left.extend(
+                join_all(Vec::from_iter(some.iter().map(if_left))).await.into_iter().flatten(),
+            );
+        }
+        Ok(left)
+    }
+
     /// The first volumes found that can't do without the node. It has a remnant of theirs, or no copy
     /// in reach is shown to have all that its own may, or only a salvage could go on from the rest.
     /// A node that is down is no witness, so silence counts as a loss.
     pub async fn without(&self, node: &Node) -> Result<api::Sample> {
+        self.without_but_for(node, &BTreeSet::new()).await
+    }
+
+    /// The same, where the node has no voter of the `exempt` volumes.
+    pub async fn without_but_for(
+        &self,
+        node: &Node,
+        exempt: &BTreeSet<VolumeId>,
+    ) -> Result<api::Sample> {
         let Awaited { waiting, mut at_risk } = self.awaited(node);
+        at_risk.retain(|it| !exempt.contains(it));
+        let mut stakes = self.stakes.of(node).await?;
+        stakes.retain(|it| !exempt.contains(&it.id));
         let sound = self.approvals.sound_beside(node).await;
         let can_do_without = async |stake: &Stake| -> Result<bool> {
             let (copy, others) =
@@ -70,7 +115,7 @@ impl Losses {
                 && (others.can_go_on()
                     || !self.deletions.would_end_without(&volume, node.id()).await))
         };
-        for some in self.stakes.of(node).await?.chunks(ASKED_AT_ONCE) {
+        for some in stakes.chunks(ASKED_AT_ONCE) {
             let verdicts = join_all(some.iter().map(can_do_without).collect::<Vec<_>>()).await;
             for (stake, verdict) in some.iter().zip(verdicts) {
                 at_risk.extend((!verdict?).then_some(stake.id));

@@ -36,6 +36,9 @@ const ASKING_TIME: Duration = CALL_TIMEOUT.checked_div(2).unwrap();
 /// That repeat may come by way of two other controllers.
 const RESUMED_WITHIN: Duration = CALL_TIMEOUT.saturating_mul(2);
 
+/// The node, the others that stop with it, and the volumes that are exempt.
+type Check = (NodeId, BTreeSet<NodeId>, BTreeSet<VolumeId>);
+
 /// How far a check has come, on a node with more volumes than one call can ask.
 struct Progress {
     next: VolumeId,
@@ -84,7 +87,7 @@ part! {
         link_tests: Arc<LinkTests>,
     }
     owns {
-        unfinished: Mutex<BTreeMap<(NodeId, BTreeSet<NodeId>), Progress>>,
+        unfinished: Mutex<BTreeMap<Check, Progress>>,
     }
 }
 
@@ -152,6 +155,17 @@ impl NodeModes {
         &self,
         node: &Node,
         others: &BTreeSet<NodeId>,
+        roster: &Roster,
+    ) -> Result<()> {
+        self.check_spare_but_for(node, others, &BTreeSet::new(), roster).await
+    }
+
+    /// The same, where the node has no voter of the `exempt` volumes.
+    pub async fn check_spare_but_for(
+        &self,
+        node: &Node,
+        others: &BTreeSet<NodeId>,
+        exempt: &BTreeSet<VolumeId>,
         roster: &Roster,
     ) -> Result<()> {
         let fitness = |shard: ShardId| {
@@ -242,8 +256,10 @@ impl NodeModes {
             }
             Ok(None)
         };
-        let (key, cluster) =
-            ((node.id(), others.clone()), (roster.version, self.fleet.unsettled_at()));
+        let (key, cluster) = (
+            (node.id(), others.clone(), exempt.clone()),
+            (roster.version, self.fleet.unsettled_at()),
+        );
         self.unfinished
             .lock()
             .retain(|_, it| it.cluster == cluster && it.at.elapsed() < RESUMED_WITHIN);
@@ -251,7 +267,8 @@ impl NodeModes {
         let (stakes, began) = (self.stakes.of(node).await?, Instant::now());
         // A volume that has left the node may still have a remnant there. Only the others are named.
         let mut volumes = BTreeMap::from_iter(remnants.iter().map(|&id| (id, None)));
-        volumes.extend(stakes.into_iter().map(|it| (it.id, Some(it.name))));
+        let stakes = stakes.into_iter().filter(|it| !exempt.contains(&it.id));
+        volumes.extend(stakes.map(|it| (it.id, Some(it.name))));
         // It takes long to find that a link is silent, so the next volumes are asked meanwhile.
         let (mut tests, mut next) = (FuturesUnordered::new(), None);
         for some in Vec::from_iter(volumes.split_off(&first)).chunks(ASKED_AT_ONCE) {

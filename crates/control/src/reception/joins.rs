@@ -172,6 +172,11 @@ impl NodeJoins {
         };
         let has_lost_disk =
             known.is_some_and(|it| it.has_lost_disk.0) || reports.iter().any(is_replaced);
+        let mut former_disks = known.map(|it| it.former_disks.0.clone()).unwrap_or_default();
+        if let Some(moved) = known.filter(|it| it.address.ip() != self.address.ip()) {
+            former_disks.extend(moved.shards.values().map(|it| (moved.address.ip(), it.disk)));
+        }
+        former_disks.retain(|(_, disk)| reports.iter().all(|(_, it)| it.disk != *disk));
         shards.extend(reports.iter().map(|(shard, it)| (shard.index, Shard { disk: it.disk })));
         Node {
             name: self.identity.name.clone(),
@@ -184,6 +189,7 @@ impl NodeJoins {
             shards,
             has_lost_disk: Since(has_lost_disk),
             window_ends_ms: Since(known.map_or(0, |node| node.window_ends_ms.0)),
+            former_disks: Since(former_disks),
             was_drained: known.is_some_and(|node| node.was_drained),
             needed_by: known.map(|node| node.needed_by.clone()).unwrap_or_default(),
         }
