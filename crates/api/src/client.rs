@@ -569,6 +569,10 @@ impl Client {
         self.post("catalog/rebuild", &options).await
     }
 
+    pub async fn trust_catalog(&self) -> Result<(), Error> {
+        self.send(Method::POST, "catalog/trust", &|it| it).await.map(drop)
+    }
+
     pub async fn distrust_catalog(&self) -> Result<(), Error> {
         self.send(Method::POST, "catalog/distrust", &|it| it).await.map(drop)
     }

@@ -41,12 +41,17 @@ enum Verb {
         #[arg(long, conflicts_with = "dry_run")]
         force: bool,
     },
+    /// Let a rebooted controller go on while most nodes are down; never use it on a restored one
+    Trust,
 }
 
 impl Catalog {
     pub fn run(self) -> Result<(), Error> {
         let Verb::Rebuild { dry_run, expel, accept_data_loss, accept_incomplete, force } =
-            self.verb;
+            self.verb
+        else {
+            return self.remote.call(async |api, _| Ok(api.trust_catalog().await?));
+        };
         if accept_incomplete {
             return Err(Error::Usage(NO_INCOMPLETE_REBUILDS.into()));
         }

@@ -424,7 +424,7 @@ pub enum CatalogError {
     Unavailable(String),
     #[error(
         "the controller waits for the nodes to confirm that its catalog is current; try again once \
-         any is running"
+         any is running. After a reboot it needs most of them, or `baton catalog trust`"
     )]
     Unconfirmed,
     #[error(

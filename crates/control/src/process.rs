@@ -104,8 +104,10 @@ async fn serve(config: Config) -> Result<(), Error> {
         .await?;
     folder.label()?;
     let mark = config.credentials.join("catalog.mark");
-    let guard = Arc::new(Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?);
-    let catalog = catalog.guarded(guard)?;
+    let guard = Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?;
+    let bookmark = config.runtime_folder().join(format!("catalog-{cluster}-{}", config.name));
+    let guard = guard.with_bookmark(&bookmark).map_err(|error| Error::Mark(bookmark, error))?;
+    let catalog = catalog.guarded(Arc::new(guard))?;
 
     let api_tls =
         (!config.address.is_loopback()).then(|| tls::for_api(&credentials)).transpose()?;
@@ -136,6 +138,10 @@ async fn serve(config: Config) -> Result<(), Error> {
     parts.spawn({
         let it = controller.clone();
         async move { it.registrar.keep_publishing(&it.versions, |why| it.continuity.condemn(why)).await }
+    });
+    parts.spawn({
+        let it = controller.clone();
+        async move { it.registrar.keep_proving(&it.versions).await }
     });
     parts.spawn(controller.reception.clone().digest_reports());
     parts.spawn(controller.reception.clone().save_marks());

@@ -11,6 +11,9 @@ pub use folder::{
 pub use monitor::{Monitor, Response};
 pub use version::{ClusterVersion, Labelled, Labelling};
 
+/// Linux draws this file afresh at each boot.
+pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
 /// Tells systemd, if it started this process, that the config is good, and that an agent's
 /// exports are open. It must not wait for any other member: they may start in any order.
 pub fn announce_start() {

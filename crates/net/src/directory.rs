@@ -230,6 +230,7 @@ impl Directory {
         let mut contents = self.contents();
         let Contents { rosters, is_roster_sure, .. } = &mut *contents;
         let (before, mut has_changed) = (rosters.register.clone(), false);
+        let is_proven = matches!(&command, RosterCommand::Save { is_proven, .. } if is_proven.0);
         let done = match command {
             RosterCommand::Show => return Ok(Done::Register(before.into())),
             RosterCommand::IsSure => return Ok(Done::Saved(*is_roster_sure)),
@@ -237,7 +238,7 @@ impl Directory {
                 rosters.register.promise(era);
                 Done::Register(rosters.register.clone().into())
             }
-            RosterCommand::Save { whole, shut_outs } => {
+            RosterCommand::Save { whole, shut_outs, .. } => {
                 let is_accepted = rosters.register.accept(*whole);
                 has_changed = is_accepted && rosters.keep_shut_outs(*shut_outs);
                 Done::Saved(is_accepted)
@@ -246,7 +247,7 @@ impl Directory {
         if has_changed || rosters.register != before {
             contents.note_change();
         }
-        if done == Done::Saved(true) {
+        if is_proven && done == Done::Saved(true) {
             contents.note_roster_is_sure();
         }
         drop(contents);

@@ -11,14 +11,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use baton_core::shard::Bookmark;
+use baton_daemon::BOOT_ID;
 use baton_net::RosterBookmark;
 use baton_proto::{BootId, DiskId, Mark, Position};
 
 use self::tail::Tail;
 use crate::Error;
 
-/// Linux draws this afresh at each boot.
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const WORDS: usize = 6;
 
 pub struct BookmarkFile {

@@ -89,7 +89,8 @@ pub enum AdminMessage {
     WantsDirectory,
     /// From a controller, ahead of each `Revoked`. A shard shows it to whoever connects.
     Revocations(Box<SignedRevocations>),
-    /// From a controller to a node, which may have been away when it was asked to save this.
+    /// From a controller to a node, which may have been away when it was asked to save this. It is
+    /// sent only once the nodes have shown that the catalog lacks no confirmed change.
     Roster(Box<SignedRoster>),
     /// From a controller: the roster's [shut-outs](crate::roster::Roster::shut_outs). A shard shows
     /// them to whoever connects. Version 18 has `Revoked` and `Revocations` instead.

@@ -274,7 +274,12 @@ pub enum RosterCommand {
     /// Likewise.
     Promise(Ballot),
     /// Answered with whether it has been accepted.
-    Save { whole: Box<SignedRoster>, shut_outs: Box<SignedRoster> },
+    Save {
+        whole: Box<SignedRoster>,
+        shut_outs: Box<SignedRoster>,
+        /// The nodes have shown that the sender's catalog lacks no confirmed change.
+        is_proven: crate::Since<20, bool>,
+    },
     /// Answered with whether the node can tell that its register has not gone back in time. Since version 20.
     IsSure,
 }

@@ -97,14 +97,8 @@ fn assert_held(api: &Api) {
 
 /// The controller's whole machine: its catalog, and its own mark of that.
 fn copy_machine(cluster: &TestCluster, is_restoring: bool) {
-    let controller = cluster.process("c1");
-    controller.kill().unwrap();
-    let mark = cluster.dir().join("credentials/c1/catalog.mark");
-    for file in [controller.entry().data.join("catalog.redb"), mark] {
-        let backup = cluster.dir().join(file.file_name().unwrap());
-        let (from, to) = if is_restoring { (backup, file) } else { (file, backup) };
-        fs::copy(from, to).unwrap();
-    }
+    cluster.process("c1").kill().unwrap();
+    crate::rebuilds::copy_machine(cluster, is_restoring);
     cluster.revive("c1");
 }
 

@@ -1,7 +1,7 @@
 //! A catalog is rebuilt whole, or not at all, and brings back nothing whose deletion was confirmed.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
@@ -51,10 +51,20 @@ fn assert_refused_without(api: &Api, nodes: &[String]) {
     assert_refused(api, &format!("(--expel {})", nodes.join(",")));
 }
 
-/// The controller's whole machine: its catalog, and its own mark of that.
-fn copy_machine(cluster: &TestCluster, is_restoring: bool) {
+/// The controller's whole machine: its catalog, and its own marks of that, even the one in its memory.
+pub fn copy_machine(cluster: &TestCluster, is_restoring: bool) {
+    let memory = fs::read_dir(cluster.process("c1").entry().runtime.unwrap_or_default());
+    let memory = memory.into_iter().flatten().map(|it| it.unwrap().path());
+    copy_files(cluster, memory.chain(on_disk(cluster)), is_restoring);
+}
+
+fn on_disk(cluster: &TestCluster) -> [PathBuf; 2] {
     let mark = cluster.dir().join("credentials/c1/catalog.mark");
-    for file in [cluster.process("c1").entry().data.join("catalog.redb"), mark] {
+    [cluster.process("c1").entry().data.join("catalog.redb"), mark]
+}
+
+fn copy_files(cluster: &TestCluster, files: impl IntoIterator<Item = PathBuf>, is_restoring: bool) {
+    for file in files {
         let backup = cluster.dir().join(file.file_name().unwrap());
         let (from, to) = if is_restoring { (backup, file) } else { (file, backup) };
         fs::copy(from, to).unwrap();
@@ -167,9 +177,26 @@ fn an_old_catalog_that_one_stale_node_vouches_for_closes_no_running_vms_disk() {
     assert!(!was_closed, "closed; open after the rebuild: {is_open}; {shown:?}, {problems:?}");
 }
 
+/// W5.
 #[test]
 fn an_old_catalog_that_one_stale_node_vouches_for_answers_no_call() {
-    baton_known_bug::known_bug!("W5" fails with "the old catalog has answered");
+    let cluster = restore_beside_a_stale_node(|cluster| {
+        copy_machine(cluster, true);
+        cluster.forget_boot("c1");
+    });
+    let lacks_it = || cluster.api.send("GET", "revocations", "").body["items"] == json!([]);
+    assert!(!comes_true(lacks_it), "the old catalog has answered");
+}
+
+#[test]
+fn a_controller_whose_files_are_restored_with_no_reboot_finds_that_out_by_itself() {
+    let cluster =
+        restore_beside_a_stale_node(|cluster| copy_files(cluster, on_disk(cluster), true));
+    wait_until_old(&cluster.api);
+    assert_eq!(cluster.api.send("POST", "catalog/trust", "").status, 503);
+}
+
+fn restore_beside_a_stale_node(restore: fn(&TestCluster)) -> TestCluster {
     let cluster = TestCluster::start();
     kill(&cluster, &["h1", "h2", "n3", "c1"]);
     copy_machine(&cluster, false);
@@ -177,15 +204,55 @@ fn an_old_catalog_that_one_stale_node_vouches_for_answers_no_call() {
     cluster.baton("cert revoke host h2").ok();
 
     kill(&cluster, &["c1", "n1", "n2"]);
-    copy_machine(&cluster, true);
-    revive(&cluster, &["c1", "n3"]);
-    let lacks_it = || cluster.api.send("GET", "revocations", "").body["items"] == json!([]);
-    assert!(!comes_true(lacks_it), "the old catalog has answered");
+    restore(&cluster);
+    cluster.revive("c1");
+    cluster.process("n3").start().unwrap();
+    cluster
 }
 
 #[test]
+fn a_rebooted_controller_goes_on_beside_one_node_at_the_operators_word() {
+    let cluster = TestCluster::start();
+    kill(&cluster, &["c1", "n1", "n2"]);
+    cluster.forget_boot("c1");
+    cluster.revive("c1");
+    assert!(status(&cluster.api).problems.iter().any(|it| it.advice.contains("catalog trust")));
+    cluster.baton("catalog trust").ok();
+    assert_eq!(cluster.api.send("GET", "revocations", "").status, 200);
+}
+
+/// A node saves the catalog's mark once a minute, so a power cut can take it back to before a backup.
+#[test]
+fn a_catalog_from_just_before_a_power_cut_answers_no_call() {
+    baton_known_bug::known_bug!("W280" fails with "the old catalog has answered");
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    kill(&cluster, &["h1", "h2", "c1"]);
+    copy_machine(&cluster, false);
+    let marks = NODES.map(|it| cluster.process(it).entry().data.join("directory"));
+    let marks = marks.map(|file| (fs::read(&file).unwrap(), file));
+    cluster.revive("c1");
+    api.snapshot("later", &["disk"]);
+
+    kill(&cluster, &["c1", "n1", "n2", "n3"]);
+    copy_machine(&cluster, true);
+    marks.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    ["c1", "n1", "n2", "n3"].iter().for_each(|it| cluster.forget_boot(it));
+    revive(&cluster, &["c1", "n1", "n2", "n3"]);
+    wait_until("the catalog was found out", || {
+        assert_ne!(
+            api.send("GET", "snapshots/later", "").status,
+            404,
+            "the old catalog has answered"
+        );
+        status(api).catalog == CatalogState::Old
+    });
+}
+
+/// K31.
+#[test]
 fn a_controller_and_a_node_that_are_restored_together_let_no_rebuild_undo_a_revocation_unasked() {
-    baton_known_bug::known_bug!("K31" fails with "the revocation is undone");
     let cluster = TestCluster::start();
     cluster.baton("cert revoke host first").ok();
     kill(&cluster, &["h1", "h2", "n1", "n3", "c1"]);

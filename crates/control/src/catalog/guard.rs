@@ -4,7 +4,7 @@
 //! and all upkeep are built to sit out. While it is open, the backend checks with each request that
 //! the catalog has not gone back behind this run's commits, and is still in the same era.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -24,6 +24,24 @@ pub struct Guard {
     /// The latest mark of this controller's, in this process or an earlier one.
     mark: Mutex<Option<CatalogMark>>,
     file: File,
+    /// A second copy of the mark, which no backup has and a reboot voids.
+    bookmark: Option<File>,
+    /// What that held at the start.
+    remembered: Option<CatalogMark>,
+}
+
+/// Of a mark in a file. In the bookmark, the id of the machine's boot follows.
+const MARK_BYTES: usize = 24;
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+fn read_mark(file: &File) -> Option<CatalogMark> {
+    let mut words = [[0; 8]; MARK_BYTES / 8];
+    file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+    let [era, run, commits] = words.map(u64::from_le_bytes);
+    (commits > 0).then_some(CatalogMark { era, run, commits })
 }
 
 /// What the catalog must still hold.
@@ -42,16 +60,32 @@ pub fn run_key(run: u64) -> String {
 impl Guard {
     /// It starts closed. The file must not be backed up and restored together with the catalog.
     pub fn new(path: &Path) -> io::Result<Self> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file = open(path)?;
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
-        let mut words = [[0; 8]; 3];
-        let mark = file.read_exact_at(words.as_flattened_mut(), 0).ok().map(|()| {
-            let [era, run, commits] = words.map(u64::from_le_bytes);
-            CatalogMark { era, run, commits }
-        });
         let state = watch::Sender::new(Err(CatalogError::Unconfirmed));
-        Ok(Self { state, mark: Mutex::new(mark), file })
+        Ok(Self {
+            state,
+            mark: Mutex::new(read_mark(&file)),
+            file,
+            bookmark: None,
+            remembered: None,
+        })
+    }
+
+    pub fn with_bookmark(self, path: &Path) -> io::Result<Self> {
+        path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+        let (file, boot) = (open(path)?, fs::read(baton_daemon::BOOT_ID)?);
+        if fs::read(path)?.get(MARK_BYTES..) != Some(&boot) {
+            file.set_len(0)?;
+            // On a full disk, the next start passes for a reboot.
+            file.write_all_at(&boot, MARK_BYTES as u64).ok();
+        }
+        Ok(Self { remembered: read_mark(&file), bookmark: Some(file), ..self })
+    }
+
+    /// The last mark of an earlier process, unless the machine has rebooted since.
+    pub fn remembered(&self) -> Option<CatalogMark> {
+        self.remembered
     }
 
     pub fn mark(&self) -> Option<CatalogMark> {
@@ -115,6 +149,8 @@ impl Guard {
     fn save(&self, kept: &mut Option<CatalogMark>, mark: CatalogMark) {
         *kept = Some(mark);
         let words = [mark.era, mark.run, mark.commits].map(u64::to_le_bytes);
-        self.file.write_all_at(words.as_flattened(), 0).ok();
+        for file in self.bookmark.iter().chain([&self.file]) {
+            file.write_all_at(words.as_flattened(), 0).ok();
+        }
     }
 }

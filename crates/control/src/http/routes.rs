@@ -102,6 +102,7 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(withdraw_invitation))
             .routes(routes!(join))
             .routes(routes!(rebuild_catalog))
+            .routes(routes!(trust_catalog))
             .routes(routes!(distrust_catalog))
             .routes(routes!(status))
             .routes(routes!(top))
@@ -842,6 +843,13 @@ async fn rebuild_catalog(
     // The reconciler does whatever this can't do yet.
     drop(control.replaced.recover().await);
     Ok(Json(report))
+}
+
+/// Says that this controller's machine has only rebooted, and was not restored from a backup. It then
+/// uses its catalog though most nodes are down.
+#[utoipa::path(post, path = "/v1/catalog/trust", responses((status = NO_CONTENT)))]
+async fn trust_catalog(State(control): Control) -> Result<StatusCode> {
+    control.rebuilder.trust().await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Has the catalog count as old. Calls and repairs are then held until it is rebuilt.

@@ -93,7 +93,7 @@ impl Mustered {
     ) -> Result<()> {
         let Muster { roster, absent, .. } = &self.muster;
         assert!(absent.is_empty(), "a rebuild needs every node");
-        Edition::new(links, roster.clone()).confirm(links).await?;
+        Edition::new(links, roster.clone()).confirm(links, true).await?;
 
         let old = rewrite.catalog().all::<Node>("").await?;
         let (mut nodes, mut hosts, mut enrolled) = (Vec::new(), Vec::new(), Vec::new());

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use baton_plan::roster as plan;
-use baton_proto::NodeId;
 use baton_proto::admin::{AdminMessage, Command, Done};
 use baton_proto::roster::{Header, Roster, RosterCommand, SignedRoster};
+use baton_proto::{NodeId, Since, Version};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -30,6 +31,8 @@ pub struct Publisher {
     told: Mutex<Option<Arc<Edition>>>,
     /// The latest roster that was found under way, and until when it is left to its proposer.
     under_way: Mutex<Option<(Header, Instant)>>,
+    /// See [`Self::prove`]. It changes only while `told` is locked.
+    is_proven: AtomicBool,
 }
 
 /// A roster as it is sent.
@@ -40,7 +43,13 @@ pub struct Edition {
 
 impl Publisher {
     pub fn new(catalog: Catalog, links: Arc<Links>) -> Self {
-        Self { catalog, links, told: Mutex::default(), under_way: Mutex::default() }
+        Self {
+            catalog,
+            links,
+            told: Mutex::default(),
+            under_way: Mutex::default(),
+            is_proven: false.into(),
+        }
     }
 
     /// Succeeds if a roster of these rows is confirmed.
@@ -67,13 +76,13 @@ impl Publisher {
             transaction.commit().await?;
             *self.under_way.lock() = Some((head.header.clone(), Instant::now()));
         }
-        let edition = self.announce(&head.header, rows);
+        let edition = self.announce(&head, rows);
         if head.is_confirmed {
             return Ok(());
         } else if is_anothers {
             return Err(CONTENDED);
         }
-        edition.confirm(&self.links).await?;
+        edition.confirm(&self.links, self.is_proven()).await?;
         let nodes = edition.whole.roster.nodes();
         if head.header.before.iter().any(|before| *before != nodes) {
             // That also calls for one more roster, which no longer needs the nodes of before.
@@ -81,6 +90,40 @@ impl Publisher {
         }
         transaction.put(&RosterHead { is_confirmed: true, nodes, ..head });
         Ok(transaction.commit().await?)
+    }
+
+    /// Finds out whether the catalog lacks a change that was confirmed. Until the nodes have shown that
+    /// it does not, it may be as old as a restored disk, and must not make that one's node sure.
+    pub async fn prove(&self, version: Version) {
+        let told = self.told.lock().clone();
+        let Some(edition) = told.filter(|_| !self.is_proven()) else { return };
+        let (nodes, mut reached) = (edition.whole.roster.nodes(), self.links.nodes());
+        reached.retain(|node, _| nodes.contains(node));
+        let agrees = async |party, command| {
+            let answer = timeout(SAVING_TIME, self.links.command_if_alive(party, command)).await;
+            answer == Ok(Some(Ok(Done::Saved(true))))
+        };
+        let ask = async |(node, party): (NodeId, _)| {
+            let is_sure = version >= Version::SURE_WITNESSES
+                && agrees(party, Command::Roster(RosterCommand::IsSure)).await;
+            (node, is_sure, agrees(party, edition.save(false)).await)
+        };
+        let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(ask));
+        let (mut accepted, mut sure) = (BTreeSet::new(), BTreeSet::new());
+        while !plan::is_proven(&nodes, &accepted, &sure) {
+            let Some((node, is_sure, has_accepted)) = asked.next().await else { return };
+            sure.extend(is_sure.then_some(node));
+            accepted.extend(has_accepted.then_some(node));
+        }
+        let told = self.told.lock();
+        if told.as_ref().is_some_and(|it| Arc::ptr_eq(it, &edition)) {
+            self.is_proven.store(true, Relaxed);
+            edition.tell(self, &self.links.machines(), Some(&edition));
+        }
+    }
+
+    fn is_proven(&self) -> bool {
+        self.is_proven.load(Relaxed)
     }
 
     /// Has these nodes flush the latest roster, if that puts `out` out. Returns those that have.
@@ -91,7 +134,7 @@ impl Publisher {
             return BTreeSet::new();
         };
         let save = async |(node, party)| {
-            let answer = self.links.command_if_alive(party, edition.save()).await;
+            let answer = self.links.command_if_alive(party, edition.save(self.is_proven())).await;
             (answer == Some(Ok(Done::Saved(true)))).then_some(node)
         };
         let (members, mut reached) = (&edition.whole.roster.nodes() & nodes, self.links.nodes());
@@ -106,13 +149,15 @@ impl Publisher {
     /// If there is no roster yet, the machine is welcomed with the first.
     pub fn welcome(&self, machine: Machine) {
         if let Some(edition) = &*self.told.lock() {
-            edition.tell(&self.links, &[machine], None);
+            edition.tell(self, &[machine], None);
         }
     }
 
     /// The catalog may have been rebuilt.
     pub fn start_afresh(&self) {
-        *self.told.lock() = None;
+        let mut told = self.told.lock();
+        self.is_proven.store(false, Relaxed);
+        *told = None;
     }
 
     fn is_left_to_another(&self, header: &Header) -> bool {
@@ -123,7 +168,11 @@ impl Publisher {
     }
 
     /// A roster is in force at once. It is signed anew whenever this controller's certificate is.
-    fn announce(&self, header: &Header, rows: &super::Roster) -> Arc<Edition> {
+    fn announce(
+        &self,
+        RosterHead { header, nodes, .. }: &RosterHead,
+        rows: &super::Roster,
+    ) -> Arc<Edition> {
         let (mut told, chain) = (self.told.lock(), self.links.credentials().certificates().chain);
         let is_it =
             |it: &&Arc<Edition>| it.whole.roster.header == *header && it.whole.chain == chain;
@@ -132,7 +181,9 @@ impl Publisher {
         }
         let roster = Roster { header: header.clone(), members: rows.entries() };
         let edition = Edition::new(&self.links, roster);
-        edition.tell(&self.links, &self.links.machines(), told.as_deref());
+        // No node accepts the first roster of a cluster if it has had a later one.
+        self.is_proven.fetch_or(nodes.is_empty(), Relaxed);
+        edition.tell(self, &self.links.machines(), told.as_deref());
         told.insert(edition.into()).clone()
     }
 }
@@ -144,12 +195,13 @@ impl Edition {
     }
 
     /// Has enough nodes flush it, through whichever gateways they have.
-    pub async fn confirm(&self, links: &Links) -> Result<()> {
+    pub async fn confirm(&self, links: &Links, is_proven: bool) -> Result<()> {
         let (roster, mut reached) = (&self.whole.roster, links.nodes());
         let voters = plan::voters(roster);
         reached.retain(|node, _| voters.contains(node));
-        let save =
-            async |(node, party): (NodeId, _)| (node, links.command(party, self.save()).await);
+        let save = async |(node, party): (NodeId, _)| {
+            (node, links.command(party, self.save(is_proven)).await)
+        };
         let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(save));
         let enough = async {
             let mut saved = BTreeSet::new();
@@ -167,13 +219,13 @@ impl Edition {
         timeout(SAVING_TIME, enough).await.unwrap_or(Err(Failure::Unconfirmed))
     }
 
-    fn save(&self) -> Command {
+    fn save(&self, is_proven: bool) -> Command {
         let (whole, shut_outs) = (self.whole.clone(), self.shut_outs.clone());
-        Command::Roster(RosterCommand::Save { whole, shut_outs })
+        Command::Roster(RosterCommand::Save { whole, shut_outs, is_proven: Since(is_proven) })
     }
 
-    fn tell(&self, links: &Links, machines: &[Machine], since: Option<&Self>) {
-        let nodes = self.whole.roster.nodes();
+    fn tell(&self, by: &Publisher, machines: &[Machine], since: Option<&Self>) {
+        let (links, nodes) = (&by.links, self.whole.roster.nodes());
         let is_news = since.is_none_or(|it| {
             (&it.shut_outs.roster, &it.shut_outs.chain)
                 != (&self.shut_outs.roster, &self.shut_outs.chain)
@@ -183,7 +235,7 @@ impl Edition {
                 links.tell_machine(machine, AdminMessage::ShutOuts(self.shut_outs.clone()));
                 links.tell_machine(machine, AdminMessage::Welcomed);
             }
-            if matches!(machine, Machine::Node(node) if nodes.contains(&node)) {
+            if by.is_proven() && matches!(machine, Machine::Node(node) if nodes.contains(&node)) {
                 links.tell_machine(machine, AdminMessage::Roster(self.whole.clone()));
             }
         }

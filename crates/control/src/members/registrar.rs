@@ -130,6 +130,15 @@ impl Registrar {
         }
     }
 
+    /// Until the catalog is proven, this is also how a node that was away gets the roster.
+    pub async fn keep_proving(&self, versions: &Versions) {
+        loop {
+            self.catalog.opened().await;
+            self.publisher.prove(versions.in_force()).await;
+            sleep(POLL_INTERVAL / 2).await;
+        }
+    }
+
     async fn publish<F: Future<Output = Result<()>>>(
         &self,
         condemn: impl Fn(String) -> F,

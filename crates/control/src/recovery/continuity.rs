@@ -34,6 +34,8 @@ pub struct Continuity {
     /// When the catalog was last used, or else when the process began.
     closed_at: Mutex<Instant>,
     is_vouched_for: AtomicBool,
+    /// See [`Poll::may_be_restored`].
+    may_be_restored: AtomicBool,
 }
 
 /// A node is given a new mark only once its last has been checked, or that evidence would be lost.
@@ -54,6 +56,7 @@ impl Continuity {
             wake: Notify::new(),
             closed_at: Mutex::new(Instant::now()),
             is_vouched_for: AtomicBool::new(false),
+            may_be_restored: catalog.guard().remembered().is_none().into(),
         }
     }
 
@@ -121,11 +124,11 @@ impl Continuity {
             return Ok(());
         }
         let is_closed = self.check().is_err();
-        if is_closed
-            && let Some(mark) = self.guard.mark()
-            && !bears(mark, era, self.catalog.commits_of(mark.run).await?, false)
-        {
-            return self.condemn("it lacks changes that a controller has made".into()).await;
+        let own = [self.guard.mark(), self.guard.remembered()];
+        for mark in own.into_iter().flatten().filter(|_| is_closed) {
+            if !bears(mark, era, self.catalog.commits_of(mark.run).await?, false) {
+                return self.condemn("it lacks changes that a controller has made".into()).await;
+            }
         }
         let heard = self.unchecked();
         let (poll, mut marks) = match is_closed {
@@ -149,11 +152,22 @@ impl Continuity {
             }
             registrar.refresh().await?;
             self.guarded.begin_run(transaction).await?;
+            self.may_be_restored.store(false, Relaxed);
             tracing::info!(era, "the catalog is current");
             registrar.welcome_all();
         }
         self.give_marks(heard);
         Ok(())
+    }
+
+    pub fn may_be_restored(&self) -> bool {
+        self.may_be_restored.load(Relaxed)
+    }
+
+    /// Takes an operator's word that this machine was not restored from a backup.
+    pub(super) async fn trust(&self) -> Result<(), CatalogError> {
+        self.may_be_restored.store(false, Relaxed);
+        self.confirmed().await
     }
 
     /// For how long the catalog has been out of use.
@@ -195,7 +209,16 @@ impl Continuity {
         let answers = join_all(nodes.iter().map(ask).collect::<Vec<_>>()).await;
         let answers: Vec<_> = answers.into_iter().flatten().collect();
         let marks: Vec<_> = answers.iter().flatten().cloned().collect();
-        Ok((Poll { nodes: nodes.len(), answers: answers.len(), marks: marks.len() }, marks))
+        let may_be_restored = self.may_be_restored();
+        Ok((
+            Poll {
+                nodes: nodes.len(),
+                answers: answers.len(),
+                marks: marks.len(),
+                may_be_restored,
+            },
+            marks,
+        ))
     }
 
     /// A node whose mark the catalog does not bear.

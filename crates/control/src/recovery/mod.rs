@@ -76,6 +76,11 @@ impl Rebuilder {
         Self { parts, job: Mutex::default() }
     }
 
+    /// Lets a rebooted controller use its catalog though most nodes are down, unless one objects.
+    pub async fn trust(&self) -> Result<()> {
+        Ok(self.parts.continuity.trust().await?)
+    }
+
     /// Has the catalog count as old, unless it could then not be rebuilt.
     pub async fn distrust(&self) -> Result<()> {
         self.check_version()?;

@@ -166,6 +166,12 @@ impl Status {
                 "Run `baton catalog rebuild`, once every node is up. Meanwhile I/O, \
                  failover and open migrations' switches go on, and nothing is erased or closed.",
             )),
+            Err(_) if self.continuity.may_be_restored() => Some(warning(
+                "the controller has rebooted, and most nodes have yet to confirm that its catalog is \
+                 current, so calls are held".into(),
+                "Start the nodes. If most are gone, and the controller was not restored from a backup, \
+                 run `baton catalog trust`. If it was, run `baton catalog rebuild --force`.",
+            )),
             Err(_) => Some(warning(
                 "no node has confirmed yet that the catalog is current, so calls are held".into(),
                 "Start the nodes. If all are gone for good, found a new cluster.",

@@ -1,7 +1,8 @@
 //! Whether a node's roster may have gone back in time with its disk.
 //!
 //! The node notes its roster's number in a file that outlives the process, and not the machine's boot.
-//! Without that note it is unsure, until it has accepted a roster from a controller.
+//! Without that note it is unsure, until it has accepted a roster from a controller whose catalog is
+//! proven to be current.
 
 use std::fs;
 use std::path::PathBuf;

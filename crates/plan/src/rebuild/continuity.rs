@@ -31,16 +31,20 @@ pub struct Poll {
     pub answers: usize,
     /// Those of the answers that had a mark.
     pub marks: usize,
+    /// The controller's machine has rebooted, so its own mark may have gone back with the catalog.
+    pub may_be_restored: bool,
 }
 
 impl Poll {
     /// Most nodes must vouch for the catalog. Once the others have had time to connect, one will do:
-    /// a salvage needs a controller just when most nodes are gone.
+    /// a salvage needs a controller just when most nodes are gone. But that one may have been down since
+    /// a backup, so it does not do for a controller that may be restored.
     pub fn confirms(self, waited: Duration) -> bool {
         let had_no_volumes = self.nodes < REPLICAS;
+        let too_few = if self.may_be_restored { self.nodes / 2 } else { 0 };
         self.nodes == 0
             || 2 * self.marks > self.nodes
             || self.answers >= self.nodes
-            || (waited >= GATHERING_TIME && (self.answers > 0 || had_no_volumes))
+            || (waited >= GATHERING_TIME && (self.answers > too_few || had_no_volumes))
     }
 }

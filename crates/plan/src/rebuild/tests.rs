@@ -239,7 +239,7 @@ fn a_catalog_bears_the_marks_of_its_own_past_alone() {
 #[test]
 fn a_catalog_that_has_had_volumes_is_never_used_before_a_node_has_answered() {
     let confirms = |nodes, answers| {
-        let poll = Poll { nodes, answers, marks: answers };
+        let poll = Poll { nodes, answers, marks: answers, may_be_restored: false };
         (poll.confirms(Default::default()), poll.confirms(GATHERING_TIME))
     };
     assert_eq!([confirms(0, 0), confirms(3, 2)], [(true, true); 2]);

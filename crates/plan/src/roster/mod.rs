@@ -50,6 +50,18 @@ pub fn is_confirmed(roster: &Roster, saved: &BTreeSet<NodeId>) -> bool {
     agree(&nodes) && (roster.header.before.iter().all(agree) || Bug::RosterNotJoint.is_planted())
 }
 
+/// Whether a roster that these of its `nodes` have accepted lacks no confirmed change, though one of them
+/// that is not `sure` may have gone back in time.
+pub fn is_proven(
+    nodes: &BTreeSet<NodeId>,
+    accepted: &BTreeSet<NodeId>,
+    sure: &BTreeSet<NodeId>,
+) -> bool {
+    let mut at_worst = nodes - accepted;
+    at_worst.extend((nodes & accepted).difference(sure).next());
+    nodes.is_subset(accepted) || !is_majority(&at_worst, nodes)
+}
+
 fn lacks_majority(header: &Header, witnesses: &BTreeSet<NodeId>) -> bool {
     header.before.iter().any(|before| !before.is_empty() && !is_majority(witnesses, before))
         && !Bug::MinorityKeepsIncarnation.is_planted()

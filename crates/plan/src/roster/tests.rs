@@ -178,3 +178,12 @@ fn a_node_that_has_gone_over_to_another_incarnation_is_no_part_of_a_majority() {
     assert!(nodes.confirm(&rebuilt, &[1, 4, 5, 6]));
     assert!(nodes.muster(&[1, 3], &[2]).unwrap().is_new_incarnation);
 }
+
+/// K31.
+#[test]
+fn a_rebooted_node_and_one_that_was_away_do_not_prove_a_roster() {
+    let nodes = |ids: &[u64]| BTreeSet::from_iter(ids.iter().map(|&id| NodeId(id)));
+    let proves = |accepted, sure| is_proven(&nodes(&[1, 2, 3]), &nodes(accepted), &nodes(sure));
+    assert!(!proves(&[1], &[1]) && !proves(&[1, 3], &[3]));
+    assert!(proves(&[1, 3], &[1, 3]) && proves(&[1, 2, 3], &[]));
+}
