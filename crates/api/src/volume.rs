@@ -265,6 +265,9 @@ pub struct VolumeCopy {
     pub shard: u16,
     /// It is a remnant.
     pub set_aside: bool,
+    /// Its disk went back in time. It takes no part in the volume, and may lack acknowledged writes.
+    #[serde(default)]
+    pub quarantined: bool,
     /// What has yet to be copied from that remnant, or has no other copy.
     #[serde(default)]
     pub needed_by: Option<String>,

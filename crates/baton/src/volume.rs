@@ -369,6 +369,7 @@ impl Row for VolumeCopy {
             size::show(self.used_bytes),
             or_dash(self.needed_by.as_ref()),
             match self.unbuilt_bytes() {
+                0 if self.quarantined => "from an old disk, may lack later writes".into(),
                 0 if self.verifying => "being verified".into(),
                 0 => "whole".into(),
                 all if all == self.unfilled_bytes => format!("filling, lacks up to {unreadable}"),

@@ -185,6 +185,7 @@ impl Copies {
             node: self.fleet.roster().node_name(*shard),
             shard: shard.index,
             set_aside: copy.is_remnant,
+            quarantined: !copy.is_remnant && !copy.is_member,
             needed_by: None,
             part_built: copy.is_part_built(),
             verifying: copy.is_verifying,

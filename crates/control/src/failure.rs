@@ -143,6 +143,11 @@ pub enum Failure {
     )]
     SalvageUnfinalised,
     #[error(
+        "volume {0} is moving to three other nodes, and can be cloned once one of them has it; try \
+         again, and start those nodes if they are down"
+    )]
+    InTransit(String),
+    #[error(
         "schedules and standbys need the upgrade to be finalised: run `baton upgrade finalise`"
     )]
     BackupsUnfinalised,
@@ -462,7 +467,7 @@ impl Failure {
             UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
             HungUp | Overtaken(..) | Unconfirmed => Code::Unavailable,
             SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
-            NoSecondNode(_) | Dormant(_) => Code::Unavailable,
+            NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) => Code::Unavailable,
             BackupsUnfinalised | Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
             Unpromoted { .. } => Code::Conflict,

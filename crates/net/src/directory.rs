@@ -192,6 +192,10 @@ impl Directory {
         self.contents().rosters.enforced()
     }
 
+    pub(crate) fn is_news_withheld(&self) -> bool {
+        self.contents().rosters.is_news_withheld()
+    }
+
     pub(crate) fn shut_outs(&self) -> Option<SignedRoster> {
         self.contents().rosters.shut_outs().cloned()
     }

@@ -10,6 +10,7 @@
 //!
 //! A revoked controller might go on sending heartbeats, and keep the news of its revocation from its
 //! machines. So every few minutes a machine visits one of the others, which tells it all the news.
+//! It does so every few seconds once a peer has shown it such a revocation.
 //!
 //! A name in DNS is looked up again while one of its addresses is dialled and not trusted.
 
@@ -32,6 +33,7 @@ const LINGER: Duration = Duration::from_secs(2);
 const TRIAL: Duration = GATEWAY_SILENCE.saturating_mul(2);
 /// The mean time between visits. Each costs the controller as much as any new connection.
 const VISIT_INTERVAL: Duration = Duration::from_secs(5 * 60);
+const SUSPICIOUS_VISIT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
@@ -55,6 +57,7 @@ pub(crate) struct Gateways {
     /// `None` while every controller is being dialled.
     visit_at: Option<Time>,
     visits: usize,
+    visit_interval: Duration,
     rng: Pcg32,
 }
 
@@ -67,6 +70,7 @@ impl Gateways {
             review_at: if controllers.is_empty() { NEVER } else { Time(0) },
             visit_at: None,
             visits: 0,
+            visit_interval: VISIT_INTERVAL,
             rng: Pcg32::seed_from_u64(entropy()),
         };
         gateways.rank();
@@ -89,6 +93,13 @@ impl Gateways {
 
     pub fn poll_timeout(&self) -> Time {
         self.review_at
+    }
+
+    pub fn set_suspicious(&mut self, is_suspicious: bool) {
+        let interval = if is_suspicious { SUSPICIOUS_VISIT_INTERVAL } else { VISIT_INTERVAL };
+        if std::mem::replace(&mut self.visit_interval, interval) != interval {
+            (self.visit_at, self.review_at) = (None, Time(0));
+        }
     }
 
     pub fn handle_heartbeat(&mut self, now: Time, from: SocketAddr) {
@@ -163,7 +174,7 @@ impl Gateways {
             self.visit_at = None;
             return None;
         }
-        let next = || now + VISIT_INTERVAL.mul_f32(self.rng.random_range(0.5..1.5));
+        let next = || now + self.visit_interval.mul_f32(self.rng.random_range(0.5..1.5));
         let due = *self.visit_at.get_or_insert_with(next);
         if now < due {
             self.review_at = self.review_at.min(due);

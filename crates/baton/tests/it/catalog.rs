@@ -458,6 +458,10 @@ fn a_rebuilt_catalog_is_a_witness_against_an_old_disk_and_shuts_out_the_revoked(
     wait_until("the disk was found to be old", || {
         fetch(&metrics).unwrap().replace(".0\n", "\n").lines().any(is_found_out)
     });
+    // W281.
+    wait_until("its copy was shown as old", || {
+        cluster.baton("volume copies disk").stdout.contains("from an old disk")
+    });
 }
 
 #[test]

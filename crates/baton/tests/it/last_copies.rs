@@ -165,8 +165,31 @@ fn a_machine_takes_its_name_back_unasked_from_one_that_never_had_a_copy() {
     kill(&cluster, &["n1"]);
     let running = new.start();
     wait_until("the empty machine had the name", || address() != old);
-    drop(running);
 
+    join_as_the_old_machine(&cluster).ok();
+    drop(running);
+    cluster.revive("n1");
+    assert_eq!(first_byte(uri), 7);
+}
+
+#[test]
+fn a_machine_does_not_take_its_name_back_unasked_from_one_that_has_a_last_copy() {
+    let cluster = TestCluster::start();
+    let new = Successor::join(&cluster, "n1");
+    let address = || cluster.api.get("nodes/n1").ok::<Node>().address;
+    let old = address();
+    kill(&cluster, &["n1"]);
+    let running = new.start();
+    wait_until("the empty machine had the name", || address() != old);
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    cluster.api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    write(uri, 7);
+    drop(running);
+    join_as_the_old_machine(&cluster).failed(4, "last copy of data in db");
+}
+
+fn join_as_the_old_machine(cluster: &TestCluster) -> Ran {
     let (node, root) = (cluster.process("n1").entry(), cluster.dir().join("root"));
     for folder in ["etc/baton", "var/lib/baton/credentials"] {
         fs::create_dir_all(root.join(folder)).unwrap();
@@ -176,9 +199,7 @@ fn a_machine_takes_its_name_back_unasked_from_one_that_never_had_a_copy() {
     fs::copy(node.argv.last().unwrap(), root.join("etc/baton/node.toml")).unwrap();
     let invited = cluster.baton("invite n1 --as node --again").ok();
     let words = format!("{} --address {}", &invited["baton ".len()..], node.address);
-    Ran::from(baton(&words).arg("--root").arg(&root)).ok();
-    cluster.revive("n1");
-    assert_eq!(first_byte(uri), 7);
+    Ran::from(baton(&words).arg("--root").arg(&root))
 }
 
 /// W246.

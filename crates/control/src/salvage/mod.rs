@@ -226,6 +226,9 @@ impl Salvages {
                 from.ahead_bytes >> 20
             ));
         }
+        if from.quarantined {
+            losses.push("That copy is from a disk that went back in time".into());
+        }
         if from.verifying {
             losses.push("That copy is still being verified, and may prove to be damaged".into());
         }

@@ -71,6 +71,11 @@ impl Clones {
             transaction.commit().await?;
         }
         let (state, remnant) = keeper?;
+        // The clone would know only those shards, and its reads would wait for as long as they were down.
+        let mut voters = state.members.iter().filter(|it| it.is_voter());
+        if remnant.is_none() && !voters.any(|it| source.placement.shards.contains(&it.shard)) {
+            return Err(Failure::InTransit(source.name));
+        }
         let entry = state.snapshots.get_kept(snapshot.id).expect("its keeper has it").entry();
         let pin = self.numbers.pin(&[state]).await?;
         // A remnant may lack blocks for good, which must not pass to the snapshot's other clones.
@@ -333,5 +338,34 @@ impl Clones {
             }
             _ => Err(CONTENDED),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::NodeId;
+    use serde_json::{from_value, json};
+
+    use super::*;
+    use crate::rig::Rig;
+    use crate::upkeep::moves::record_placement;
+
+    /// T116.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn no_clone_is_made_that_would_know_only_the_empty_destinations_of_a_move() {
+        let rig = Rig::new().await;
+        rig.add_volume("disk").await;
+        let snapshot = from_value(json!({ "name": "s", "volumes": ["disk"] })).unwrap();
+        rig.calls.snapshots.take(&snapshot).await.unwrap();
+        let mut transaction = rig.catalog.transaction();
+        let mut volume: Volume = transaction.get("disk").await.unwrap().unwrap();
+        let shards = ["n4", "n5", "n6"].map(|it| ShardId { node: NodeId::named(it), index: 0 });
+        let placement = Placement { shards, ..volume.placement.clone() };
+        record_placement(&mut transaction, &mut volume, placement);
+        transaction.commit().await.unwrap();
+
+        let clone = json!({ "name": "clone", "from": { "snapshot": "s", "volume": "disk" } });
+        let made = rig.calls.creations.create(&from_value(clone).unwrap()).await;
+        assert_eq!(made.err(), Some(Failure::InTransit("disk".into())));
     }
 }

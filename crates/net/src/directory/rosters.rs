@@ -13,6 +13,9 @@ pub(super) struct Rosters {
     /// What peers have shown besides.
     #[serde(skip)]
     proven: Roster,
+    /// The controllers that peers have shown to be shut out.
+    #[serde(skip)]
+    accused: Roster,
 }
 
 impl Rosters {
@@ -44,19 +47,28 @@ impl Rosters {
         true
     }
 
-    /// What a peer's copy would add. It shuts no controller out, since only a controller could put
-    /// that right if the signer's key had leaked.
+    /// A peer's copy, if it would add anything.
     pub fn news_in(&self, shown: &Roster) -> Option<Roster> {
-        let (known, mut news) = (self.enforced(), shown.clone());
-        news.members.retain(|member, _| member.role != Role::Control);
-        (shown.header.era >= known.header.era && !known.covers(&news)).then_some(news)
+        let mut known = self.enforced();
+        known.absorb(&self.accused);
+        (shown.header.era >= known.header.era && !known.covers(shown)).then(|| shown.clone())
     }
 
+    /// It shuts no controller out, since only a controller could put that right if the signer's key had
+    /// leaked.
     pub fn note_proven(&mut self, news: &Roster) {
-        self.proven.absorb(news);
+        for (kept, of_controllers) in [(&mut self.proven, false), (&mut self.accused, true)] {
+            kept.absorb(news);
+            kept.members.retain(|member, _| (member.role == Role::Control) == of_controllers);
+        }
+    }
+
+    /// Whether a controller is shut out by a peer's word, and no gateway has said so.
+    pub fn is_news_withheld(&self) -> bool {
+        !self.accused.members.is_empty() && !self.enforced().covers(&self.accused)
     }
 
     pub fn forget_proven(&mut self) {
-        self.proven = Roster::default();
+        (self.proven, self.accused) = Default::default();
     }
 }

@@ -207,6 +207,8 @@ impl Endpoint {
     }
 
     pub(super) fn review_shut_out(&mut self) {
+        self.gateways
+            .set_suspicious(self.directory.as_ref().is_some_and(Directory::is_news_withheld));
         let own = || self.revocations.own.clone();
         let mut roster = self.directory.as_ref().map_or_else(own, Directory::enforced);
         self.add_revocations(&mut roster);

@@ -75,3 +75,25 @@ fn a_returning_node_believes_one_peer_with_the_signed_shut_outs_and_never_a_revo
     });
     assert!(node.messages.iter().all(|message| *message == Message::Ping));
 }
+
+/// K40.
+#[test]
+fn a_member_leaves_a_revoked_gateway_soon_after_a_peer_has_shown_it_the_revocation() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let [mut c1, mut c2] = ["c1", "c2"].map(|it| cluster.start(Role::Control, it));
+    host.endpoint.join(host.directory.clone(), &[c1.address().into(), c2.address().into()]);
+    run_until([&mut host, &mut c1, &mut c2], |[_, c1, c2]| c1.is_up() || c2.is_up());
+    let (name, mut revoked, mut honest) = if c1.is_up() { ("c1", c1, c2) } else { ("c2", c2, c1) };
+    let entry = Entry { state: MemberState::Revoked, ..Entry::default() };
+    let revocation = signed(&cluster, roster(Role::Control, name, entry));
+    inform(&cluster, &mut node, revocation.roster.clone());
+
+    let (to, gateway) = (host.party, revoked.party);
+    run_until([&mut host, &mut node], |[host, _]| {
+        revoked.endpoint.send(to, Message::Admin(AdminMessage::Heartbeat));
+        honest.endpoint.send(to, Message::Admin(AdminMessage::ShutOuts(revocation.clone().into())));
+        [&mut revoked, &mut honest].into_iter().for_each(Member::turn);
+        !host.endpoint.is_up(gateway) && host.directory.enforced().revoked().count() == 1
+    });
+}

@@ -50,6 +50,8 @@ fn deletions_on_either_release_last_and_a_catalog_that_is_lost_before_finalising
         assert_eq!(paths.map(|path| api.get(path).status), [404; 5]);
         assert_eq!(["volumes/kept", "snapshots/kept"].map(|path| api.get(path).status), [200; 2]);
     };
+    api.post("volumes/kept/salvage", serde_json::json!({ "accept_data_loss": true }))
+        .refused(409, "finalise");
     api.post("catalog/distrust", Value::Null).refused(409, "finalise");
 
     lose_catalog(&site, &etcd);
