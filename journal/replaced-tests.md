@@ -1254,3 +1254,10 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `a_clone_that_does_not_fit_is_read_after_each…` | Between its faults it waited for an entry that a node at 94% is not sent ([H320](bugs/H320-a-test-waited-for-a-spared-replica.md)). | That wait passes over such a node. Its faults and demands are the same. | Not yet reviewed. |
+
+## Restored controllers and returning machines
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| `a_machine_takes_its_name_back_unasked…` | It stopped the empty machine first. That left one node of three, which can confirm no join. | The machine runs until the join is over, as in [H246](bugs/H246-undoing-a-join-is-refused.md). | Not yet reviewed. |
+| Those that use `copy_machine` | A controller now has a mark in its memory too, which would tell before any node did. | That mark is restored too, so the nodes and the logs must still find the catalog out. W5's test reboots the controller instead. | Not yet reviewed. |

@@ -33,4 +33,4 @@ On more nodes nothing changes, since two lost disks needed the flag already. One
 
 ## What a tester of the fix found
 
-`--expel` on three nodes is refused just when the guide says. K31 gets past it.
+`--expel` on three nodes is refused just when the guide says. K31 got past it.

@@ -1,6 +1,6 @@
 # T80: a reboot beside an emptied node waits for a node that the controller can't hear
 
-This bug is open. The fix of L85 brought it in, and a tester of that fix found it. The fix stays, since L85 loses data.
+The fix of L85 brought it in, and a tester of that fix found it. The fix stays, since L85 loses data.
 
 ## How it showed
 
@@ -10,10 +10,15 @@ One node rebooted, and another returned empty. The volume stalled while a move's
 
 A controller vouches for a volume only once it has heard every shard of its placement.
 
-## Options
+## Fix
 
-It could answer with the highest index that it has heard, and name the silent shards. The replica would go on if it has heard those itself. That was not built, for want of time.
+It answers with the highest index that it has heard, and names the silent shards. The replica asks those itself, and goes on once they have answered.
+If neither can hear a move's destination, the wait guards a write ([T115](T115-a-reboot-waits-for-a-dead-destination.md)).
 
 ## Tests
 
-`a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third`.
+`a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third`, and `an_old_disk_waits_for_the_members_that_neither_it_nor_the_controller_can_hear`.
+
+## Cost
+
+A new field in `Witness`, from version 20. Until that is finalised, the wait remains.

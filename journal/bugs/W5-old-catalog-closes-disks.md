@@ -15,16 +15,17 @@ An export was closed because the catalog lacked it. And a node's mark can be a m
 Such an export is closed only if one of its volumes' logs says that the grant is over, or if they have all been deleted. If the log still has the grant, the catalog counts as old.
 So it does if a node holds a volume that it has never had. Neither needs a mark, and a host can fake neither.
 
-**Still open:** an old catalog answers calls until some node or log contradicts it. `an_old_catalog_that_one_stale_node_vouches_for_answers_no_call` shows that.
-The controller and the stale node are in every byte as they would be had the other nodes died at the time of the backup, and a salvage then needs those calls.
-Untried: a controller whose machine has rebooted could wait for most nodes, or for an operator's word. Beside a power cut, nodes would also have to flush each mark before a call is answered.
+Such a catalog also answered calls, until some node or log contradicted it. A controller now keeps a second copy of its mark in its `runtime` folder, with the id of the machine's boot.
+If its files are restored with no reboot, that copy shows it. After a reboot it waits for most nodes, where one used to do.
+A salvage needs calls just when most nodes are gone, so `baton catalog trust` ends that wait. [W280](W280-an-old-catalog-that-most-nodes-vouch-for.md) is left.
 
 ## Tests
 
-`an_old_catalog_that_one_stale_node_vouches_for…` and `a_backup_from_just_before_a_power_cut…`.
+`an_old_catalog_that_one_stale_node_vouches_for…`, `a_controller_whose_files_are_restored…`, `a_rebooted_controller_goes_on…` and `a_backup_from_just_before_a_power_cut…`.
 
 ## Cost
 
+A controller that reboots while half of the nodes or more are down holds calls and repairs until they return, or an operator trusts it. So does the first start of this build.
 An export that is over stays open, and fenced, while its volumes have no majority. A node with a volume that the catalog never had now stops all calls until a rebuild, where it only raised a warning.
 
 ## Review
