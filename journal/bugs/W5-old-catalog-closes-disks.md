@@ -15,8 +15,8 @@ An export was closed because the catalog lacked it. And a node's mark can be a m
 Such an export is closed only if one of its volumes' logs says that the grant is over, or if they have all been deleted. If the log still has the grant, the catalog counts as old.
 So it does if a node holds a volume that it has never had. Neither needs a mark, and a host can fake neither.
 
-Such a catalog also answered calls, until some node or log contradicted it. A controller now keeps a second copy of its mark in its `runtime` folder, with the id of the machine's boot.
-If its files are restored with no reboot, that copy shows it. After a reboot it waits for most nodes, where one used to do.
+Such a catalog also answered calls, until some node or log contradicted it. A controller now keeps a second copy of its mark in systemd's runtime folder, or else in `data`, with the ids of the machine's boot and of that file.
+If its other files are restored with no reboot, that copy shows it. After a reboot, or if that file was replaced, it waits for most nodes, where one used to do.
 A salvage needs calls just when most nodes are gone, so `baton catalog trust` ends that wait. [W280](W280-an-old-catalog-that-most-nodes-vouch-for.md) is left.
 
 ## Tests
@@ -25,7 +25,7 @@ A salvage needs calls just when most nodes are gone, so `baton catalog trust` en
 
 ## Cost
 
-A controller that reboots while half of the nodes or more are down holds calls and repairs until they return, or an operator trusts it. So does the first start of this build.
+A controller that reboots while half of the nodes or more are down holds calls and repairs until they return, or an operator trusts it. The first start after an upgrade has no bookmark to go by, and keeps the old rule.
 An export that is over stays open, and fenced, while its volumes have no majority. A node with a volume that the catalog never had now stops all calls until a rebuild, where it only raised a warning.
 
 ## Review

@@ -27,10 +27,6 @@ pub struct Config {
     pub certificate_life_s: u64,
     /// The folder of the embedded catalog.
     pub data: PathBuf,
-    /// A folder that outlives the process, and is never backed up: it tells a restart from a restored
-    /// machine. The default is systemd's `RuntimeDirectory`, or else `data`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub runtime: Option<PathBuf>,
     /// The port that nodes, hosts and the other controllers dial.
     pub port: u16,
     pub api_port: u16,
@@ -130,11 +126,6 @@ pub enum ConfigError {
 }
 
 impl Config {
-    pub(crate) fn runtime_folder(&self) -> PathBuf {
-        let of_systemd = || std::env::split_paths(&std::env::var_os("RUNTIME_DIRECTORY")?).next();
-        self.runtime.clone().or_else(of_systemd).unwrap_or_else(|| self.data.clone())
-    }
-
     pub fn check(&self) -> Result<(), ConfigError> {
         let ports = [0, self.port, self.api_port, self.metrics_port];
         let is_weak = |token: &String| {

@@ -104,9 +104,16 @@ async fn serve(config: Config) -> Result<(), Error> {
         .await?;
     folder.label()?;
     let mark = config.credentials.join("catalog.mark");
-    let guard = Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?;
-    let bookmark = config.runtime_folder().join(format!("catalog-{cluster}-{}", config.name));
-    let guard = guard.with_bookmark(&bookmark).map_err(|error| Error::Mark(bookmark, error))?;
+    let mut guard = Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?;
+    let bookmark = match std::env::var_os("RUNTIME_DIRECTORY")
+        .and_then(|it| std::env::split_paths(&it).next())
+    {
+        Some(of_systemd) => of_systemd.join(format!("{cluster}-{}.bookmark", config.name)),
+        None => folder.path().join("catalog.bookmark"),
+    };
+    if let Err(error) = guard.open_bookmark(&bookmark) {
+        tracing::warn!(path = %bookmark.display(), %error, "each start will count as a reboot");
+    }
     let catalog = catalog.guarded(Arc::new(guard))?;
 
     let api_tls =

@@ -54,10 +54,6 @@ fn text(layout: &Layout, member: &Member) -> String {
         config["admin_tokens"] = json!({ "admin": layout.token });
         config["read_tokens"] = json!({ "reader": layout.read_token });
         config["founded_at_version"] = json!(layout.founded_at);
-        // An older build would refuse the key.
-        if layout.founded_at >= baton_proto::Version::SURE_WITNESSES {
-            config["runtime"] = json!(layout.runtime(member));
-        }
         config["etcd"] = json!(shape.etcd);
         for (key, seconds) in
             [("grace_s", shape.repair_grace_s), ("hold_down_s", shape.hold_down_s)]

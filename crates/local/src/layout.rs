@@ -197,9 +197,9 @@ impl Layout {
         }
     }
 
-    /// A node or a controller makes it itself.
+    /// Only a node has one, and makes it itself.
     pub fn runtime(&self, member: &Member) -> Option<PathBuf> {
-        (member.role != Role::Host).then(|| self.dir.join("runtime").join(&member.name))
+        (member.role == Role::Node).then(|| self.dir.join("runtime").join(&member.name))
     }
 
     pub fn authority(&self) -> PathBuf {

@@ -34,8 +34,8 @@ pub struct Entry {
     /// A node's drives, each a folder within `data`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drives: Vec<PathBuf>,
-    /// A node's or a controller's folder for what outlives its process, and not its machine's boot. To
-    /// remove it while the process is down is a reboot.
+    /// A node's folder for what outlives its process, and not its machine's boot. To remove it while
+    /// the node is down is a reboot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub runtime: Option<PathBuf>,
     pub metrics: String,

@@ -53,9 +53,18 @@ fn assert_refused_without(api: &Api, nodes: &[String]) {
 
 /// The controller's whole machine: its catalog, and its own marks of that, even the one in its memory.
 pub fn copy_machine(cluster: &TestCluster, is_restoring: bool) {
-    let memory = fs::read_dir(cluster.process("c1").entry().runtime.unwrap_or_default());
-    let memory = memory.into_iter().flatten().map(|it| it.unwrap().path());
-    copy_files(cluster, memory.chain(on_disk(cluster)), is_restoring);
+    copy_files(cluster, on_disk(cluster).into_iter().chain([bookmark(cluster)]), is_restoring);
+}
+
+fn bookmark(cluster: &TestCluster) -> PathBuf {
+    cluster.process("c1").entry().data.join("catalog.bookmark")
+}
+
+/// A copy of the file is as void as one from an earlier boot.
+fn reboot_controller(cluster: &TestCluster) {
+    let copy = bookmark(cluster).with_extension("copy");
+    fs::copy(bookmark(cluster), &copy).unwrap();
+    fs::rename(copy, bookmark(cluster)).unwrap();
 }
 
 fn on_disk(cluster: &TestCluster) -> [PathBuf; 2] {
@@ -182,7 +191,7 @@ fn an_old_catalog_that_one_stale_node_vouches_for_closes_no_running_vms_disk() {
 fn an_old_catalog_that_one_stale_node_vouches_for_answers_no_call() {
     let cluster = restore_beside_a_stale_node(|cluster| {
         copy_machine(cluster, true);
-        cluster.forget_boot("c1");
+        reboot_controller(cluster);
     });
     let lacks_it = || cluster.api.send("GET", "revocations", "").body["items"] == json!([]);
     assert!(!comes_true(lacks_it), "the old catalog has answered");
@@ -214,7 +223,7 @@ fn restore_beside_a_stale_node(restore: fn(&TestCluster)) -> TestCluster {
 fn a_rebooted_controller_goes_on_beside_one_node_at_the_operators_word() {
     let cluster = TestCluster::start();
     kill(&cluster, &["c1", "n1", "n2"]);
-    cluster.forget_boot("c1");
+    reboot_controller(&cluster);
     cluster.revive("c1");
     assert!(status(&cluster.api).problems.iter().any(|it| it.advice.contains("catalog trust")));
     cluster.baton("catalog trust").ok();
@@ -238,7 +247,8 @@ fn a_catalog_from_just_before_a_power_cut_answers_no_call() {
     kill(&cluster, &["c1", "n1", "n2", "n3"]);
     copy_machine(&cluster, true);
     marks.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
-    ["c1", "n1", "n2", "n3"].iter().for_each(|it| cluster.forget_boot(it));
+    reboot_controller(&cluster);
+    NODES.iter().for_each(|it| cluster.forget_boot(it));
     revive(&cluster, &["c1", "n1", "n2", "n3"]);
     wait_until("the catalog was found out", || {
         assert_ne!(

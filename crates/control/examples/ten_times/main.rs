@@ -94,7 +94,6 @@ fn etcd_url() -> String {
 fn config(folder: &Path, index: usize) -> Config {
     let name = format!("c{index}");
     Config {
-        runtime: None,
         founded_at_version: None,
         also_named: Vec::new(),
         certificate_life_s: baton_net::CERTIFICATE_LIFE.as_secs(),

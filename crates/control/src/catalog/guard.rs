@@ -6,9 +6,9 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use baton_proto::admin::CatalogMark;
 use parking_lot::Mutex;
@@ -24,13 +24,13 @@ pub struct Guard {
     /// The latest mark of this controller's, in this process or an earlier one.
     mark: Mutex<Option<CatalogMark>>,
     file: File,
-    /// A second copy of the mark, which no backup has and a reboot voids.
+    /// A second copy of the mark, which is void after a reboot, or once its file has been replaced.
     bookmark: Option<File>,
     /// What that held at the start.
     remembered: Option<CatalogMark>,
 }
 
-/// Of a mark in a file. In the bookmark, the id of the machine's boot follows.
+/// Of a mark in a file. In the bookmark, the ids of the machine's boot and of the file follow.
 const MARK_BYTES: usize = 24;
 
 fn open(path: &Path) -> io::Result<File> {
@@ -72,15 +72,24 @@ impl Guard {
         })
     }
 
-    pub fn with_bookmark(self, path: &Path) -> io::Result<Self> {
-        path.parent().into_iter().try_for_each(fs::create_dir_all)?;
-        let (file, boot) = (open(path)?, fs::read(baton_daemon::BOOT_ID)?);
-        if fs::read(path)?.get(MARK_BYTES..) != Some(&boot) {
+    pub fn open_bookmark(&mut self, path: &Path) -> io::Result<()> {
+        let (file, boot) = (open(path)?, fs::read_to_string(baton_daemon::BOOT_ID)?);
+        let metadata = file.metadata()?;
+        let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let ids = format!("{boot}{} {}", metadata.ino(), born.unwrap_or_default().as_nanos());
+        if fs::read(path)?.get(MARK_BYTES..) != Some(ids.as_bytes()) {
             file.set_len(0)?;
-            // On a full disk, the next start passes for a reboot.
-            file.write_all_at(&boot, MARK_BYTES as u64).ok();
+            file.write_all_at(ids.as_bytes(), MARK_BYTES as u64)?;
         }
-        Ok(Self { remembered: read_mark(&file), bookmark: Some(file), ..self })
+        (self.remembered, self.bookmark) = (read_mark(&file), Some(file));
+        Ok(())
+    }
+
+    /// Whether the mark may have gone back with the catalog. Release 0.2.0 kept no bookmark, and an
+    /// upgrade from it is no reboot.
+    pub fn may_be_restored(&self) -> bool {
+        let is_upgrade = self.file.metadata().is_ok_and(|it| it.len() == MARK_BYTES as u64);
+        self.remembered.is_none() && !is_upgrade
     }
 
     /// The last mark of an earlier process, unless the machine has rebooted since.
@@ -108,6 +117,8 @@ impl Guard {
     /// The pass is for a run whose first commit `mark` counts.
     pub(super) fn open(&self, pass: Pass, mark: CatalogMark) {
         self.save(&mut self.mark.lock(), mark);
+        // The extra byte says that a bookmark has been kept.
+        self.file.set_len(MARK_BYTES as u64 + 1).ok();
         self.file.sync_data().ok();
         self.state.send_replace(Ok(pass)).ok();
     }

@@ -56,7 +56,7 @@ impl Continuity {
             wake: Notify::new(),
             closed_at: Mutex::new(Instant::now()),
             is_vouched_for: AtomicBool::new(false),
-            may_be_restored: catalog.guard().remembered().is_none().into(),
+            may_be_restored: catalog.guard().may_be_restored().into(),
         }
     }
 

@@ -92,10 +92,9 @@ impl TestCluster {
         Ran::from(command.env("BATON_API", self.cluster.api()).env("BATON_TOKEN", self.token()))
     }
 
-    /// Makes a reboot of a node's or a controller's next start, as a power cut does.
+    /// Makes a reboot of a node's next start, as a power cut does.
     pub fn forget_boot(&self, node: &str) {
-        std::fs::remove_dir_all(self.process(node).entry().runtime.expect("it is no host"))
-            .unwrap();
+        std::fs::remove_dir_all(self.process(node).entry().runtime.expect("it is a node")).unwrap();
     }
 
     /// Starts a process that is down, and waits until it is ready.
