@@ -3,8 +3,10 @@
 //! - The scrub reads the data, slowly, to find damage before a second copy has it too.
 //! - Verification reads it at full speed, after the log has gone back in time. Homes and pages may
 //!   then be newer than the index, or be another's.
+//! - A reread checks one copy at full speed, before it is relied on as the only one.
 //! - A drain moves whatever is on a draining drive.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
@@ -18,7 +20,7 @@ use crate::layout::{ExtentKey, RowId, Unit, blocks, bytes};
 
 const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const PIECE_BLOCKS: usize = 16;
-/// How many extents verification, and a drain, work on at once.
+/// How many extents verification, rereads and a drain each work on at once.
 const WIDTH: usize = 2;
 const EXTENTS_PER_TURN: usize = 256;
 /// The pause between two rounds of a drain. The second finds what was in flux during the first.
@@ -33,12 +35,32 @@ pub struct Scrub {
     /// The next extent to verify. `None` when there are none.
     unverified: Option<ExtentKey>,
     verifying: Permit,
+    rereads: BTreeMap<VolumeId, Reread>,
     drain_cursor: ExtentKey,
     drain_at: Time,
     draining: Permit,
 }
 
+#[derive(Default)]
+struct Reread {
+    next: RowId,
+    reading: Permit,
+}
+
 impl Scrub {
+    /// One that is under way just goes on.
+    pub fn begin_reread(&mut self, volume: VolumeId) {
+        self.rereads.entry(volume).or_default();
+    }
+
+    pub fn end_reread(&mut self, volume: VolumeId) {
+        self.rereads.remove(&volume);
+    }
+
+    pub fn is_rereading(&self, volume: VolumeId) -> bool {
+        self.rereads.contains_key(&volume)
+    }
+
     pub fn look_for_unverified(&mut self) {
         self.unverified = Some(ExtentKey::default());
     }
@@ -55,7 +77,8 @@ impl Scrub {
             self.check_next(now, engine, jobs);
         }
         let check_at = (self.checking.lent() == 0).then_some(self.check_at);
-        [check_at, self.verify(engine, jobs).then_some(now), self.drain(now, engine, jobs, fold)]
+        let has_more = self.verify(engine, jobs) | self.reread(engine, jobs);
+        [check_at, has_more.then_some(now), self.drain(now, engine, jobs, fold)]
             .into_iter()
             .flatten()
             .min()
@@ -96,6 +119,22 @@ impl Scrub {
             jobs.start(engine, key, Task::Check(self.verifying.clone(), Bits::ALL))
         });
         next.is_some()
+    }
+
+    /// Takes one copy at a time. Returns whether it has more to start at once.
+    fn reread<Q: Queue>(&mut self, engine: &mut Engine<Q>, jobs: &mut Jobs) -> bool {
+        let Some(mut first) = self.rereads.first_entry() else { return false };
+        let (volume, it) = (*first.key(), first.get_mut());
+        let next = engine.index().get(volume).and_then(|copy| copy.map().extents(it.next).next());
+        match next.map(|(row, _)| row) {
+            Some(row) if it.reading.lent() < WIDTH => {
+                it.next = row.next();
+                jobs.start(engine, (volume, row), Task::Check(it.reading.clone(), Bits::ALL));
+            }
+            None if it.reading.lent() == 0 => _ = first.remove(),
+            _ => return false,
+        }
+        true
     }
 
     fn drain<Q: Queue>(

@@ -577,6 +577,18 @@ impl<Q: Queue> MissingBlocks for ShardStore<Q> {
         is_verifying(self.volume(volume)) || self.base_of(volume).is_some_and(is_verifying)
     }
 
+    fn set_rereading(&mut self, volume: VolumeId, is_wanted: bool) {
+        self.scrub.end_reread(volume);
+        // A base is read to its end, since other clones may wait for that.
+        let copies = [volume].into_iter().chain(self.volume(volume).base());
+        copies.filter(|_| is_wanted).for_each(|it| self.scrub.begin_reread(it));
+        self.upkeep_at = Time(0);
+    }
+
+    fn is_rereading(&self, volume: VolumeId) -> bool {
+        [volume].into_iter().chain(self.volume(volume).base()).any(|it| self.scrub.is_rereading(it))
+    }
+
     fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want> {
         let incomplete =
             self.volume(volume).replica().missing_blocks.extents().range(from..).take(1);

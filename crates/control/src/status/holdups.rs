@@ -54,7 +54,8 @@ impl Holdups {
         let api::Sample { count, first } = named(&self.catalog, &volumes).await;
         let cost = match is_at_risk {
             true => {
-                "but may lose data, since the other copy is damaged, behind, or has just rebooted"
+                "but may lose data, since the other copy is damaged, behind, still being checked for \
+                 rot, or has just rebooted"
                     .into()
             }
             false => self.cost_of_expelling(&name).await,

@@ -32,6 +32,10 @@ use crate::peers::Touch;
 use crate::store::Vote;
 use crate::tuning::{RECENT, STUCK_AFTER};
 
+/// How many reports may leave out a wait while the survivor rereads its copy. A small copy is so never
+/// called a risk.
+const QUIET_REPORTS: u32 = 10;
+
 /// A target's way to the next demotion or promotion.
 #[derive(Default)]
 pub struct Demoter {
@@ -122,6 +126,8 @@ fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
 pub struct Reinstatement {
     /// The last voter whose shard has said that it is frozen or erased.
     ended: Option<ReplicaId>,
+    /// For how many reports in a row the volume has waited for the other survivor.
+    reports_waited: u32,
 }
 
 impl Reinstatement {
@@ -134,7 +140,7 @@ impl Reinstatement {
     /// Called each second. It names the survivor that the volume waits for, if the demoted member is
     /// back and could take its place. A replica in doubt may have heard of later members, `latest`.
     pub fn watch(
-        &self,
+        &mut self,
         cx: &mut Context,
         group: &mut Group,
         latest: Option<&[Member]>,
@@ -151,12 +157,24 @@ impl Reinstatement {
         if succession(cx, group, members, |it| is_gone(cx, group, it)).is_some() {
             group.wake_now(cx);
         } else if let Some(Succession { gone, .. }) = succession(cx, group, members, is_down) {
-            report.add_awaited_voter(AwaitedVoter {
-                shard: gone.shard,
-                is_lost: is_lost(&gone),
-                may_have_last_copy: !group.is_whole || cx.identity.doubts(group.volume),
-                members: vec![(group.volume, gone.id)],
-            });
+            // An expulsion would leave this copy as the only one, so it must have no rot that nobody has found.
+            if self.reports_waited == 0 {
+                cx.store.set_rereading(group.volume, true);
+            }
+            self.reports_waited += 1;
+            let is_rereading = cx.store.is_rereading(group.volume);
+            let is_unfit = !(group.is_whole && cx.store.is_sound(group.volume))
+                || cx.identity.doubts(group.volume);
+            if is_unfit || !is_rereading || self.reports_waited > QUIET_REPORTS {
+                report.add_awaited_voter(AwaitedVoter {
+                    shard: gone.shard,
+                    is_lost: is_lost(&gone),
+                    may_have_last_copy: is_unfit || is_rereading,
+                    members: vec![(group.volume, gone.id)],
+                });
+            }
+        } else if std::mem::take(&mut self.reports_waited) > 0 {
+            cx.store.set_rereading(group.volume, false);
         }
     }
 

@@ -24,6 +24,10 @@ pub trait MissingBlocks: Fills {
     fn gaps_end(&self, volume: VolumeId) -> Option<Index>;
     /// Whether it may have missing blocks that [`distrust`](Self::distrust) has yet to find.
     fn is_verifying(&self, volume: VolumeId) -> bool;
+    /// Begins anew, or stops, to read every block of the copy. Any rot then shows as damage.
+    fn set_rereading(&mut self, volume: VolumeId, is_wanted: bool);
+    /// Whether that has yet to reach the end.
+    fn is_rereading(&self, volume: VolumeId) -> bool;
     /// What the first incomplete extent at or after `from` lacks.
     fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want>;
     /// The first such extent that has damaged blocks. Their repair seldom needs room.

@@ -135,10 +135,12 @@ impl<S: Store> MissingBlocks for Poisonable<S> {
         fn incomplete_extents(&self, volume: VolumeId) -> u64;
         fn gaps_end(&self, volume: VolumeId) -> Option<Index>;
         fn is_verifying(&self, volume: VolumeId) -> bool;
+        fn is_rereading(&self, volume: VolumeId) -> bool;
         fn next_missing_block(&self, volume: VolumeId, from: Extent) -> Option<Want>;
         fn next_damaged(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
         fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool;
         fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
+        fn set_rereading(&mut self, volume: VolumeId, is_wanted: bool);
         fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
         fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
         fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);

@@ -182,6 +182,33 @@ fn a_survivor_that_is_damaged_or_in_doubt_says_that_the_other_may_have_the_last_
     }
 }
 
+/// L210. Its drive is slow, so the scrub has yet to reach the block.
+#[test]
+fn a_survivor_calls_no_expulsion_harmless_before_it_has_read_all_of_its_copy() {
+    for is_rotten in [true, false] {
+        tell_of_one(|world| {
+            super::disks::fill(world)?;
+            demote(world, ms(37_000))?;
+            world.run_for(ms(2000))?;
+            world.inflict(Fault::PowerOff(SURVIVOR), FOREVER);
+            if is_rotten {
+                world.spoil(&[TARGET], LEAD, BLOCK.start);
+            }
+            let slow = baton_sim::Ailments { read_delay: ms(8000), ..Default::default() };
+            world.inflict(Fault::Disk(TARGET, slow), FOREVER);
+            let mut said = Vec::new();
+            for _ in 0..100 {
+                world.run_for(ms(500))?;
+                let awaited = &world.shard(TARGET).expect("it runs").report().awaited_voters.0;
+                said.extend(awaited.iter().map(|it| it.may_have_last_copy));
+            }
+            said.dedup();
+            assert_eq!(said, if is_rotten { &[true][..] } else { &[true, false] });
+            Ok(())
+        });
+    }
+}
+
 /// Only the expelled node could tell whether this disk has kept its writes.
 #[test]
 fn an_expulsion_is_no_word_for_a_survivor_that_has_rebooted() {
