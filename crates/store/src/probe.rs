@@ -68,6 +68,10 @@ impl Probes {
         }
     }
 
+    pub fn has_any_lapsed(&self) -> bool {
+        !self.lapsed.is_empty()
+    }
+
     /// Returns when it wants another turn, other than for an operation's end.
     pub fn step<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
         self.lapsed.retain(|&number, ends_at| {

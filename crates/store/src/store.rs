@@ -710,6 +710,7 @@ impl<Q: Queue> Capacity for ShardStore<Q> {
             headroom_bytes: share(outlook.headroom_units),
             backlog_bytes: bytes(self.engine.log().backlog_blocks()) as usize,
             waits_for_drive: self.engine.io().is_any_late(),
+            has_lapsed_drive: self.probes.has_any_lapsed(),
         }
     }
 }

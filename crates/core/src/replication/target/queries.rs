@@ -19,6 +19,7 @@ use super::followers::Follower;
 use crate::blocks::{ReadFetch, Verdict, is_far_quicker};
 use crate::context::{Caller, Context};
 use crate::need::{Cause, Need};
+use crate::replication::doubt::is_stuck;
 use crate::replication::group::Group;
 use crate::store::{Incomplete, Ticket};
 use crate::tuning::{JITTER, LASTING, SMALL_REQUESTS_MAX, STUCK_AFTER, on_the_heartbeat};
@@ -338,7 +339,8 @@ impl Target {
         let lacks_room = cx.health().space >= Space::Scarce
             || (cx.store.is_unfilled(group.volume, extent)
                 && !cx.store.has_room_to_fetch(group.volume, extent));
-        let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
+        let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away)
+            || (verdict == Verdict::Unreadable && is_a_drive_out(cx, group, extent));
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
@@ -572,4 +574,15 @@ fn read(cx: &mut Context, group: &Group, grant: Grant, blocks: Blocks, last_try:
         Err(refusal) => return Work::Done(Answer::Refused(refusal)),
     }
     Work::Reading { ticket, last_try }
+}
+
+/// Whether a drive that may hold the extent fails as a whole, and not just in some sectors. That is an
+/// outage like any other, which a read waits out.
+fn is_a_drive_out(cx: &Context, group: &Group, extent: Extent) -> bool {
+    let is_ours_out = cx.store.usage().has_lapsed_drive
+        || u128::from(cx.health().flush_us) >= STUCK_AFTER.as_micros();
+    // With an origin, the verdict may be about that alone.
+    let is_theirs_out = group.origin_version(cx).is_none()
+        && group.members.iter().any(|it| it.id != group.me && is_stuck(cx, it));
+    (is_ours_out && cx.store.has_unread(group.volume, extent)) || is_theirs_out
 }
