@@ -23,6 +23,8 @@ pub enum Bug {
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,
     UnreadableIsHealthy,
+    RemnantRefusesWholeExtent,
+    MergeWaitsForAnyRepair,
     VotersShareADomain,
     SnapshotOmitsGaps,
     EraNotPromised,

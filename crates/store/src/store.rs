@@ -116,6 +116,16 @@ impl<Q: Queue> ShardStore<Q> {
         self.engine.stats()
     }
 
+    /// For tests: how many rows of deleted snapshots have yet to merge, and need no repair first.
+    pub fn rows_free_to_merge(&self) -> usize {
+        let count = |(id, volume): (VolumeId, &Volume)| {
+            let first = volume.next_merging(RowId::default());
+            let rows = std::iter::successors(first, |row| volume.next_merging(row.next()));
+            rows.filter(|row| !self.jobs.does_merge_need_repair(volume, (id, *row))).count()
+        };
+        self.engine.index().volumes().map(count).sum()
+    }
+
     pub fn queue(&self) -> &Q {
         self.engine.io().queue()
     }

@@ -4,6 +4,7 @@
 //! of a reverted volume may have unfilled extents. It fetches those from its origin for each read, and
 //! stores nothing, so it needs no room. What it lacks besides is lost: no repair will come.
 
+use baton_proto::planted::Bug;
 use baton_proto::{Access, Answer, Blocks, Epoch, Grant, Op, Payload};
 use baton_proto::{Party, Refusal, Reply, Request, SnapshotId, State, VolumeId};
 
@@ -123,6 +124,12 @@ impl<S: Store + 'static> Shard<S> {
         let is_worth_a_wait = !read.origin.is_hopeless()
             || self.cx.store.may_yet_read(read.slot, read.blocks.extent());
         let answer = match result {
+            Ok(_)
+                if Bug::RemnantRefusesWholeExtent.is_planted()
+                    && self.cx.store.missing_block(read.slot, read.blocks.extent()).is_some() =>
+            {
+                Answer::Refused(Refusal::Damaged)
+            }
             Ok(data) => Answer::Data(data),
             Err(Incomplete) if is_worth_a_wait => return,
             Err(Incomplete) => Answer::Refused(Refusal::Damaged),

@@ -82,12 +82,14 @@ impl World {
                 }
             }
             Message::Reply(reply) if reply.answer == Answer::Refused(Refusal::Damaged) => {
-                // A remnant has no members, so it refuses at once what it lacks itself.
+                // A remnant has no members, so it refuses at once what it lacks itself. A gap may hide
+                // a later version of any block in its extent.
                 if reply.volume.is_remnant()
                     && let Some((_, blocks)) = self.refusals.reads.get(&(to, reply.tag))
-                    && self
-                        .store(from)
-                        .is_some_and(|it| it.missing_block(reply.volume, blocks.extent()).is_some())
+                    && let Some(store) = self.store(from)
+                    && let Some(lacks) = store.missing_block(reply.volume, blocks.extent())
+                    && (!lacks.gaps.is_empty()
+                        || blocks.range().any(|it| lacks.damaged.contains(&(it as u8))))
                 {
                     return Ok(());
                 }

@@ -346,6 +346,19 @@ fn a_hung_drive_is_left_behind_in_time_and_written_off_and_its_late_writes_harm_
     });
 }
 
+/// The node waits for that drive without end. Its volumes don't.
+#[test]
+fn volumes_wait_under_five_seconds_for_a_nodes_only_drive_that_hangs() {
+    tell_of_drives(1, |world| {
+        let hung = Ailments { is_hung: true, ..Ailments::default() };
+        world.inflict(Fault::Drive(NODE, 0, hung), ms(12_000));
+        world.run_for(ms(11_000))?;
+        drain(world, ms(500))?;
+        assert_stall(world, ms(5000));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_nodes_only_drive_is_swapped_for_a_new_one_while_it_serves() {
     tell_of_drives(1, |world| {
@@ -446,7 +459,7 @@ fn a_reboot_beside_a_log_on_a_dead_drive_waits_only_for_the_write_off() {
 
 /// The node's copy becomes a remnant, whose block then rots on the only drive. The volume's replicas
 /// have the same block intact.
-fn drain_beside_a_rotten_remnant(world: &mut World) -> Verdict<CopyId> {
+fn rotten_remnant(world: &mut World) -> Verdict<CopyId> {
     rest(world)?;
     fill(world)?;
     world.run_for(ms(8000))?;
@@ -455,6 +468,34 @@ fn drain_beside_a_rotten_remnant(world: &mut World) -> Verdict<CopyId> {
     world.place(LEAD, [TARGET, SPARE, 2]);
     wait(world, ms(20_000), "it is replaced", |it| it.has_voter_on(LEAD, SPARE) && is_whole(it))?;
     world.spoil(&[NODE], LEAD, 800);
+    Ok(copy)
+}
+
+/// Two other nodes fail their reads for a moment, so that refusals are judged.
+fn read_a_rotten_remnant(world: &mut World) -> Verdict {
+    let copy = rotten_remnant(world)?;
+    world.fail_reads(&[SPARE, 2], ms(1));
+    world.run_for(ms(10))?;
+    let clone = world.clone_remnant(copy, [TARGET, SPARE, 2], SOURCE)?;
+    world.wait_until_attached()?;
+    world.request(Verb::Write, clone, 800..808);
+    drain(world, ms(10_000))
+}
+
+#[test]
+fn a_remnant_refuses_only_the_block_that_it_lacks() {
+    tell(read_a_rotten_remnant);
+}
+
+#[test]
+#[should_panic(expected = "refused early")]
+fn a_remnant_that_refuses_a_rotten_blocks_neighbours_is_caught() {
+    Bug::plant_in_thread(Some(Bug::RemnantRefusesWholeExtent));
+    tell(read_a_rotten_remnant);
+}
+
+fn drain_beside_a_rotten_remnant(world: &mut World) -> Verdict<CopyId> {
+    let copy = rotten_remnant(world)?;
     assert!(world.add_drive(NODE).is_some() && world.set_draining(NODE, 0, true));
     Ok(copy)
 }

@@ -3,6 +3,7 @@
 //! Most blocks stay where they are, and only change rows. Data is copied only where both rows have
 //! blocks at home in the same unit: the upper row's then go through the log to the lower's home.
 
+use baton_proto::planted::Bug;
 use bytes::Bytes;
 
 use crate::bits::Bits;
@@ -45,6 +46,11 @@ pub fn merge_down<Q: Queue>(
     let (view, copied) = (volume.view(row, page), copied(volume, row, below));
     // A damaged block can't be copied, and its home may have the last good copy.
     if copied.iter().any(|block| view.may_read_right(block)) {
+        return false;
+    }
+    if Bug::MergeWaitsForAnyRepair.is_planted()
+        && !volume.replica().missing_blocks.damaged_in_any_layer(row.extent()).is_empty()
+    {
         return false;
     }
     let held = view.slots().filter(|(block, _)| view.extent.held.contains(*block));

@@ -335,6 +335,14 @@ impl Jobs {
         self.unreadable.extents(volume, from)
     }
 
+    /// Whether the row's merge needs a page or a block that is damaged or unreadable.
+    pub fn does_merge_need_repair(&self, volume: &Volume, (id, row): ExtentKey) -> bool {
+        let Some(below) = volume.row_below(row) else { return false };
+        let bad = volume.replica().missing_blocks.damaged(row) | self.unreadable.blocks((id, row));
+        !(merging::copied(volume, row, below) & bad).is_empty()
+            || self.unreadable.pages(id, row.extent()).any(|it| it == row)
+    }
+
     pub fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
         self.unreadable.has_any(volume, extent)
     }
