@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use baton_proto::planted::Bug;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, FallocateFlags, IFlags, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 
@@ -373,11 +373,20 @@ fn open_folder(folder: &Path) -> io::Result<Vec<File>> {
         }
     }
     let flags = if is_new { OFlags::CREATE } else { OFlags::empty() };
-    let files = paths.iter().map(|path| open_locked(path, flags)).collect::<io::Result<_>>()?;
+    let files: Vec<_> =
+        paths.iter().map(|path| open_locked(path, flags)).collect::<io::Result<_>>()?;
+    files.iter().filter(|_| is_new).for_each(overwrite_in_place);
     let folder = fs::canonicalize(folder)?;
     let folders: Vec<_> = folder.ancestors().take(2).collect();
     let synced = side_by_side(&folders, |folder| File::open(folder)?.sync_all());
     synced.into_iter().collect::<io::Result<()>>().map(|()| files)
+}
+
+/// Btrfs would need fresh room for each overwrite, so a log could not use its reserve on a full file
+/// system. It takes the flag only for an empty file, and other file systems refuse it.
+fn overwrite_in_place(file: &File) {
+    let _ = rustix::fs::ioctl_getflags(file)
+        .and_then(|flags| rustix::fs::ioctl_setflags(file, flags | IFlags::NOCOW));
 }
 
 /// Without `fallocate` no slab could be had. It tries the label's block, and a full file system passes.

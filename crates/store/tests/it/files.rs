@@ -1,15 +1,16 @@
 //! The real disk.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use baton_core::store::prelude::*;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
-use baton_store::drive::{Buffer, FileDevice, FileQueue, Operation, Queue, Slowdown};
+use baton_store::drive::{Buffer, Device, FileDevice, FileQueue, Operation, Queue, Slowdown};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::rig::{Rig, Setup, payload};
@@ -159,4 +160,45 @@ fn opening_leaves_nothing_in_the_page_cache_that_could_pass_for_durable() {
     let before = blocks_read();
     assert_eq!(std::fs::read(&path).unwrap(), [1; 4096]);
     assert_ne!(blocks_read(), before);
+}
+
+/// It needs root, as the tests with loop devices do.
+struct Btrfs(tempfile::TempDir);
+
+impl Btrfs {
+    fn mount() -> Self {
+        let (image, folder) =
+            (tempfile::NamedTempFile::new().unwrap(), tempfile::tempdir().unwrap());
+        image.as_file().set_len(128 << 20).unwrap();
+        let script = r#"/sbin/mkfs.btrfs -q "$0" && mount -o loop "$0" "$1""#;
+        let ran =
+            Command::new("sh").args(["-c", script]).args([image.path(), folder.path()]).output();
+        assert!(ran.as_ref().is_ok_and(|it| it.status.success()), "{ran:?}");
+        Self(folder)
+    }
+}
+
+impl Drop for Btrfs {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+    }
+}
+
+/// H282.
+#[test]
+fn reserved_room_can_be_overwritten_on_a_full_btrfs() {
+    let btrfs = Btrfs::mount();
+    let device = FileDevice::open(btrfs.0.path()).unwrap();
+    let write = |mib: u64| {
+        let buffer = Buffer::zeroed(1 << 20).into();
+        device.run(&mut Operation::Write { offset: mib << 20, buffer, durable: true })
+    };
+    device.run(&mut Operation::Allocate { offset: 0, bytes: 4 << 20 }).unwrap();
+    (0..4).try_for_each(write).unwrap();
+    let mut filler = std::fs::File::create(btrfs.0.path().join("filler")).unwrap();
+    for bytes in [1 << 20, 4096, 4096] {
+        while filler.write_all(&vec![1; bytes]).is_ok() {}
+        rustix::fs::syncfs(&filler).unwrap();
+    }
+    (0..4).cycle().take(12).try_for_each(write).expect("an overwrite needs no room");
 }
