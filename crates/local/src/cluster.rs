@@ -5,6 +5,9 @@ use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
 use baton_api::{CatalogState, Node, NodeMode, Page, Revocation, Status};
+use baton_net::{Credentials, Directory};
+use baton_proto::admin::Done;
+use baton_proto::roster::RosterCommand;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -20,13 +23,16 @@ const READY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A member that takes longer than this may have been revoked.
 const USUALLY_READY: Duration = Duration::from_secs(1);
 
+/// A node that has itself been replaced has an old roster, so a launch reads several.
+const ROSTERS_READ: usize = 5;
+
 /// A running cluster. Dropping it kills every process, and leaves the folder.
 pub struct Cluster {
     layout: Layout,
     processes: Vec<Process>,
     /// Keeps a launch on another thread from starting anything after a stop.
     stopped: Mutex<bool>,
-    /// As far as a launch has had to find out. Nodes that are expelled are among them.
+    /// As far as a launch has had to find out. Those that are expelled or replaced are among them.
     revoked: Mutex<Vec<Revocation>>,
     _reservation: Reservation,
     _lock: File,
@@ -115,8 +121,31 @@ impl Cluster {
             let expelled = nodes.filter(|it| it.mode == NodeMode::Removed);
             revoked
                 .extend(expelled.map(|it| Revocation { role: Role::Node.into(), name: it.name }));
+            revoked.extend(self.replaced());
             *self.revoked.lock() = revoked;
         }
+    }
+
+    /// The members whose names other machines have taken, by the first nodes' rosters.
+    fn replaced(&self) -> Vec<Revocation> {
+        let roster_of = |node: &Process| match Directory::open(node.entry().data.join("directory"))
+            .obey(RosterCommand::Show)
+        {
+            Ok(Done::Register(register)) => register.held.map(|it| it.roster),
+            _ => None,
+        };
+        let rosters =
+            Vec::from_iter(self.with_role(Role::Node).take(ROSTERS_READ).filter_map(roster_of));
+        let is_refused = |credentials: Credentials| {
+            let mut entries =
+                rosters.iter().filter_map(|it| it.members.get(credentials.identity()));
+            entries.any(|it| it.enrolment.refuses(credentials.certificate().certified()))
+        };
+        let shuts_out_any = rosters.iter().any(|it| !it.shut_outs().members.is_empty());
+        let replaced = self.layout.members().filter(|it| {
+            shuts_out_any && Credentials::load(self.layout.credentials(it)).is_ok_and(is_refused)
+        });
+        replaced.map(|it| Revocation { role: it.role.into(), name: it.name }).collect()
     }
 
     fn list<T: DeserializeOwned>(&self, collection: &str) -> Option<Vec<T>> {

@@ -412,3 +412,19 @@ fn a_machine_that_has_its_name_back_stays_in_when_an_earlier_shut_out_comes_to_l
     load.wait_for_writes(50);
     load.stop().assert_on(uri);
 }
+
+/// H281.
+#[test]
+fn a_local_cluster_comes_up_again_without_a_member_that_has_been_replaced() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.process("h1").kill().unwrap();
+    let new = Successor::join(&cluster, "h1");
+    let running = new.start();
+    wait_for_export(&cluster, &new.root);
+    wait_until("n1 had saved the replacement", || has_saved_a_shut_out(&cluster, "n1"));
+    drop(running);
+    ["c1", "n1", "n2", "n3", "h2"].iter().for_each(|it| cluster.process(it).kill().unwrap());
+    cluster.launch().unwrap();
+    assert_eq!(cluster.api.get("hosts/h2").ok::<Value>()["up"], true);
+}
