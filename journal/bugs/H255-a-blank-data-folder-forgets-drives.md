@@ -1,6 +1,4 @@
-# H255: a node with a blank data folder forgets the drives that were added to it
-
-This bug is open.
+# H255: a node with a blank data folder forgot the drives that were added to it
 
 ## How it showed
 
@@ -8,12 +6,19 @@ A tester of the store found it. After the disk on `data` was replaced, the node 
 
 ## Cause
 
-Only `drives.toml` in `data` names the drives that `drive add` has added.
+Only `drives.toml` in `data` named the drives that `drive add` had added.
 
-## Options
+## Fix
 
-The catalog could keep each node's drives, and a start with a blank folder ask for them before it makes a pool. That needs a new message, and was not tried.
+The node keeps a second copy beside its key. A start without `drives.toml` takes from it the drives that open and are not blank.
+If the key is lost too, the node must join again with empty disks, and needs no list.
+
+The catalog could have kept the list instead. A start would then need a controller, and a new message.
 
 ## Tests
 
-`a_node_with_a_blank_data_folder_finds_the_drives_that_were_added_to_it`.
+`a_node_with_a_blank_data_folder_finds_the_drives_that_were_added_to_it` was expected to fail.
+
+## Cost
+
+A small file in the credentials' folder, which earlier releases ignore. A drive that is not mounted at that first start is still left off the list, untouched.

@@ -1,6 +1,8 @@
 //! The node's drives: which it has, opening them as one pool, and changing that while it serves.
 
 pub mod ballast;
+mod roster_file;
+mod spare_list;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -17,6 +19,7 @@ use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, 
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
+use self::spare_list::SpareList;
 use crate::{Config, Error};
 
 const CHANGES_FILE: &str = "drives.toml";
@@ -37,6 +40,7 @@ pub struct Drives {
 struct List {
     data: PathBuf,
     configured: Vec<PathBuf>,
+    spare: SpareList,
     /// Of each drive.
     capacity_bytes: Option<u64>,
     rating: Option<Rating>,
@@ -55,7 +59,7 @@ pub struct Entry {
 }
 
 /// How the list differs from the configuration.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Changes {
     added: Vec<PathBuf>,
@@ -69,7 +73,7 @@ impl Drives {
         let mut list = List::open(config)?;
         let absent = list.entries.iter().find(|entry| entry.device.is_err()).map(Entry::name);
         let file = config.data.join(ROSTER_FILE);
-        let roster = read_roster(&file).map_err(|error| Error::File { path: file, error })?;
+        let roster = roster_file::read(&file).map_err(|error| Error::File { path: file, error })?;
         loop {
             let specs: Vec<_> = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
             if let Some(absent) =
@@ -135,14 +139,14 @@ impl Drives {
             // A full folder stops no start. With no list, no drive passes for destroyed.
             let _ = fs::remove_file(&path);
         }
-        if self.roster != self.saved {
-            let path = self.list.data.join(ROSTER_FILE);
+        let (path, text) = (self.list.data.join(ROSTER_FILE), roster_file::encode(&self.roster));
+        if self.roster != self.saved || fs::read(&path).is_ok_and(|it| it != text.as_bytes()) {
             let mut recounted = self.saved.clone();
             recounted.set_shards(self.roster.shards());
-            match ballast::save(&self.list.data, &path, self.roster.to_string().as_bytes()) {
+            match ballast::save(&self.list.data, &path, text.as_bytes()) {
                 Ok(()) => self.saved = self.roster.clone(),
                 Err(error) if self.roster == recounted => {
-                    tracing::warn!(%error, "can't save the count of shards in the roster");
+                    tracing::warn!(%error, "can't mend the roster, or save its count of shards");
                 }
                 Err(error) => return Err(Error::File { path, error }),
             }
@@ -304,7 +308,11 @@ impl List {
     fn open(config: &Config) -> Result<Self, Error> {
         let (configured, file) = (config.drive_paths(), config.data.join(CHANGES_FILE));
         let bad_file = |error| Error::File { path: file.clone(), error };
-        let changes = Changes::read(&file).map_err(bad_file)?;
+        let (saved, spare) = (Changes::read(&file).map_err(bad_file)?, SpareList::of(config));
+        let changes = match file.exists() {
+            true => saved.clone(),
+            false => Changes { added: spare.drives_with_data(), removed: Vec::new() },
+        };
         let kept = configured.iter().filter(|path| !changes.removed.contains(path));
         let added = changes.added.iter().filter(|path| !configured.contains(path));
         let paths: Vec<_> = kept.chain(added).cloned().collect();
@@ -312,6 +320,7 @@ impl List {
         let mut list = Self {
             data: config.data.clone(),
             configured,
+            spare,
             capacity_bytes,
             rating: config.rating(),
             entries: Vec::new(),
@@ -338,8 +347,10 @@ impl List {
             }
         }
         // What the configuration has caught up with is forgotten, so that it can be undone there.
-        if list.changes() != changes {
+        if list.changes() != saved {
             list.save().map_err(bad_file)?;
+        } else if file.exists() {
+            list.spare.save(&saved);
         }
         Ok(list)
     }
@@ -394,6 +405,7 @@ impl List {
     }
 
     fn write(&self) -> io::Result<()> {
+        self.spare.save(&self.changes());
         let text = toml::to_string(&self.changes()).map_err(io::Error::other)?;
         ballast::save(&self.data, &self.data.join(CHANGES_FILE), text.as_bytes())
     }
@@ -406,21 +418,6 @@ impl Changes {
             text => toml::from_slice(&text?).map_err(io::Error::other),
         }
     }
-}
-
-/// A line that is damaged is left out. The shards' indexes make up for it, as for a roster that is lost.
-fn read_roster(file: &Path) -> io::Result<Roster> {
-    let bytes = match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roster::default()),
-        bytes => bytes?,
-    };
-    let is_sound = |line: &&str| {
-        line.parse::<Roster>()
-            .inspect_err(|error| error!(?file, %error, "the roster is damaged"))
-            .is_ok()
-    };
-    let text = String::from_utf8_lossy(&bytes);
-    Vec::from_iter(text.lines().filter(is_sound)).join("\n").parse().map_err(io::Error::other)
 }
 
 fn refusal(why: impl ToString) -> CommandError {
@@ -491,6 +488,7 @@ mod tests {
         let without = "1 0 8:1 / / rw\n2 1 8:1 /mnt/disk /a\\040b rw";
         assert_eq!(of(with_disk), Some(("/a\\040b", "/")));
         assert_eq!(of(without), Some(("/a\\040b", "/mnt/disk")));
+        assert_eq!(of("1 0 8:1 / / rw"), Some(("/", "/")), "the bind mount itself is missing");
     }
 
     #[test]

@@ -78,7 +78,6 @@ fn the_drive_that_has_the_data_folder_is_replaced_when_it_dies() {
 
 #[test]
 fn a_node_with_a_blank_data_folder_finds_the_drives_that_were_added_to_it() {
-    baton_known_bug::known_bug!("H255" fails with "the added drive is forgotten");
     let (cluster, added) = (cluster_with(1, 1), temporary_folder());
     add(&cluster, added.path());
     restart(&cluster, || cluster.process("n1").empty_data().unwrap());
@@ -165,7 +164,6 @@ fn a_volume_outlasts_a_rotten_log_header_on_each_of_two_nodes_that_then_restart(
 
 #[test]
 fn a_rotten_id_in_a_roster_is_not_taken_for_a_lost_drive() {
-    baton_known_bug::known_bug!("H265" fails with "the volume was served again");
     let cluster = cluster_with(2, 1);
     let tenants = Tenants::fill(&cluster, 1, MIB);
     crate::salvaged_snapshots::wait_until_level(&cluster.api, "v0");
