@@ -190,6 +190,18 @@ fn two_incomplete_replicas_stand_in_together_if_they_lack_different_things() {
 }
 
 #[test]
+fn two_replicas_stand_in_together_though_one_has_hundreds_of_damaged_extents() {
+    baton_known_bug::known_bug!("H280" fails with "Blocks");
+    let rot = |extents: Range<u32>| {
+        let wants = extents.map(|extent| Want { extent, damaged: vec![0], ..Want::default() });
+        let wants = Vec::from_iter(wants);
+        let copy = VolumeCopy { incomplete_extents: wants.len() as u64, ..copy(1, 10) };
+        with(copy, |it| it.missing_blocks = (wants.len() <= CopyDetail::LIST_MAX).then_some(wants))
+    };
+    assert_eq!(judge(listed(stamp(1, 10)), &[rot(0..1), rot(1..300)]), Ok(()));
+}
+
+#[test]
 fn an_unfilled_clone_stands_in_only_while_its_origin_is_whole_without_the_node() {
     let placement = Placement { version: 0, shards: [1, 2, 3].map(shard), racks: [RackId(0); 3] };
     let source = Some((VolumeId(7), placement));
