@@ -9,12 +9,14 @@ use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report};
 use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::peer::{Health, Space};
 use baton_proto::{Base, ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::{Reports, Roster};
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
+use crate::problems::STUCK_FLUSH_US;
 
 /// A shard that has missed this many reports counts as down. It takes fewer to give up a silent
 /// gateway, and to report through another.
@@ -70,6 +72,15 @@ impl Sighting {
     pub fn load(&self) -> Load {
         let requests_per_s = self.smoothed_requests as u64;
         Load { up: self.up, requests_per_s, ..Load::reported(&self.report) }
+    }
+
+    /// Whether its drives have let it commit nothing for so long. A node's only drive is never written
+    /// off, so such a shard is as good as down.
+    fn has_hung_for(&self, span: Duration) -> bool {
+        let Health { flush_us, space, .. } = self.report.health;
+        // The figure stops rising after 71 minutes.
+        let is_long = flush_us == u32::MAX || u128::from(flush_us) >= span.as_micros();
+        is_long && u64::from(flush_us) > STUCK_FLUSH_US && space != Space::Exhausted
     }
 }
 
@@ -355,7 +366,7 @@ impl Fleet {
         let inner = self.inner.lock();
         let mut nodes: Vec<_> = inner.roster.nodes_with_replicas().collect();
         nodes.sort_by_key(|node| (node.joined_ms, &node.name));
-        let nodes = nodes.into_iter().map(|node| inner.node_state(node)).collect();
+        let nodes = nodes.into_iter().map(|node| inner.node_state(node, policy.grace)).collect();
         let settled_for = inner.unsettled.elapsed();
         drop(inner);
         Cluster::new(policy, nodes, settled_for, rand::random())
@@ -402,7 +413,7 @@ impl Inner {
         said.map_or(Duration::ZERO, |(span, at)| span.saturating_add(at.elapsed()))
     }
 
-    fn node_state(&self, node: &Node) -> NodeState {
+    fn node_state(&self, node: &Node, grace: Duration) -> NodeState {
         let (id, indexes) = (node.id(), 0..node.shard_count);
         let mode = match node.mode {
             NodeMode::Removing | NodeMode::Removed => Mode::Removing,
@@ -421,9 +432,11 @@ impl Inner {
                 // Its part of the node's space has gone to the others.
                 load = Load::default();
             }
+            let away =
+                self.away_for(shard).or_else(|| sighting?.has_hung_for(grace).then_some(grace));
             ShardState {
                 load: Load { retiring: index >= node.cores(), ..load },
-                away: self.away_for(shard).map(|it| if is_excused { Duration::ZERO } else { it }),
+                away: away.map(|it| if is_excused { Duration::ZERO } else { it }),
                 missing_extents: sighting.map_or(0, |it| it.report.incomplete_extents),
                 activity: sighting.map(|it| it.report.activity.clone()).unwrap_or_default(),
                 bases: sighting.into_iter().flat_map(|it| it.report.bases()).collect(),
@@ -470,6 +483,24 @@ mod tests {
     use baton_proto::{NodeId, Role};
 
     use super::*;
+
+    /// H284.
+    #[test]
+    fn a_shard_that_has_committed_nothing_for_the_grace_time_counts_as_lost() {
+        let node: Node = serde_json::from_value(serde_json::json!({
+            "name": "n1", "rack": "r1", "address": "127.0.0.1:1", "joined_ms": 0,
+            "mode": NodeMode::Active, "shard_count": 1, "shards": {},
+        }))
+        .unwrap();
+        let grace = Duration::from_secs(600);
+        for (hung_s, away) in [(599, None), (600, Some(grace))] {
+            let fleet = Fleet::new();
+            let health = Health { flush_us: hung_s * 1_000_000, ..Health::default() };
+            let report = Report { health, ..Report::default() };
+            fleet.note_report(ShardId { node: node.id(), index: 0 }, report.into());
+            assert_eq!(fleet.inner.lock().node_state(&node, grace).shards[0].away, away);
+        }
+    }
 
     #[test]
     fn the_counters_follow_no_number_of_a_revoked_nodes_and_none_that_would_use_them_up() {

@@ -1,0 +1,21 @@
+# H284: the replicas of a node whose only drive had hung were never rebuilt
+
+## How it showed
+
+A review of 0.2.0 noted that such a drive is waited for without end. On four real nodes with a grace time of 2 s, a volume was still degraded after 50 s (C20).
+
+## Cause
+
+A node's only drive is never written off, and the node went on reporting, so it counted as up.
+
+## Fix
+
+The planner takes a shard for lost once it has committed nothing for the grace time, and at least 10 s, unless it is out of space. Its replicas are then rebuilt as a dead node's are.
+
+## Tests
+
+`a_shard_that_has_committed_nothing_for_the_grace_time_counts_as_lost`. The first case ends with a healthy volume on the other three nodes.
+
+## Cost
+
+A drive that recovers later has cost a rebuild, as a node that returns late has.
