@@ -314,10 +314,14 @@ impl Index {
         self.tally -= volume.tally();
         let needs = |it: &Volume| (it.is_filling_base(), it.replaced_extents().len());
         let before = volume.base().map(|base| (base, needs(volume)));
+        let gaps = |it: &Volume| is_base(id).then(|| it.replica().missing_blocks.unfilled().len());
+        let gaps_before = gaps(volume);
         let result = change(volume);
         self.tally += volume.tally();
         if let Some((base, _)) = before.filter(|it| it.1 != needs(volume)) {
             self.unreserve(base);
+        } else if gaps(volume) < gaps_before {
+            self.unreserve(id);
         }
         Some(result)
     }

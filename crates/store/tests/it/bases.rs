@@ -110,3 +110,15 @@ fn a_remnant_keeps_its_base_and_is_unfilled_for_as_long_as_that_is() {
     rig.store.remove(remnant, ReplicaId(0));
     assert_eq!(rig.store.bases().count(), 0);
 }
+
+/// H285.
+#[test]
+fn a_base_keeps_no_room_once_the_last_gap_that_a_clone_needs_is_filled() {
+    let mut rig = Rig::tiny();
+    add_clone_of(&mut rig, VolumeId(2), &[0, 1].into(), 2 << 20);
+    add_clone_of(&mut rig, VOLUME, &[0].into(), 2 << 20);
+    rig.store.remove(VolumeId(2), ReplicaId(3));
+    fill(&mut rig, VOLUME);
+    rig.flush();
+    assert_eq!(rig.store.usage().reserved_bytes, 0);
+}
