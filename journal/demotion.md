@@ -56,7 +56,7 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
 - The first rule wanted the heir in another rack than the survivor. A volume that was being spread over racks then passed for ended. Now an heir that is apart is only preferred.
 - A replica in doubt that had yet to apply the joint configuration never said whom it waited for, so it never heard of the expulsion (seed 213).
 - A write-off waited for a target, which two voters can't have without the node. See [the rule that replaced it](letting-a-copy-go.md).
-- The status and the command said that an expulsion loses no write, even beside a survivor that knew it was damaged (W116). Shards now report that, and the command then needs `--accept-data-loss`. Rot that nobody has found is still a risk.
+- The status and the command said that an expulsion loses no write, even beside a survivor that knew it was damaged (W116). Shards now report that, and the command then needs `--accept-data-loss`. Rot that nobody had found was [L210](bugs/L210-an-expulsion-beside-unfound-rot.md).
 - A node that waited for a write-off counted as down, so `expel` revoked it with all its other drives. That write-off waited for a volume which the demoted member had never had.
   The command now writes the drive off, and gives up only what went with it. It needs `--accept-data-loss` unless each survivor is whole, on a node whose drives all work.
 - That fix still went by whether the node was connected ([H91](bugs/H91-an-expulsion-revoked-a-running-node.md)).
