@@ -6,8 +6,8 @@ use baton_core::store::Vote;
 use baton_core::store::prelude::*;
 use baton_proto::peer::Content;
 use baton_proto::{AsOf, Base, BaseId, Blocks, ReplicaId, SnapshotId, VolumeId};
-use baton_store::DriveState;
 use baton_store::drive::Queue;
+use baton_store::{Config, DriveState};
 use roaring::RoaringBitmap;
 
 use crate::damage::{FIRST, SECOND, VOLUME, eager_to_fold, find_page, pass_a_checkpoint};
@@ -114,11 +114,12 @@ fn a_remnant_keeps_its_base_and_is_unfilled_for_as_long_as_that_is() {
 /// H285.
 #[test]
 fn a_base_keeps_no_room_once_the_last_gap_that_a_clone_needs_is_filled() {
-    let mut rig = Rig::tiny();
+    let config = Config { version_if_new: baton_proto::Version(19), ..Config::tiny() };
+    let mut rig = Rig::open(vec![MemoryDisk::new(1)], config).unwrap();
     add_clone_of(&mut rig, VolumeId(2), &[0, 1].into(), 2 << 20);
     add_clone_of(&mut rig, VOLUME, &[0].into(), 2 << 20);
     rig.store.remove(VolumeId(2), ReplicaId(3));
     fill(&mut rig, VOLUME);
-    rig.flush();
+    rig.rest(3);
     assert_eq!(rig.store.usage().reserved_bytes, 0);
 }
