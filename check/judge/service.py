@@ -1,5 +1,6 @@
 """Stalls, targets and recovery."""
 
+import re
 from collections import defaultdict
 from operator import attrgetter
 from types import SimpleNamespace
@@ -7,9 +8,13 @@ from types import SimpleNamespace
 from .data import Best
 from .promises import (COMPLETE, MOVES_END, NO_FLAPPING, ONE_OWNER, ONE_TARGET, RECOVERY,
                        TEN_SECONDS, show)
-from .turns import Turn
+from .turns import CHANGES, Turn
 
 LIMIT_S = 10
+BACKLOG_SECTORS = 4096  # 2 MiB
+CONTROLLER = re.compile(r"c\d+")
+
+Entries = list[SimpleNamespace]
 
 
 def violations(record, turns):
@@ -34,23 +39,40 @@ def stalls(record, turns):
     """Yields (request, how long it waited while it had a majority and a running agent)."""
     outages = {turn.host: [outage for outage in record["outage"] + record["cut_off"]
                            if outage.host in (None, turn.host)] for turn in turns}
+    changes = defaultdict(list)
     for io in record["io"]:
-        turn = turns.of(io)
+        if io.op in CHANGES:
+            changes[io.vm, io.turn].append(io)
+    holds = {(turn.vm, turn.number): _holds(turn, changes[turn.vm, turns.source_of(turn).number],
+                                            outages[turn.held_by], record["fault"])
+             for turn in turns if turn.held_by}
+    for io in record["io"]:
+        turn, held = turns.of(io), holds.get((io.vm, io.turn), [])
         # An export that has been fenced needn't come back.
         end = min(io.end, turn.may_be_fenced) if io.op == "connect" else io.end
-        yield io, _time_outside(io.start, end, outages[turn.host] + _holds(turn, outages))
+        held = [it for it in held if it.end > io.start and _is_held(io, changes[io.vm, io.turn])]
+        yield io, _time_outside(io.start, end, outages[turn.host] + held)
 
 
-def _holds(turn: Turn, outages: dict[str, list[SimpleNamespace]]) -> list[SimpleNamespace]:
-    """When a held destination rightly waits: for a call, which has its own limit, or for its source."""
-    end = min(turn.switch_done, turn.abort_done)
-    if turn.needs_call:
-        return [SimpleNamespace(start=turn.claim_sent, end=end)]
-    if turn.held_by and turn.style == "idle":
-        end = min(end, turn.claim_done)
-        return [SimpleNamespace(start=it.start, end=min(it.end, end))
-                for it in outages[turn.held_by] if it.start < end]
-    return []
+def _holds(turn: Turn, sources_changes: Entries, sources_outages: Entries, faults: Entries) -> Entries:
+    """When nothing can tell a held destination from a stale one, as in journal/bugs/T45."""
+    sent, done = min(turn.switch_sent, turn.abort_sent), min(turn.switch_done, turn.abort_done)
+    if turn.needs_call and any(it.end > turn.begin_sent for it in sources_changes):
+        # The caller's word is on its way only while there is a controller to take it.
+        return [SimpleNamespace(start=turn.claim_sent, end=sent), *_until(done, [
+            it for it in faults if any(map(CONTROLLER.fullmatch, it.victims))])]
+    return _until(min(done, turn.claim_done), sources_outages)
+
+
+def _until(end: float, spans: Entries) -> Entries:
+    return [SimpleNamespace(start=it.start, end=min(it.end, end)) for it in spans if it.start < end]
+
+
+def _is_held(io: SimpleNamespace, changes: Entries) -> bool:
+    """An agent's memory is bounded, so it can't read a request that lies behind many held writes."""
+    ahead = (it.count for it in changes
+             if (it.op, it.volume) == ("write", io.volume) and it.start <= io.start < it.end)
+    return io.op in CHANGES or sum(ahead) >= BACKLOG_SECTORS
 
 
 def _time_outside(start, end, spans):

@@ -14,6 +14,7 @@ class Turn:
     host: str
     style: str
     held_by: str | None = None  # The source's host, if the migration holds this turn's writes.
+    begin_sent: float = -inf
     switch_sent: float = inf  # Its first switch or finish was sent,
     switch_done: float = inf  # and the first succeeded.
     claim_sent: float = inf  # Its first write, switch or finish was sent,
@@ -55,6 +56,8 @@ class Turns:
                 turn.note_claim(call.start, call.end, call.ok)
                 turn.switch_sent = min(turn.switch_sent, call.start)
                 turn.switch_done = min(turn.switch_done, call.end if call.ok else inf)
+            elif call.step == "begin":
+                turn.begin_sent = call.start
             elif call.step == "abort" and call.ok:
                 turn.abort_sent, turn.abort_done = call.start, call.end
         self._fence_by_later_turns()
@@ -71,6 +74,11 @@ class Turns:
         while self._turns[entry.vm, number].is_aborted:
             number -= 1
         return self._turns[entry.vm, number]
+
+    def source_of(self, turn: Turn) -> Turn:
+        """The turn that had the disks when this one's migration began."""
+        earlier = (self._turns[turn.vm, number] for number in reversed(range(turn.number)))
+        return next(it for it in earlier if not it.is_aborted)
 
     def _fence_by_later_turns(self):
         sent, done = defaultdict(lambda: inf), defaultdict(lambda: inf)

@@ -68,8 +68,35 @@ class Holds(Story):
         self.call("switch", 20, 21)
         self.io("write", 3, 30, turn=1)
         self.expect()
-        self.io("write", 3, 32, turn=1)
+        self.io("write", 3, 30.5, turn=1)
         self.expect(promises.TEN_SECONDS)
+
+    def test_a_slow_call_excuses_a_held_write_only_while_it_has_no_controller(self) -> None:
+        self.hold("held_live")
+        self.call("switch", 5, 25)
+        self.io("write", 3, 25, turn=1)
+        for victim, broken in ("n1", [promises.TEN_SECONDS]), ("c1", []):
+            self.add("fault", name="kill", victims=[victim], start=4, end=24, most_changes=None,
+                     before={}, after={})
+            self.expect(*broken)
+
+    def test_a_hold_excuses_no_write_if_the_source_has_not_written(self) -> None:
+        self.hold("held_live")
+        self.call("begin", 2.2, 2.4, state="open")
+        self.call("switch", 20, 21)
+        self.io("write", 3, 21, turn=1)
+        self.expect(promises.TEN_SECONDS)
+        self.io("write", 2.5, 2.6)
+        self.expect()
+
+    def test_a_hold_excuses_only_those_reads_that_lie_behind_a_backlog(self) -> None:
+        self.hold("held_live")
+        self.call("switch", 20, 21)
+        self.io("write", 3, 21, turn=1)
+        self.read(4, 21, self.first, turn=1)
+        self.expect(promises.TEN_SECONDS)
+        self.io("write", 3, 21, turn=1, count=4096)
+        self.expect()
 
     def test_an_idle_vms_write_may_wait_only_for_its_sources_agent(self) -> None:
         self.hold("idle")
