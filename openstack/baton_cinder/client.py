@@ -11,8 +11,10 @@ PAUSE_S = 0.25
 
 
 class BatonError(exception.VolumeBackendAPIException):
-    def __init__(self, reason, text):
+    def __init__(self, reason: str, text: str, is_final: bool = True) -> None:
         super().__init__(data=f"Baton: {text}")
+        # Otherwise the call may yet take effect.
+        self.is_final = is_final
         self.reason = reason
 
 
@@ -35,7 +37,7 @@ class Client:
                 self._preferred = index
                 return answer
             if not answer.get("retryable") or time.monotonic() >= deadline:
-                raise BatonError(answer.get("code"), answer.get("message"))
+                raise BatonError(answer.get("code"), answer.get("message"), not answer.get("retryable"))
             index = (index + 1) % len(self._urls)
             time.sleep(PAUSE_S)
 

@@ -28,6 +28,8 @@ NAMES = "baton_connections"
 RECORD = "baton_record"
 # Its key for the mark of a record that has been disconnected, and that Cinder is about to delete.
 ENDED = "baton_ended"
+# The states of a volume that Cinder is reading itself. A connection for that has the state in its name.
+LOANS = ("uploading", "backing-up")
 
 Json = dict[str, Any]
 
@@ -48,7 +50,8 @@ class Connections:
 
         # Always under a new name, since a call to delete an older one may still be on its way.
         _, existing = self._of(volume)
-        new = {"name": uuid.uuid4().hex, "volume": volume.name}
+        prefix = f"{volume.status}-" if volume.status in LOANS else ""
+        new = {"name": prefix + uuid.uuid4().hex, "volume": volume.name}
         body = {"name": new["name"], "attachment": vm, "host": host, "device": self._wants_devices}
         try:
             connected = self._client.call("POST", f"volumes/{volume.name}/connections", body)
@@ -170,7 +173,7 @@ class Connections:
         for connection in existing:
             is_wanted = (holder["name"], connection["host"]) == (vm, host)
             if not is_wanted and not _may_stand_for(records, connection):
-                self._delete_leftover(connection)
+                self._delete_leftover(connection, host)
 
         # The VM's other disks may hold a migration open. Those that it is running on are let be.
         records = objects.VolumeAttachmentList.get_all_by_instance_uuid(_admin(), vm.partition(".")[0])
@@ -180,7 +183,7 @@ class Connections:
             if connection["volume"] != volume.name and (has_left or connection["host"] != siblings["host"]):
                 its = [it for it in records if it.volume.name == connection["volume"] and not _is_shelved(it)]
                 if not _may_stand_for([it for it in its if not is_ignored(it)], connection):
-                    self._delete_leftover(connection)
+                    self._delete_leftover(connection, host)
 
     def _of(self, volume):
         """Returns Baton's attachment that has the volume, and the volume's connections."""
@@ -188,7 +191,11 @@ class Connections:
         vm = name and self._client.find(f"attachments/{name}")
         return vm, [it for it in vm["connections"] if it["volume"] == volume.name] if vm else []
 
-    def _delete_leftover(self, connection):
+    def _delete_leftover(self, connection: Json, for_host: str | None) -> None:
+        if _is_on_loan(connection) and for_host != connection["host"]:
+            if for_host:
+                raise BatonError("attached", "Cinder is still reading {volume} on {host}".format(**connection))
+            return
         LOG.warning("Deleting a connection that Cinder has no record of: %s", connection)
         self._delete(connection)
 
@@ -208,6 +215,13 @@ def _add_to_connector(record: "objects.VolumeAttachment", keys: Json) -> None:
     record.connector = {**record.connector, **keys}
     with contextlib.suppress(exception.VolumeAttachmentNotFound):
         record.save()
+
+
+def _is_on_loan(connection: Json) -> bool:
+    """Cinder's own use of a volume has no record, and shows only in the volume's state."""
+    state = connection["name"].rpartition("-")[0]
+    volumes = objects.VolumeList.get_all(_admin(), filters={"status": state}) if state in LOANS else []
+    return any(it.name == connection["volume"] for it in volumes)
 
 
 def _as_given(connector: Json) -> Json:

@@ -5,11 +5,13 @@ import time
 from cinder import exception, interface, objects
 from cinder.volume import configuration, driver, volume_utils
 from oslo_config import cfg
+from oslo_log import log
 from oslo_utils import units
 
 from baton_cinder.client import PAUSE_S, BatonError, Client
-from baton_cinder.connections import Connections, identify_old_records
+from baton_cinder.connections import Connections, Json, identify_old_records
 
+LOG = log.getLogger(__name__)
 REPLICAS = 3
 
 OPTIONS = [
@@ -60,7 +62,7 @@ class BatonDriver(driver.VolumeDriver):
 
     def _update_volume_stats(self):
         options = self.configuration
-        nodes = self._client.call("GET", "status")["nodes"]
+        nodes = self._nodes()
         usable = [node for node in nodes if node["up"] and node["mode"] == "active"]
         free_bytes = sum(max(node["capacity_bytes"] - node["used_bytes"], 0) for node in usable)
         self._stats = {
@@ -79,6 +81,15 @@ class BatonDriver(driver.VolumeDriver):
             "sparse_copy_volume": False,
             "multiattach": False,
         }
+
+    def _nodes(self) -> list[Json]:
+        """A controller that has just started shows running nodes as down, and Cinder would keep that."""
+        deadline = time.monotonic() + self.configuration.baton_patience_s
+        while (status := self._client.call("GET", "status")).get("waiting_for_reports"):
+            if time.monotonic() >= deadline:
+                raise BatonError("unavailable", "its nodes have yet to report")
+            time.sleep(PAUSE_S)
+        return list(status["nodes"])
 
     def create_volume(self, volume):
         self._client.call("POST", "volumes", _described(volume))
@@ -99,9 +110,20 @@ class BatonDriver(driver.VolumeDriver):
             if error.reason != "changed":
                 raise
 
-    def extend_volume(self, volume, new_size):
-        path, size_bytes = f"volumes/{volume.name}", new_size * units.Gi
-        id = self._client.call("GET", path)["id"]
+    def extend_volume(self, volume: "objects.Volume", new_size: int) -> None:
+        """Nobody waits for this call. So the volume stays `extending` for as long as the outcome is unknown."""
+        id = self._client.call("GET", f"volumes/{volume.name}")["id"]
+        while True:
+            try:
+                return self._grow(volume, id, new_size)
+            except BatonError as error:
+                if error.is_final:
+                    raise
+                LOG.warning("The extension of %s has no answer yet: %s", volume.name, error)
+            time.sleep(PAUSE_S)
+
+    def _grow(self, volume: "objects.Volume", id: int, size_gib: int) -> None:
+        path, size_bytes = f"volumes/{volume.name}", size_gib * units.Gi
         try:
             self._client.call("PATCH", f"{path}?if_id={id}", {"size_bytes": size_bytes})
         except BatonError:
@@ -112,8 +134,9 @@ class BatonDriver(driver.VolumeDriver):
 
     def _complete_growth(self, volume):
         """A growth that Baton had only accepted is lost with its catalog, but Cinder has the size."""
-        if self._client.call("GET", f"volumes/{volume.name}")["size_bytes"] < volume.size * units.Gi:
-            self.extend_volume(volume, volume.size)
+        found = self._client.call("GET", f"volumes/{volume.name}")
+        if found["size_bytes"] < volume.size * units.Gi:
+            self._grow(volume, found["id"], volume.size)
 
     def create_snapshot(self, snapshot):
         self._take_snapshot(snapshot.name, snapshot.volume)

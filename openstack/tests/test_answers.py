@@ -1,0 +1,55 @@
+"""What the driver makes of answers that are not final. The test plays the API."""
+
+import json
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
+
+from cinder import objects
+from cinder.volume import configuration
+from oslo_config import cfg
+
+objects.register_all()
+
+from baton_cinder.driver import OPTIONS, BatonDriver  # noqa: E402
+
+GIB = 1 << 30
+UNAVAILABLE = 503, {"code": "unavailable", "message": "no answer", "retryable": True}
+
+
+class Answers(unittest.TestCase):
+    def driver(self, answers: list[tuple[int, dict]], patience_s: int) -> BatonDriver:
+        class Api(BaseHTTPRequestHandler):
+            def answer(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                status, body = answers.pop(0)
+                self.send_response_only(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+            do_GET = do_PATCH = answer
+
+        server = HTTPServer(("127.0.0.1", 0), Api)
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        options = {"baton_api": [f"http://127.0.0.1:{server.server_port}"], "baton_patience_s": patience_s}
+        for name, value in options.items():
+            cfg.CONF.set_override(name, value, configuration.SHARED_CONF_GROUP)
+        return BatonDriver(configuration=configuration.Configuration(OPTIONS, config_group="baton"))
+
+    def test_an_extension_is_not_called_failed_while_it_may_yet_happen(self) -> None:
+        """W291"""
+        small, grown = ((200, {"id": 1, "size_bytes": it * GIB, "growing_to_bytes": None}) for it in (1, 2))
+        for second_look in small, UNAVAILABLE:
+            answers = [small, UNAVAILABLE, second_look, grown]
+            self.driver(answers, patience_s=0).extend_volume(SimpleNamespace(name="disk"), 2)
+            self.assertEqual(answers, [])
+
+    def test_capacity_is_not_taken_from_a_controller_that_waits_for_reports(self) -> None:
+        """W293"""
+        node = {"mode": "active", "capacity_bytes": 3 * GIB, "used_bytes": 0}
+        answers = [(200, {"waiting_for_reports": not up, "nodes": [{**node, "up": up}]}) for up in (False, True)]
+        stats = self.driver(answers, patience_s=600).get_volume_stats(refresh=True)
+        self.assertEqual(stats["free_capacity_gb"], 1)
