@@ -14,6 +14,7 @@ mod scale;
 mod signposts;
 #[cfg(test)]
 mod tests;
+mod vacancies;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -215,7 +216,13 @@ pub struct Transaction {
 
 impl Transaction {
     pub async fn get<R: Row>(&mut self, key: &str) -> Result<Option<R>, CatalogError> {
-        Ok(self.get_each(&[key]).await?.pop().flatten())
+        let row = self.get_each(&[key]).await?.pop().flatten();
+        if let Some(key) = vacancies::key::<R>(key).filter(|_| row.is_none())
+            && !self.seen.contains_key(&key)
+        {
+            self.seen.insert(key.clone(), self.catalog.backend.get(key).await?);
+        }
+        Ok(row)
     }
 
     pub async fn get_each<R: Row>(
@@ -249,6 +256,11 @@ impl Transaction {
         let path = path::<R>(&row.key());
         if let Some((key, _)) = signposts::of(&path).filter(|_| R::IS_LONG) {
             self.writes.insert(key, None);
+        }
+        // Only a rebuild deletes without the guard, and its new era stops every late commit.
+        if let Some(key) = vacancies::key::<R>(&row.key()).filter(|_| self.catalog.guard.is_some())
+        {
+            self.writes.insert(key, Some(vacancies::stamp()));
         }
         self.writes.insert(path, None);
     }
