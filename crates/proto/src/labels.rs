@@ -45,6 +45,9 @@ pub struct VolumeLabel {
     pub from_id: Option<SnapshotId>,
     #[serde(default)]
     pub lineage: Since<19, Lineage>,
+    /// The only caller that may repeat its creation.
+    #[serde(default)]
+    pub creator: Since<20, Option<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -213,8 +216,9 @@ impl Labels {
 impl Label {
     pub(crate) fn is_well_formed(&self) -> bool {
         match self {
-            Self::Volume(VolumeLabel { name, from, .. }) => {
-                are_names(from.iter().flat_map(|(snapshot, of)| [snapshot, of]).chain([name]))
+            Self::Volume(VolumeLabel { name, from, creator, .. }) => {
+                let origin = from.iter().flat_map(|(snapshot, of)| [snapshot, of]);
+                are_names(origin.chain([name]).chain(&creator.0))
             }
             Self::Connections(label) => {
                 are_names(label.connections.iter().flat_map(|it| [&it.name, &it.host]))

@@ -12,6 +12,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::guest::{Guest, Qemu};
+use crate::half_done::{lose_catalog, rebuild};
 use crate::harness::{MIB, Ran, TestCluster, baton, noise, run, temporary_folder, wait_until};
 
 /// A folder with `d.raw`, which has a hole, and an odd number of sectors.
@@ -191,4 +192,18 @@ fn a_running_guests_disks_are_mirrored_into_volumes() {
     run(&format!("truncate --size=0 {}", DISKS.map(|it| guest.path(it)).join(" "))).ok();
     qemu.console.wait_for_more_records();
     guest.assert_intact(&exports, qemu.cut_power());
+}
+
+/// W295. It is the first change that an import or a restore makes.
+#[test]
+fn a_creation_can_be_repeated_by_its_creator_alone_after_a_rebuild() {
+    let cluster = TestCluster::start();
+    let create = |creator: &str| {
+        cluster.api.post("volumes", json!({ "name": "new", "size_bytes": MIB, "creator": creator }))
+    };
+    let made: Volume = create("unfinished-import-1").ok();
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    assert_eq!(create("unfinished-import-1").ok::<Volume>().id, made.id);
+    assert_eq!(create("unfinished-import-2").status, 409);
 }

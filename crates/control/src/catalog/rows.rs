@@ -301,6 +301,12 @@ impl Volume {
             from: self.from.clone().map(|from| (from.snapshot, from.volume)),
             from_id: self.from_id,
             lineage: self.lineage.clone(),
+            // A rebuild finds a standby's volumes by its record. Their mark is no name.
+            creator: baton_proto::Since(
+                self.creator
+                    .clone()
+                    .filter(|it| baton_proto::is_valid_name(it) && !baton_api::is_standbys(it)),
+            ),
         }
     }
 

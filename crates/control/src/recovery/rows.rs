@@ -58,7 +58,10 @@ pub(super) async fn write(
     }
     tables.add_snapshots(contents);
     tables.add_volumes(surveyed);
-    tables.volumes.iter_mut().for_each(|it| it.creator = creators.remove(&it.id));
+    tables
+        .volumes
+        .iter_mut()
+        .for_each(|it| it.creator = creators.remove(&it.id).or(it.creator.take()));
 
     rewrite.replace(&tables.salvaged).await?;
     write_members(rewrite, links, surveyed).await?;
@@ -333,7 +336,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         from_id: label.from_id,
         lineage: label.lineage.clone(),
         source,
-        creator: None,
+        creator: label.creator.0.clone(),
         created_ms: label.created_ms,
     }
 }
