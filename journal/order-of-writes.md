@@ -21,7 +21,7 @@ By reasoning:
 
 Only writes that overlap need their order, and they keep it. A waiting write keeps its place in the one queue, so later ones can't starve it.
 
-A zeroing keeps one place, which shrinks as its pieces go. One long and one short zeroing are under way at a time, and take turns with the queue. Their edges are ordinary partial writes.
+A zeroing keeps one place, which shrinks as its pieces go. Those that a later write overlaps go first (H217). One long and one short zeroing are under way at a time, and take turns with the queue. Their edges are ordinary partial writes.
 
 A write of a whole block doesn't wait for an overdue read of it. The partial writes before it would leave no trace, so they are never sent. They end when it does, with its result.
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no data, and ends with the zeroing.
+The case that showed it is fixed. It is open for writes that wait behind a second zeroing, or a long trim. It loses no data, and ends with the zeroing.
 
 ## How it showed
 
@@ -15,11 +15,10 @@ The waiting writes count against the disk's credit and its share of the agent's 
 
 ## Fix
 
-Two cures were considered, and neither was built:
+The pieces that a later write overlaps are zeroed first, and a write waits only for the pieces that are left. Leaving such writes out of the credit would not do: the share is at most 16 MiB, so a few more writes would do the same.
 
-- Leave those writes out of the credit. But the share is at most 16 MiB, so a few more writes would do the same.
-- Zero first the pieces that later writes overlap. That is the whole cure, but [the order of writes](../order-of-writes.md) rests on the rest of a zeroing being one range.
+Only one long zeroing is under way at a time. So writes into a second one still wait for all of the first. So do those behind a trim that covers it.
 
 ## Tests
 
-`writes_that_wait_for_a_zeroing_leave_room_for_other_requests` is expected to fail.
+`writes_that_wait_for_a_zeroing_leave_room_for_other_requests`. `writes_that_wait_for_a_second_zeroing_leave_room_for_other_requests` is expected to fail.

@@ -97,10 +97,10 @@ impl Disk {
     }
 
     fn continue_zeroing(&mut self, cx: &mut Context, length: Length) -> bool {
-        let Some((place, blocks)) = self.next_zeros(cx.now, length) else { return false };
+        let Some((place, rank, blocks)) = self.next_zeros(cx.now, length) else { return false };
         let goes = self.judge(place, blocks) == Verdict::Goes;
         if goes {
-            let write = self.take_zeros(cx.now, length, place);
+            let write = self.take_zeros(cx.now, length, place, rank);
             self.send_from(cx, place, write);
         }
         goes
@@ -119,7 +119,10 @@ impl Disk {
         if lacks_claim || (!is_stalled && (passes_edge || is_being_read)) {
             return Verdict::Waits;
         }
-        let mut earlier = self.writes.range(..place).filter(|it| overlap(it.blocks, blocks));
+        let mut earlier = self
+            .writes
+            .range(..place)
+            .filter(|it| overlap(it.blocks, blocks) && !self.has_zeroed(it, blocks));
         let goes = match is_stalled && !write.is_partial() {
             true => earlier.all(Write::is_partial),
             false => !is_being_read && earlier.next().is_none(),
@@ -147,7 +150,9 @@ impl Disk {
         }
         self.blocks_being_read.retain(|&block| !whole.blocks.range().contains(&block.into()));
         for earlier in (0..place).rev() {
-            if overlap(self.writes[earlier].blocks, whole.blocks) {
+            if self.writes[earlier].is_partial()
+                && overlap(self.writes[earlier].blocks, whole.blocks)
+            {
                 jobs.extend(self.writes.remove(earlier).map(|it| it.job));
             }
         }

@@ -6,7 +6,7 @@
 //! is out of date can't change what the range reads as.
 //!
 //! A zeroing keeps its place in the queue of writes, and gives up one piece at a time. Each piece pays
-//! the volume's bandwidth limit as it goes.
+//! the volume's bandwidth limit as it goes. Those that a later write waits for go first.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -81,17 +81,35 @@ impl Disk {
         self.jobs.finish_piece(cx, job, result);
     }
 
-    /// The zeroing's place in the queue and its next piece's blocks, if the limit allows that piece.
-    pub(super) fn next_zeros(&self, now: Time, length: Length) -> Option<(usize, Blocks)> {
-        let next = self.zeroings.0[length as usize].as_ref()?.front()?;
+    /// The zeroing's place in the queue, and its next piece's rank and blocks, if the limit allows that piece.
+    pub(super) fn next_zeros(&self, now: Time, length: Length) -> Option<(usize, usize, Blocks)> {
+        let pieces = self.zeroings.0[length as usize].as_ref()?;
+        let place = self.place_of(length);
+        let awaited = self.writes.range(place + 1..).find_map(|it| first_within(pieces, it.blocks));
+        let rank = awaited.unwrap_or(0);
+        let next = pieces.get(rank)?;
         let is_allowed = matches!(next.change, Change::Zero) || self.limit.piece_ready_at() <= now;
-        is_allowed.then(|| (self.place_of(length), next.blocks))
+        is_allowed.then_some((place, rank, next.blocks))
+    }
+
+    /// Whether this is the rest of a zeroing that has no piece left in these blocks.
+    pub(super) fn has_zeroed(&self, write: &Write, blocks: Blocks) -> bool {
+        matches!(write.change, Change::RestOfZeroing)
+            && self.zeroings.0[self.length_of(write.job) as usize]
+                .as_ref()
+                .is_some_and(|it| !it.is_empty() && first_within(it, blocks).is_none())
     }
 
     /// Takes that piece. The last one takes over the place's part in the job's count of pieces.
-    pub(super) fn take_zeros(&mut self, now: Time, length: Length, place: usize) -> Write {
+    pub(super) fn take_zeros(
+        &mut self,
+        now: Time,
+        length: Length,
+        place: usize,
+        rank: usize,
+    ) -> Write {
         let pieces = self.zeroings.0[length as usize].as_mut().expect("it is under way");
-        let piece = pieces.pop_front().expect("it has a next piece");
+        let piece = pieces.remove(rank).expect("it has a next piece");
         if let Some(rest) = span(pieces) {
             self.writes[place].blocks = rest;
             self.jobs[piece.job].pieces += 1;
@@ -140,6 +158,11 @@ fn cut(job: JobKey, allocated: &[Blocks], bytes: &Range<u64>) -> Vec<Write> {
     }
     piece::changes(&(done..bytes.end), Contents::Hole, &mut add);
     pieces
+}
+
+fn first_within(pieces: &VecDeque<Write>, blocks: Blocks) -> Option<usize> {
+    let rank = pieces.partition_point(|it| it.blocks.range().end <= blocks.range().start);
+    (pieces.get(rank)?.blocks.range().start < blocks.range().end).then_some(rank)
 }
 
 fn span(pieces: &VecDeque<Write>) -> Option<Blocks> {

@@ -131,8 +131,9 @@ fn a_long_zeroing_holds_up_only_the_writes_that_overlap_it() {
     while !apart.iter().all(|&id| story.is_acknowledged(id)) {
         story.serve_one(0);
     }
-    assert_eq!([long, within].map(|id| story.result(id)), [None, None]);
+    assert_eq!(story.result(long), None);
     story.serve_all();
+    assert!(story.is_acknowledged(long) && story.is_acknowledged(within));
     assert_eq!(story.read(1, 127 * MIB, 8 * KIB), [[2; 4096], [0; 4096]].concat());
 }
 
@@ -157,15 +158,34 @@ fn a_slow_zeroing_and_a_write_that_waits_for_it_get_no_later_writes_refusal() {
     assert!(later.iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
 }
 
+/// H217.
 #[test]
 fn writes_that_wait_for_a_zeroing_leave_room_for_other_requests() {
+    write_behind_zeroings(1);
+}
+
+#[test]
+fn writes_that_wait_for_a_second_zeroing_leave_room_for_other_requests() {
     baton_known_bug::known_bug!("H217" fails with "the disk takes no more requests");
+    write_behind_zeroings(2);
+}
+
+fn write_behind_zeroings(count: usize) {
     let mut story = limited();
-    zero_in_place(&mut story, 0, 40 * MIB);
-    (0..32).for_each(|it| _ = story.write(1, 32 * MIB + it * MIB / 4, MIB / 4, 2));
+    (0..count).for_each(|_| _ = zero_in_place(&mut story, 0, 40 * MIB));
+    (0..32).for_each(|it| _ = story.write(1, 30 * MIB + it * MIB / 4, MIB / 4, 2));
     for _ in 0..500 {
         story.wait_ms(10);
         story.serve_all();
     }
     assert!(story.agent.accepts(key(1)), "the disk takes no more requests");
+    for _ in 0..2500 {
+        story.wait_ms(10);
+        story.serve_all();
+    }
+    story.export.volumes[0].limits = Limits::default();
+    story.export_again();
+    for (at_mib, byte) in [(0, 0), (29, 0), (30, 2), (37, 2), (38, 0)] {
+        assert!(story.read(1, at_mib * MIB, MIB) == vec![byte; MIB as usize]);
+    }
 }
