@@ -33,7 +33,7 @@ cluster. The same pass shows that every wanted cluster was stored. That removed 
 A chain without sums is summed as it is found when it is first continued. That would vouch for earlier rot, so that one backup also
 runs `qemu-img compare` against the snapshot. If others can write to the chain, qemu-img must not obey its headers, and a warning takes the place of that.
 
-What is not caught: data that is spoiled before the new file is first read back, and a medium that gives right bytes to the check and wrong ones to the copy.
+A new file is compared with the snapshot as it is summed ([L232](bugs/L232-a-sum-vouched-for-spoiled-data.md)). What is not caught: a medium that gives right bytes to the check and wrong ones to the copy.
 
 ## What went wrong
 

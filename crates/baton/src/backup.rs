@@ -11,7 +11,8 @@
 //! Two more labels have [its sum](crate::sums), and that of the file that it builds on.
 
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::mem::take;
 use std::ops::Range;
 use std::os::unix::net::UnixDatagram;
 use std::path::{self, Path, PathBuf};
@@ -26,6 +27,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use crate::chain::{BASE_SUM, BUILDS_ON, Chain, Format, HOLDS, SUM, file_name, is_labelled};
@@ -39,6 +41,7 @@ use crate::tool::{Interruptions, QEMU_IMG, QEMU_IO, open_export, take_turn};
 const READ_BYTES_MAX: u64 = 1 << 20;
 const STEPS_AT_ONCE: usize = 16;
 const ZERO_BYTES_MAX: u64 = 1 << 30;
+const COMPARED_BYTES: usize = 16 << 20;
 const MAP_BYTES: u64 = 16 << 30;
 
 #[derive(clap::Args)]
@@ -155,15 +158,15 @@ impl Backup {
             let uri = &export.exports[&image.volume];
             let since = self.since.as_deref().filter(|_| image.base.is_some());
             let source = open_export(uri, &self.host, since)?;
-            let steps = plan(source, image.size_bytes, since.is_some()).await?;
+            let steps = plan(source.clone(), image.size_bytes, since.is_some()).await?;
             image.copied_bytes = steps.iter().map(Step::copied_bytes).sum();
-            plans.push((uri, steps));
+            plans.push((uri, source, steps));
         }
         let total = images.iter().map(|image| image.copied_bytes).sum();
         let bar = out.progress(format!("backing up {}", self.name), total, BYTES);
         let mut drafts = Vec::new();
-        for (image, (uri, steps)) in images.iter().zip(plans) {
-            drafts.push(image.write(uri, &steps, &bar).await?);
+        for (image, (uri, source, steps)) in images.iter().zip(plans) {
+            drafts.push(image.write(uri, source, steps, &bar).await?);
         }
         bar.finish_and_clear();
         Ok(drafts)
@@ -208,7 +211,13 @@ impl Image {
         Ok(Self { volume, path, base, copied_bytes: 0, size_bytes, labels, chain })
     }
 
-    async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<Draft, Error> {
+    async fn write(
+        &self,
+        uri: &str,
+        source: Arc<Bulk>,
+        steps: Vec<Step>,
+        bar: &ProgressBar,
+    ) -> Result<Draft, Error> {
         let base_sum = match &self.chain {
             Some(chain) => chain.sum_as_base().await.map_err(|error| match error {
                 Error::Usage(damage) => Error::Conflict(format!(
@@ -222,9 +231,13 @@ impl Image {
         let (file, cluster) = (draft.target()?, format!("cluster_size={CLUSTER_BYTES}"));
         let overlay = ["create", "-f", "qcow2", "-o", &cluster, "-F", "raw", "-b", uri];
         QEMU_IMG.run(|it| it.args(overlay).arg(&file)).await?;
-        carry_out(steps, &file, bar).await?;
+        carry_out(&steps, &file, bar).await?;
         // These tools write the tables and the labels as they close it, and ignore any failure of that.
-        let sum = sum_if_stored(steps, &file, &base_sum).await?;
+        let (overlay, base) = (file.clone(), base_sum.clone());
+        let sum =
+            move || Handle::current().block_on(sum_if_stored(&*source, &steps, &overlay, &base));
+        // Its reads may block for long, and a signal must be noticed.
+        let sum = spawn_blocking(sum).await.expect("it does not panic")?;
         let sums = [format!("{SUM}{sum}"), format!("{BASE_SUM}{base_sum}")];
         let labels = [&self.labels[..], &sums].concat();
         // Before it has its base, which qemu-img could not find from this path.
@@ -338,16 +351,54 @@ async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<
 }
 
 /// The overlay's sum, if it has every cluster of the steps itself, and leaves none to its backing file.
-async fn sum_if_stored(steps: &[Step], overlay: &Path, base_sum: &str) -> Result<String, Error> {
-    let mut wanted = steps.iter().map(|(Step::Copy(bytes) | Step::Zero(bytes))| bytes);
-    match Contents::read(&File::open(overlay)?, base_sum).await {
-        Ok(contents) if wanted.all(|bytes| contents.covers(bytes)) => Ok(contents.sum),
+/// The sum vouches for the bytes that go into it, so those are compared with the snapshot's.
+async fn sum_if_stored(
+    source: &dyn Source,
+    steps: &[Step],
+    overlay: &Path,
+    base_sum: &str,
+) -> Result<String, Error> {
+    let (mut places, mut stored) = (Vec::new(), Vec::new());
+    let compare = |places: Vec<Range<u64>>, stored: Vec<u8>| match source
+        .read(&places)
+        .map_err(io::Error::other)?
+        == stored
+    {
+        true => Ok(()),
+        false => {
+            Err(io::Error::other("the new file differs from the snapshot; is its drive failing?"))
+        }
+    };
+    let each = |place: Range<u64>, data: &[u8]| {
+        let step = steps.get(steps.partition_point(|it| it.bytes().end <= place.start));
+        if data.is_empty() && matches!(step, Some(Step::Zero(it)) if it.start <= place.start) {
+            return Ok(());
+        }
+        let end = stored.len() + (place.end - place.start) as usize;
+        stored.extend(data);
+        stored.resize(end, 0);
+        places.push(place);
+        match end < COMPARED_BYTES {
+            true => Ok(()),
+            false => compare(take(&mut places), take(&mut stored)),
+        }
+    };
+    let mut wanted = steps.iter().map(Step::bytes);
+    match Contents::visit(&File::open(overlay)?, base_sum, each).await {
+        Ok(contents) if wanted.all(|bytes| contents.covers(bytes)) => {
+            Ok(compare(places, stored).map(|()| contents.sum)?)
+        }
         Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
         _ => Err(QEMU_IO.failed("it has not stored all that it read; is the folder full?")),
     }
 }
 
 impl Step {
+    fn bytes(&self) -> &Range<u64> {
+        let (Self::Copy(bytes) | Self::Zero(bytes)) = self;
+        bytes
+    }
+
     fn copied_bytes(&self) -> u64 {
         match self {
             Self::Copy(bytes) => bytes.end - bytes.start,

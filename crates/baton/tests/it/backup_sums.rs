@@ -1,7 +1,7 @@
 //! A backup that has been damaged is never restored as if it were good (W81).
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -232,4 +232,26 @@ fn the_sum_of_a_given_chain_never_changes() {
     let labels = Rig::start().labels("b");
     let sum = "baton sum 10a3d59311d0d07ebeda366c75f249bdcbc98b17b656fca1f847f04789c361bd";
     assert!(labels.iter().any(|it| it == sum), "{labels:?}");
+}
+
+/// L232.
+#[test]
+fn a_backup_that_is_spoiled_as_it_is_written_gets_no_name() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let export = &cluster.api.vm("vm", "h1", &["disk"], SIZE).exports["disk"];
+    Client::connect(export).unwrap().write(0, &noise(1, 4096)).unwrap();
+    cluster.api.snapshot("a", &["disk"]);
+    let (tool, dir) = (folder.path().join("qemu-io"), folder.path().display());
+    let spoiler = r#"#!/bin/bash
+        PATH=${PATH#*:}
+        qemu-io "$@" && qemu-io -f qcow2 -c "$HARM" "${@: -1}" >/dev/null"#;
+    fs::write(&tool, spoiler).unwrap();
+    fs::set_permissions(&tool, fs::Permissions::from_mode(0o755)).unwrap();
+    for harm in ["write 0 512", "write -z 0 64k"] {
+        let mut command = baton(&format!("snapshot backup a {dir} --host h1"));
+        command.env("BATON_API", cluster.api()).env("BATON_TOKEN", cluster.token());
+        command.env("PATH", format!("{dir}:{}", std::env::var("PATH").unwrap()));
+        Ran::from(command.env("HARM", harm)).failed(1, "differs from the snapshot");
+        assert!(!folder.path().join("disk@a.qcow2").exists());
+    }
 }
