@@ -1,6 +1,6 @@
 # H191: backups go on only once all from the future are deleted
 
-**Status:** open.
+**Status:** fixed.
 
 ## Problem
 
@@ -8,8 +8,10 @@ A tester of reports kept a controller's clock ahead for `--keep-last` periods, s
 
 ## Decision
 
-No fix was tried, for want of time. Restores, pruning and standbys all take the latest date for the newest backup. Until they order backups without clocks, lifting the refusal would have pruning delete each new one. The guide says to back up to another repository first.
+A backup that was listed before a snapshot was taken is older than it, whatever its date. Each such one with a later date gets an empty marker, by which it sorts before the new backup. Restores, pruning and standbys all go by that order, and the refusal is gone.
 
-**Test:** `repositories::times::a_backup_is_made_while_the_only_other_is_from_the_future`, which is expected to fail.
+Dating the new backup just after the last would have needed no marker. But every later backup would have had a date in the future, and all would have fallen on one day for `--keep-daily`.
 
-**Cost:** A VM can be without a backup until its next is done.
+**Tests:** `a_backup_is_made_while_the_only_other_is_from_the_future`, and `backups_are_listed_and_pruned_as_they_were_made_whatever_the_clock_said`.
+
+**Cost:** One more listing for each backup. Release 0.2.0 ignores the markers, and orders by date as it always did.

@@ -102,7 +102,8 @@ impl Closing<'_> {
 /// Backups that have one parent share the same packs, so each goes on where the last has stopped.
 async fn last_turn(vm: &Vm, parent: &Manifest) -> Result<u64> {
     let mut depth = parent.depth;
-    for id in vm.backups().await?.into_iter().filter(|id| *id > parent.id) {
+    let roots = vm.roots().await?;
+    for &id in roots.backups.iter().filter(|&&id| roots.place(id) > roots.place(parent.id)) {
         match vm.manifest(id).await {
             Ok(sibling) if sibling.parent == Some(parent.id) => depth = depth.max(sibling.depth),
             Ok(_) | Err(Error::NotFound(_) | Error::Damaged { .. } | Error::Unreadable { .. }) => {}

@@ -20,6 +20,8 @@ mod hold;
 mod listing;
 mod location;
 mod manifest;
+mod namesakes;
+mod order;
 mod page;
 mod prune;
 mod read;

@@ -40,6 +40,9 @@ pub struct Manifest {
     /// One more than its parent's, and than that of any earlier backup with that parent.
     #[serde(default)]
     pub(crate) depth: u64,
+    /// Another cluster has backed up a VM of this name between two of this VM's backups.
+    #[serde(default)]
+    pub(crate) has_namesake: bool,
 }
 
 /// The snapshot that a backup holds. Its name may pass to another, but not with the same id and time.
@@ -54,7 +57,7 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Disk {
     pub volume: String,
-    /// Tells the volume from all others, of any name or cluster. Release 0.2.0 recorded none.
+    /// Tells the volume from all others, of any name or cluster: `CLUSTER-ID`. Release 0.2.0 recorded none.
     #[serde(default)]
     pub identity: Option<String>,
     /// An earlier backup whose disk of this name is known to be the same volume.

@@ -19,6 +19,8 @@ pub struct Swept {
     pub kept_bytes: u64,
     /// Those of standbys, and of backups and restores that are running or were cut short.
     pub holds: usize,
+    /// While there is one, nothing is freed.
+    pub damaged_holds: Vec<String>,
 }
 
 #[derive(Default)]
@@ -26,6 +28,7 @@ struct Reached {
     objects: HashSet<ObjectId>,
     runs: HashSet<RunId>,
     is_all: bool,
+    damaged_holds: Vec<String>,
 }
 
 impl Reached {
@@ -60,7 +63,13 @@ impl Vm {
             let [kept_bytes, freed_bytes] =
                 [&kept, &freed].map(|it| it.iter().map(|it| it.1.bytes()).sum());
             self.delete_objects(freed).await?;
-            return Ok(Swept { freed_bytes, kept_bytes, holds: roots.holds.len() });
+            self.delete_needless_markers(&roots).await?;
+            return Ok(Swept {
+                freed_bytes,
+                kept_bytes,
+                holds: roots.holds.len(),
+                damaged_holds: reached.damaged_holds,
+            });
         }
         Err(Error::Overtaken("this VM's backups keep changing, so nothing of it is freed"))
     }
@@ -84,7 +93,12 @@ impl Vm {
             let Kept { backup, run, .. } = match damage_apart(self.get_root(name).await)? {
                 Ok(Some(kept)) => kept,
                 Ok(None) => return Ok(Err(format!("{name} is listed but missing"))),
-                Err(damage) => return Ok(Err(damage)),
+                // Nothing tells what it keeps, until it is released or given up.
+                Err(_) => {
+                    reached.is_all = true;
+                    reached.damaged_holds.push(name.clone());
+                    continue;
+                }
             };
             reached.objects.extend(backup.iter().flat_map(|it| it.pages()));
             reached.runs.extend(run);

@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::error::{CHANGED, MISSING};
 use crate::hold::held_by_blank;
 use crate::listing::{self, Entry, Stamp};
+use crate::order::{Place, marked};
 use crate::page::{ObjectId, Pack, Page};
 use crate::read::damage_apart;
 use crate::seal::{Sealer, Sum};
@@ -61,6 +62,8 @@ pub(crate) struct Roots {
     pub backups: BTreeSet<BackupId>,
     /// With when each was made, if the storage tells.
     pub holds: BTreeMap<String, Option<SystemTime>>,
+    /// Of the backups that are [out of order](crate::order). They keep nothing.
+    pub markers: BTreeSet<(BackupId, Place)>,
 }
 
 /// A page or a pack, as it is listed.
@@ -209,7 +212,7 @@ impl Vm {
 
     /// The oldest first. One that was cut short is not among them.
     pub async fn backups(&self) -> Result<Vec<BackupId>> {
-        Ok(self.roots().await?.backups.into_iter().collect())
+        Ok(self.roots().await?.in_order())
     }
 
     pub async fn newest(&self) -> Result<BackupId> {
@@ -221,8 +224,8 @@ impl Vm {
     /// The newest that is not known to [leave out](Manifest::left_out) a disk, and whether a later one does.
     pub async fn newest_of_all_disks(&self) -> Result<(BackupId, bool)> {
         let (newest, mut has_skipped) = (self.newest().await?, false);
-        let earlier = self.backups().await?.into_iter().filter(|id| *id < newest);
-        for id in earlier.chain([newest]).rev() {
+        let earlier = self.backups().await?.into_iter().take_while(|id| *id != newest);
+        for id in Vec::from_iter(earlier).into_iter().chain([newest]).rev() {
             match self.manifest(id).await {
                 Ok(manifest) if !manifest.left_out.is_empty() => has_skipped = true,
                 Ok(_) | Err(Error::NotFound(_)) => return Ok((id, has_skipped)),
@@ -278,6 +281,8 @@ impl Vm {
         {
             if name.ends_with(HOLD) || held_by_blank(&name).is_some() {
                 roots.holds.insert(name, modified);
+            } else if let Some(marker) = marked(&name) {
+                roots.markers.insert(marker);
             } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
                 roots.backups.insert(id);
             }

@@ -16,8 +16,8 @@ use crate::hold::held_by_blank;
 use crate::page::{ObjectId, Pack};
 use crate::{BackupId, Disk, Error, Manifest, Result, Vm};
 
-/// One volume's backups, with its place among the disks of each.
-type Series = BTreeMap<BackupId, usize>;
+/// One volume's backups, by their rank among the VM's, with its place among the disks of each.
+type Series = BTreeMap<usize, usize>;
 
 #[derive(Debug, Default)]
 pub struct Expiry {
@@ -37,13 +37,18 @@ impl Vm {
         for &id in &ids {
             match self.manifest(id).await {
                 Err(Error::NotFound(_) | Error::Damaged { .. }) => {}
+                // It may yet be read, and be the last of a volume.
+                Err(Error::Unreadable { .. }) => drop(spared.insert(id)),
                 manifest => manifests.push(manifest?),
             }
         }
         let all = without_scratch(self.series(&manifests).await?, &manifests);
         for series in &all {
             let into = if is_dropped(series, &all, &manifests) { &mut spared } else { &mut kept };
-            into.extend(kept_by_rules(&Vec::from_iter(series.keys().copied()), keep));
+            into.extend(kept_by_rules(
+                &Vec::from_iter(series.keys().map(|&rank| manifests[rank].id)),
+                keep,
+            ));
         }
         spared.retain(|id| !kept.contains(id));
         let mut is_whole = BTreeMap::new();
@@ -51,10 +56,10 @@ impl Vm {
             if kept.contains(&backup.id) || spared.contains(&backup.id) {
                 continue;
             }
-            let volumes = Vec::from_iter(all.iter().filter(|it| it.contains_key(&backup.id)));
-            for later in &manifests[rank + 1..] {
+            let volumes = Vec::from_iter(all.iter().filter(|it| it.contains_key(&rank)));
+            for (its_rank, later) in manifests.iter().enumerate().skip(rank + 1) {
                 if (kept.contains(&later.id) || spared.contains(&later.id))
-                    && volumes.iter().all(|it| it.contains_key(&later.id))
+                    && volumes.iter().all(|it| it.contains_key(&its_rank))
                     && self.can_replace(later, backup, &mut is_whole).await?
                 {
                     continue 'backups;
@@ -70,7 +75,7 @@ impl Vm {
     async fn series(&self, manifests: &[Manifest]) -> Result<Vec<Series>> {
         let (mut all, mut by_identity) = (Vec::<Series>::new(), HashMap::new());
         let mut next_by_name = HashMap::<&str, (usize, &Disk)>::new();
-        for Manifest { id, disks, .. } in manifests.iter().rev() {
+        for (rank, Manifest { id, disks, .. }) in manifests.iter().enumerate().rev() {
             for (place, disk) in disks.iter().enumerate() {
                 let number = match (&disk.identity, next_by_name.get(&*disk.volume)) {
                     (Some(identity), _) => *by_identity.entry(identity).or_insert(all.len()),
@@ -80,7 +85,7 @@ impl Vm {
                     (None, _) => all.len(),
                 };
                 all.resize_with(all.len().max(number + 1), Series::new);
-                all[number].insert(*id, place);
+                all[number].insert(rank, place);
                 next_by_name.insert(&disk.volume, (number, disk));
             }
         }
@@ -134,26 +139,23 @@ fn replacement<'a>(
     all: &'a [Series],
     manifests: &[Manifest],
 ) -> Option<&'a Series> {
-    let (id, &place) = series.last_key_value()?;
-    let [last, next, ..] = &manifests[manifests.partition_point(|it| it.id < *id)..] else {
-        return None;
-    };
-    let at = |backup: &Manifest, place| all.iter().find(|it| it.get(&backup.id) == Some(&place));
-    let old = &last.disks[place];
-    if series.values().any(|it| *it == 0) || !at(last, 0)?.contains_key(&next.id) {
+    let (&last, &place) = series.last_key_value()?;
+    let (next, old) = (last + 1, &manifests[last].disks[place]);
+    let at = |rank, place| all.iter().find(|it| it.get(&rank) == Some(&place));
+    if series.values().any(|it| *it == 0) || !at(last, 0)?.contains_key(&next) {
         return None;
     }
-    let place = next.disks.iter().position(|it| it.volume == old.volume)?;
-    at(next, place).filter(|it| it.keys().next() == Some(&next.id))
+    let place = manifests[next].disks.iter().position(|it| it.volume == old.volume)?;
+    at(next, place).filter(|it| it.keys().next() == Some(&next))
 }
 
 /// Whether the VM lives on without this volume.
 fn is_dropped(series: &Series, all: &[Series], manifests: &[Manifest]) -> bool {
-    series.last_key_value().zip(manifests.last()).is_some_and(|((id, &place), newest)| {
-        let last = &manifests[manifests.partition_point(|it| it.id < *id)];
-        *id != newest.id
-            && !newest.left_out.contains(&last.disks[place].volume)
-            && all.iter().any(|it| it.contains_key(id) && it.contains_key(&newest.id))
+    series.last_key_value().is_some_and(|(&last, &place)| {
+        let newest = manifests.len() - 1;
+        last != newest
+            && !manifests[newest].left_out.contains(&manifests[last].disks[place].volume)
+            && all.iter().any(|it| it.contains_key(&last) && it.contains_key(&newest))
     })
 }
 

@@ -1,6 +1,7 @@
 //! Backups of a model disk, in storage that can fail, pause and rot.
 
 mod damage;
+mod order;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -99,16 +99,19 @@ impl Vm {
         if disks.is_err() && is_resumed {
             drop(self.delete_root(&hold.name()).await);
         }
-        let manifest = Manifest {
-            disks: disks?,
-            id: id.after(&self.backups().await?),
+        let (disks, listed) = (disks?, self.backups().await?);
+        let mut manifest = Manifest {
+            disks,
+            id: id.after(&listed),
             origin,
             read_bytes: writer.read_bytes.load(Relaxed),
             sent_bytes: writer.sent_bytes.load(Relaxed),
             left_out,
             parent: parent.map(|it| it.id),
             depth: writer.audit.depth(),
+            has_namesake: false,
         };
+        manifest.has_namesake = self.finds_namesake(&manifest, &listed).await?;
 
         // Another backup may end a hold that has a run at any moment, but not this one.
         let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };

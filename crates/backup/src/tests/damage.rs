@@ -1,5 +1,7 @@
 //! What backups and pruning make of damage that is there already.
 
+use baton_known_bug::known_bug;
+
 use super::*;
 
 const LAST: Retention = Retention { last: 1, daily: 0, weekly: 0, monthly: 0 };
@@ -265,4 +267,58 @@ fn a_bucket_that_is_full_is_told_from_one_that_fails() {
         let error = Error::from(os::Error::Generic { store: "S3", source: answer.into() });
         assert_eq!(matches!(error, Error::NoRoom(_)), is_full, "{answer}");
     }
+}
+
+/// H300.
+#[tokio::test]
+async fn a_damaged_hold_fails_no_pruning_and_keeps_all_until_it_is_given_up() {
+    let store = Arc::new(InMemory::new());
+    let vm = open(store.clone(), None).await.unwrap();
+    let (_, [(first, _), _]) = two_backups(&vm).await;
+    let (_, hold) = vm.hold(first.id, "restore").await.unwrap();
+    store.put(&format!("vms/vm/backups/{}", hold.name()).into(), "rot".into()).await.unwrap();
+    vm.delete(first.id).await.unwrap();
+    let swept = vm.sweep(ABANDON_AFTER).await.unwrap();
+    assert_eq!((swept.freed_bytes, swept.damaged_holds), (0, vec![hold.name()]));
+    assert!(vm.sweep(Duration::ZERO).await.unwrap().freed_bytes > 0);
+}
+
+/// H300.
+#[tokio::test]
+async fn a_manifest_that_cannot_be_read_is_kept_and_lets_the_others_expire() {
+    let folder = Folder::new().await;
+    let (mut disk, [(first, _), (second, _)]) = two_backups(&folder.vm).await;
+    disk.back_up(&folder.vm, Some(&second)).await.unwrap();
+    let path = folder.dir.path().join(format!("vms/vm/backups/{}", first.id));
+    std::fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let Expiry { expired, spared } = folder.vm.expiry(LAST).await.unwrap();
+    assert_eq!((expired, spared), (vec![second.id], [first.id].into()));
+}
+
+#[tokio::test]
+async fn a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed() {
+    known_bug!("L233" fails with "it was built on rot");
+    let (folder, mut disk) = (Folder::new().await, Model::default());
+    disk.write(0..8 * 1024);
+    let parent = as_if_large(disk.back_up(&folder.vm, None).await.unwrap());
+    for pack in 0..8 {
+        folder.spoil(&parent, pack, true).await;
+    }
+    let next = disk.back_up(&folder.vm, Some(&parent)).await.unwrap();
+    assert!(restore(&folder.vm, next.id).await.is_ok(), "it was built on rot");
+}
+
+#[tokio::test]
+async fn a_scratch_disk_that_has_a_new_name_at_each_boot_keeps_no_backups() {
+    known_bug!("H301" fails with "nothing expires");
+    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+    let mut disk = Model::default();
+    for boot in 0..5 {
+        let (mut new, volume) = (disk.snapshot(None), format!("swap{boot}"));
+        let swap = disk.snapshot(None).disks.remove(0);
+        new.disks.push(NewDisk { identity: Some(volume.clone()), volume, ..swap });
+        vm.back_up(new, Arc::new(())).await.unwrap();
+    }
+    assert!(!vm.expiry(LAST).await.unwrap().expired.is_empty(), "nothing expires");
 }

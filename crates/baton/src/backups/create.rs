@@ -7,7 +7,6 @@ use baton_api::{
     is_scaffolding,
 };
 use baton_backup::{Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm};
-use jiff::Timestamp;
 
 use super::{Bar, Listed, snapshots};
 use crate::backup::turn_at_snapshot;
@@ -78,9 +77,21 @@ impl Create {
         }
 
         let volumes = interruptions.cut_short(volumes).await?;
+        let listed = interruptions.cut_short(async { Ok(vm.backups().await?) }).await?;
         let (snapshot, earlier) =
             snapshots::take(api, &names, base.as_ref().map(|it| &it.0), &volumes).await?;
-        let made = self.copy(api, vm, &snapshot, base, progress, interruptions).await;
+        let made = async {
+            let ordered = async { Ok(vm.put_before(&listed, &Origin::from(&snapshot)).await?) };
+            if let Some(id) = interruptions.cut_short(ordered).await?.pop() {
+                eprintln!(
+                    "warning: backup {id} is from the future, by a controller's clock, which says \
+                     {}. It counts as older than this one",
+                    snapshot.created
+                );
+            }
+            self.copy(api, vm, &snapshot, base, progress, interruptions).await
+        };
+        let made = made.await;
         snapshots::tidy(api, if made.is_ok() { earlier } else { vec![snapshot] }).await;
         made
     }
@@ -145,17 +156,6 @@ impl Create {
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
-        // Or an old backup would pass for the newest, and pruning would delete this one.
-        let newest = interruptions.cut_short(async { Ok(vm.backups().await?.pop()) }).await?;
-        if let (None, Some(newest)) = (&self.snapshot, newest)
-            && snapshot.created.parse().is_ok_and(|now: Timestamp| now < newest.instant())
-        {
-            return Err(Error::Conflict(format!(
-                "backup {newest} is from the future, by a controller's clock, which says {}. Set \
-                 that clock right, or delete that backup",
-                snapshot.created
-            )));
-        }
         let place = BackupPlace { repository: vm.location().to_string(), vm: vm.name().into() };
         // A controller of release 0.2.0 has no such call.
         if_found(api.note_backup_place(&place).await)?;

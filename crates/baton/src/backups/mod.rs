@@ -411,7 +411,15 @@ async fn delete(vm: &Vm, deleted: Vec<BackupId>, abandon_after: Duration) -> Res
     for &id in &deleted {
         vm.delete(id).await?;
     }
-    let baton_backup::Swept { freed_bytes, kept_bytes, holds } = vm.sweep(abandon_after).await?;
+    let baton_backup::Swept { freed_bytes, kept_bytes, holds, damaged_holds } =
+        vm.sweep(abandon_after).await?;
+    for hold in damaged_holds {
+        eprintln!(
+            "warning: hold {hold} is damaged, so nothing of {} is freed until it is as old as \
+             --abandon-after",
+            vm.name()
+        );
+    }
     Ok(Pruned { vm: vm.name().into(), deleted, freed_bytes, kept_bytes, holds })
 }
 

@@ -37,7 +37,10 @@ impl Restore {
         let vm = repository.vm(&self.vm)?;
         let id = match self.backup {
             Some(id) => id,
-            None => vm.newest().await?,
+            None => {
+                let newest = vm.manifest(vm.newest().await?).await?;
+                vm.check_only_vm(&newest).await.map(|()| newest.id)?
+            }
         };
         let (manifest, hold) = vm.hold(id, "restore").await?;
         let restored = self.restore(api, &vm, &manifest, out).await;

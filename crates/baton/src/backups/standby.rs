@@ -204,10 +204,11 @@ impl Follow {
             );
         }
         let applied = backup_of(&record.applied);
-        if applied == Some(newest)
-            || applied > Some(newest) && !is_later(api, vm, &record, newest).await?
-        {
-            return Ok(true);
+        if let Some(applied) = applied {
+            let seems_older = newest < applied || vm.is_before(newest, applied).await?;
+            if applied == newest || seems_older && !is_later(api, vm, &record, newest).await? {
+                return Ok(true);
+            }
         }
 
         // The hold stays, so that the next differences can be found even if this backup is pruned.
@@ -216,6 +217,7 @@ impl Follow {
             Some(id) => vm.find_held(id, &holder).await?,
             None => None,
         };
+        check_same_vm(vm, before.as_ref(), &vm.manifest(newest).await?).await?;
         let (manifest, hold) = vm.hold(newest, &holder).await?;
         match (Turn { api, record }).apply(vm, &manifest, before.as_ref(), &self.host, out).await {
             Ok(written_bytes) => {
@@ -230,6 +232,20 @@ impl Follow {
                 Err(error)
             }
         }
+    }
+}
+
+/// Another cluster's backup may be of a namesake, which must not take this VM's place.
+async fn check_same_vm(vm: &Vm, applied: Option<&Manifest>, next: &Manifest) -> Result<(), Error> {
+    match applied {
+        None => Ok(vm.check_only_vm(next).await?),
+        Some(applied) if applied.is_of_other_cluster_than(next) => Err(Error::Conflict(format!(
+            "backup {} is from another cluster than standby {1} has followed. If it is the same VM, \
+             run `baton standby delete {1}` and follow it afresh",
+            next.id,
+            vm.name()
+        ))),
+        Some(_) => Ok(()),
     }
 }
 

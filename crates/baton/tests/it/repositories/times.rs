@@ -1,7 +1,5 @@
 //! Backups whose dates mislead, and jobs that have rested.
 
-use baton_known_bug::known_bug;
-
 use super::faults::start;
 use super::*;
 use crate::upgrade::standbys::{FOLLOW, Pair};
@@ -70,12 +68,29 @@ fn a_standby_goes_on_though_both_clusters_clocks_were_ahead() {
     pair.boot(2, 3);
 }
 
+/// H191.
 #[test]
 fn a_backup_is_made_while_the_only_other_is_from_the_future() {
-    known_bug!("H191" fails with "is from the future");
     let pair = Pair::new();
     back_up_ahead(&pair, 1);
     pair.back_up(2);
+    pair.run("backup prune --keep-last 1").ok();
+    pair.run("backup restore vm --host h1").ok();
+    pair.boot(2, 3);
+}
+
+/// L231.
+#[test]
+fn neither_a_standby_nor_a_restore_takes_another_clusters_vm_for_its_own() {
+    let (pair, other) = (Pair::new(), TestCluster::start());
+    pair.update(1);
+    other.api.vm("vm", "h1", &["disk"], 16 * MIB);
+    Ran::from(&mut pair.command(&other, "backup create vm --host h1")).ok();
+    pair.run(FOLLOW).failed(4, "from another cluster");
+    pair.update(2);
+    pair.run("backup restore vm --host h1 --prefix new-").failed(2, "two clusters");
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 3);
 }
 
 fn let_the_job_rest(cluster: &TestCluster) {
