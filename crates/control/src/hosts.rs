@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done, Export};
+use baton_proto::limits::SILENCE;
 use baton_proto::{Grant, HostId, Identity, Party, Role, Version};
 use futures_util::future::join_all;
 
@@ -109,17 +110,27 @@ impl Hosts {
     }
 
     /// A client may disconnect without waiting for its writes, and a fence would cut those short. This
-    /// waits only briefly, and for a live host: a detach must work whatever state that is in.
+    /// waits for as long as the host lives, so its caller must set a limit.
     pub async fn finish_writes(&self, host: &str, disks: &[Disk]) {
         if self.versions.in_force() < Version::ORDERLY_DETACH {
             return;
         }
+        let host = Party::Host(HostId::named(host));
         let ask = |&Disk { id: volume, generation, .. }| {
-            let command = Command::FinishWrites { volume, generation };
-            self.links.command_if_alive(Party::Host(HostId::named(host)), command)
+            self.links.command(host, Command::FinishWrites { volume, generation })
         };
         let answers = join_all(disks.iter().map(ask).collect::<Vec<_>>());
-        drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answers).await);
+        // A host that said nothing else meanwhile would count as silent.
+        let roll_calls = async {
+            loop {
+                tokio::time::sleep(SILENCE / 4).await;
+                self.links.command(host, Command::Exports).await;
+            }
+        };
+        tokio::select! {
+            _ = self.links.while_responsive(host, answers) => {}
+            () = roll_calls => {}
+        }
     }
 
     /// Hangs up on the disk's clients that don't know its size.

@@ -116,6 +116,10 @@ impl Exports {
                 Ok(Done::Ok)
             }
             Command::FinishWrites { volume, generation } => {
+                let key = DiskKey { volume, generation };
+                if frontend.has_writes_left(key) {
+                    agent.lift_limits(key);
+                }
                 let callers = self.finishing.entry((generation, volume)).or_default();
                 callers.insert(0, caller);
                 return callers.truncate(WAITING_PER_GENERATION_MAX);

@@ -126,7 +126,7 @@ fn a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish() {
     assert!(leave_a_write_beside_finish(true) == 2, "the write was dropped");
 }
 
-/// W99. The limit keeps the writes in the agent until well after the call has come.
+/// W99, L230. The limit keeps the writes in the agent until well after the call has come.
 #[test]
 fn a_detach_lets_the_writes_before_an_orderly_disconnect_finish_but_does_not_wait_for_long() {
     let cluster = TestCluster::start();
@@ -147,7 +147,7 @@ fn a_detach_lets_the_writes_before_an_orderly_disconnect_finish_but_does_not_wai
     leave_and_delete("data", "200", "attachments/vm/volumes/data");
     leave_and_delete("root", "200", "attachments/vm");
 
-    cluster.baton("attachment create next --host h2 root data").ok();
+    cluster.baton("attachment create next --host h2 root data slow").ok();
     for uri in api.get("attachments/next").ok::<Attachment>().exports.values() {
         assert!(Client::connect(uri).unwrap().read(0, data.len() as u32).unwrap() == data);
     }

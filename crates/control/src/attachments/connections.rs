@@ -29,15 +29,14 @@ use std::time::Duration;
 use baton_api::{self as api, MigrationState};
 use baton_plan::connections::{self as plan, Side};
 use baton_plan::handoff::Wish;
+use baton_proto::Generation;
 use baton_proto::admin::Whereabouts;
-use baton_proto::{Generation, State};
-use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep};
 
 use crate::attachments::disks::{Disks, Subject, is_settled, record_unsettled, split_off};
 use crate::attachments::exports::{grant, volumes_of};
 use crate::attachments::holds::{MigrationHolds, Unyielded};
 use crate::attachments::migrations::Migrations;
+use crate::attachments::writes::is_written_within;
 use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, DiskStage, Migration, Volume};
 use crate::catalog::{Catalog, Transaction};
 use crate::copies::Copies;
@@ -53,7 +52,6 @@ const MIGRATION_PREFIX: &str = "connection-";
 const CONNECTIONS_PER_VOLUME_MAX: usize = 8;
 /// How long a source is watched for a write, which shows that the VM is still there.
 const SOURCE_WATCH: Duration = Duration::from_secs(2);
-const SOURCE_WATCH_STEP: Duration = Duration::from_millis(50);
 
 part! {
     pub struct Connections {
@@ -193,22 +191,7 @@ impl Connections {
 
     async fn is_source_writing(&self, migration: &Migration) -> Result<bool> {
         let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
-        let look = || try_join_all(volumes.iter().map(|it| self.targets.describe(it)));
-        // A snapshot's marker is numbered like a write, and an agent sends it with no VM.
-        let has_written = |old: &State, new: &State| {
-            old.snapshots == new.snapshots && new.ownership.has_written_since(&old.ownership)
-        };
-        let (end, mut before) = (Instant::now() + SOURCE_WATCH, look().await?);
-        while Instant::now() < end {
-            sleep(SOURCE_WATCH_STEP).await;
-            let after = look().await?;
-            let mut pairs = before.iter().zip(&after);
-            if pairs.any(|(old, new)| has_written(&old.description.state, &new.description.state)) {
-                return Ok(true);
-            }
-            before = after;
-        }
-        Ok(false)
+        is_written_within(&self.targets, &volumes, SOURCE_WATCH).await
     }
 
     /// Records the connection in one commit with the attachment or migration that it calls for.

@@ -5,6 +5,7 @@ pub mod disks;
 pub mod exports;
 pub mod holds;
 pub mod migrations;
+mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

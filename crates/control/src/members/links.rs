@@ -277,7 +277,11 @@ impl Links {
         }
     }
 
-    async fn while_responsive<T>(&self, member: Party, call: impl Future<Output = T>) -> Option<T> {
+    pub async fn while_responsive<T>(
+        &self,
+        member: Party,
+        call: impl Future<Output = T>,
+    ) -> Option<T> {
         let silence = async {
             while self.is_responsive(member) {
                 tokio::time::sleep(PROBE_INTERVAL).await;
