@@ -757,4 +757,20 @@ mod tests {
         assert_eq!((begun.state, begun.exports.len()), (State::Open, 1));
         assert_eq!(rig.calls.migrations.get("m").await.unwrap(), begun);
     }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_beginning_that_arrives_after_another_migration_was_aborted_does_nothing() {
+        baton_known_bug::known_bug!("W294" fails with "the late call was carried out");
+        let rig = Rig::new().await;
+        rig.add_volume("disk").await;
+        let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
+        let seen = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
+        let intent = Intent::new(seen.unwrap().meant(), Caller::new(|| true));
+        begin(&rig).await.unwrap();
+        rig.calls.migrations.wish("m", Wish::Abort).await.unwrap();
+        let (id, attachment, to) = ("late".into(), "vm".into(), "h2".into());
+        let late = api::NewMigration { id, attachment, to, hold_writes: None };
+        let answer = rig.calls.migrations.begin(&late, &intent).await;
+        assert!(answer.is_err(), "the late call was carried out");
+    }
 }

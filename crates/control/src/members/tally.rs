@@ -215,4 +215,14 @@ mod tests {
         let service = Reports::new(vec![report(0), report(100)]).service(BTreeSet::new());
         assert_eq!([service.served, service.unavailable.count()], [20, 300]);
     }
+
+    #[test]
+    fn a_leftover_replica_makes_no_volume_unavailable_in_version_18_either() {
+        baton_known_bug::known_bug!("W296" fails with "it is said to have no majority");
+        let (target, mut leftover) =
+            (Report { targets: 1, ..Report::default() }, Report::default());
+        leftover.leaderless.add(VolumeId(1));
+        let service = Reports::new(vec![target.into(), leftover.into()]).service(BTreeSet::new());
+        assert_eq!(service.unavailable.count(), 0, "it is said to have no majority");
+    }
 }

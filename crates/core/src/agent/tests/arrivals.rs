@@ -219,3 +219,20 @@ fn a_hold_of_version_18_lasts_until_the_lead_is_claimed_and_asks_nothing_new() {
     story.serve_all();
     assert!(story.is_acknowledged(write));
 }
+
+/// The kernel's client outlives its guest, so nothing cancels the write.
+#[test]
+fn a_devices_write_from_a_failed_attempt_is_not_applied_when_the_next_attempt_succeeds() {
+    baton_known_bug::known_bug!("L234" fails with "the dead guest's write has landed");
+    let mut story = Story::held();
+    let stale = story.write(1, 0, 4 * KIB, 7);
+    story.serve_for_ms(500);
+    let writer = baton_proto::Writer { grant: SOURCE, session: SESSION, sequence: 0 };
+    story.commit(1, &Record::Zero { writer, blocks: baton_proto::Blocks { first: 0, count: 1 } });
+    assert!(story.ownership(1).hold().unwrap().is_written);
+    story.serve_for_ms(500);
+    story.hear_of_yield();
+    story.release();
+    story.serve_all();
+    assert!(!story.is_acknowledged(stale), "the dead guest's write has landed");
+}

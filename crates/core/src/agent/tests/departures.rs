@@ -351,3 +351,15 @@ fn a_hypervisors_event_starts_nothing_in_a_cluster_of_version_18() {
     story.prompt();
     assert_eq!(story.sent(), NOTHING);
 }
+
+#[test]
+fn a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt() {
+    baton_known_bug::known_bug!("T120" fails with "its writes are still held");
+    let mut story = Story::busy_source();
+    for _ in 0..100 {
+        story.destination_waits();
+        story.serve_all();
+        story.wait_ms(100);
+    }
+    assert!(!story.is_held(), "its writes are still held");
+}
