@@ -12,9 +12,11 @@ A node's only drive is never written off, and the node went on reporting, so it 
 
 The planner takes a shard for lost once it has committed nothing for the grace time, and at least 10 s, unless it is out of space. Its replicas are then rebuilt as a dead node's are.
 
+The first try passed its unit test and changed nothing on real nodes, since a target had to agree that it could not reach the shard. A shard's own word now does.
+
 ## Tests
 
-`a_shard_that_has_committed_nothing_for_the_grace_time_counts_as_lost`. The first case ends with a healthy volume on the other three nodes.
+`a_shard_that_has_committed_nothing_for_the_grace_time_counts_as_lost`, and on real processes `a_replica_on_a_node_whose_only_drive_hangs_is_rebuilt_after_the_grace_time`.
 
 ## Cost
 

@@ -57,6 +57,8 @@ pub struct ShardState {
     pub load: Load,
     /// How long it has been missed. `None` if it is up.
     pub away: Option<Duration>,
+    /// It counts as away by its own word that it commits nothing, so its peers may well reach it.
+    pub is_hung: bool,
     /// Extents that its replicas have yet to fetch.
     pub missing_extents: u64,
     /// In the second of its last report.
@@ -205,7 +207,9 @@ impl Cluster {
     pub(crate) fn trouble(&self, shard: ShardId, description: &Description) -> Option<Cause> {
         let condition = condition(description, shard);
         // Perhaps only this controller has lost touch with the shard, so the target must agree.
-        if self.is_lost(shard) && condition.is_none_or(|it| it == Condition::Unreachable) {
+        let is_agreed = condition.is_none_or(|it| it == Condition::Unreachable)
+            || self.shard(shard).is_some_and(|it| it.is_hung);
+        if self.is_lost(shard) && is_agreed {
             Some(Cause::Lost)
         } else if self.is_removing(shard) {
             Some(Cause::Removed)

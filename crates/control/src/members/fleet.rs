@@ -432,11 +432,12 @@ impl Inner {
                 // Its part of the node's space has gone to the others.
                 load = Load::default();
             }
-            let away =
-                self.away_for(shard).or_else(|| sighting?.has_hung_for(grace).then_some(grace));
+            let is_hung = sighting.is_some_and(|it| it.up && it.has_hung_for(grace));
+            let away = self.away_for(shard).or(is_hung.then_some(grace));
             ShardState {
                 load: Load { retiring: index >= node.cores(), ..load },
                 away: away.map(|it| if is_excused { Duration::ZERO } else { it }),
+                is_hung,
                 missing_extents: sighting.map_or(0, |it| it.report.incomplete_extents),
                 activity: sighting.map(|it| it.report.activity.clone()).unwrap_or_default(),
                 bases: sighting.into_iter().flat_map(|it| it.report.bases()).collect(),

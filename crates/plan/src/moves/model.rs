@@ -242,6 +242,7 @@ impl Model {
                 ShardState {
                     load,
                     away,
+                    is_hung: false,
                     missing_extents,
                     activity: activity.cloned().unwrap_or_default(),
                     bases: Default::default(),

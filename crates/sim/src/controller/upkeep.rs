@@ -98,7 +98,14 @@ impl Overview {
                 (busy.requests * weight as u32, busy.writes * weight as u32);
         }
         let bases = report.bases().collect();
-        ShardState { load, away, missing_extents: report.incomplete_extents, activity, bases }
+        ShardState {
+            load,
+            away,
+            is_hung: false,
+            missing_extents: report.incomplete_extents,
+            activity,
+            bases,
+        }
     }
 }
 
