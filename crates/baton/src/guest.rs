@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{Client, Volume, socket_of};
 use baton_host::nbd::KNOCK_BYTES;
+use baton_proto::{VolumeId, is_renaming};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -26,6 +27,8 @@ const RETRY: Duration = Duration::from_millis(5);
 const PROBE_NODE: &str = "baton-probe";
 /// An object that QEMU has while a growth keeps its guest paused, so that any later one can end the pause.
 const PAUSE_NOTE: &str = "baton-pause";
+/// One that it has while a growth is at work on it. `baton-virsh-migrate` waits for that to end.
+const GROWTH_NOTE: &str = "baton-growth";
 
 #[derive(clap::Args)]
 #[group(id = "guest", multiple = false)]
@@ -55,7 +58,8 @@ struct Nodes {
 }
 
 /// A volume, as one running QEMU has it.
-pub struct GuestDisk {
+pub struct GuestDisk<'a> {
+    api: &'a Client,
     guest: Options,
     vm: String,
     nodes: Nodes,
@@ -89,7 +93,11 @@ impl Options {
     }
 
     /// `None` if no guest is named.
-    pub async fn find(self, api: &Client, volume: &Volume) -> Result<Option<GuestDisk>, Error> {
+    pub async fn find<'a>(
+        self,
+        api: &'a Client,
+        volume: &Volume,
+    ) -> Result<Option<GuestDisk<'a>>, Error> {
         if self.domain.is_none() && self.qmp.is_none() {
             return Ok(None);
         }
@@ -104,17 +112,19 @@ impl Options {
         let socket = vm.exports.get(name).and_then(|uri| Path::new(socket_of(uri)?).file_name());
         let socket = socket.unwrap_or_default().to_string_lossy();
         let is_export = |file: &str| {
-            let spellings = [format!("/{name}?socket="), format!("\"export\": \"{name}\"")];
-            file.contains(&format!("/{socket}")) && spellings.iter().any(|it| file.contains(it))
+            // QEMU keeps the name that the volume had before a salvage.
+            let is_its = |it: &str| it == name || is_renaming(VolumeId(volume.id), [it, name]);
+            file.contains(&format!("/{socket}")) && export_names(file).any(is_its)
         };
         let is_device = |file: &str| {
             let link = file.rsplit_once("/devices/").and_then(|it| it.1.split('"').next());
             link.and_then(|it| it.split_once('.')).is_some_and(|it| it.1 == name)
         };
+        let is_volume = |file: &str| is_export(file) || is_device(file);
         let disks = monitor.ask("query-block", json!({})).await?;
         for disk in inserted(&disks) {
             if let (Some(file), Some(node)) = (disk["file"].as_str(), disk["node-name"].as_str())
-                && (is_export(file) || is_device(file))
+                && is_volume(file)
             {
                 if !maps_straight(&disk["drv"], file) {
                     return Err(Error::Usage(format!(
@@ -122,20 +132,27 @@ impl Options {
                          of its own. Grow the volume without --domain or --qmp"
                     )));
                 }
-                let header = &disk["image"]["format-specific"]["data"]["payload-offset"];
-                let header_bytes = header.as_u64().unwrap_or(0);
+                if !monitor.is_active(disk).await? {
+                    return Err(Error::Conflict(
+                        "that guest has not run since it was migrated, and its QEMU would crash if \
+                         a disk grew: repeat this once it has run"
+                            .into(),
+                    ));
+                }
                 let all = monitor.ask("query-named-block-nodes", json!({})).await?;
-                let clients =
-                    all.as_array().into_iter().flatten().filter(|it| {
-                        it["drv"] == "nbd" && it["file"].as_str().is_some_and(is_export)
-                    });
+                let stack = items(&all).filter(|it| it["file"].as_str().is_some_and(is_volume));
+                let header = |node: &Value| {
+                    node["image"]["format-specific"]["data"]["payload-offset"].as_u64()
+                };
+                let header_bytes = stack.clone().find_map(header).unwrap_or(0);
+                let clients = stack.filter(|it| it["drv"] == "nbd");
                 let nbd =
                     clients.filter_map(|it| it["node-name"].as_str()).find(|it| *it != PROBE_NODE);
                 let nodes = Nodes { top: node.into(), nbd: nbd.map(Into::into) };
                 let mut words = file.split('"').flat_map(|it| it.split("?socket="));
                 let socket = words.find(|it| it.ends_with(&format!("/{socket}"))).map(Into::into);
                 let (guest, vm) = (self, vm.name.clone());
-                return Ok(Some(GuestDisk { guest, vm, nodes, socket, header_bytes }));
+                return Ok(Some(GuestDisk { api, guest, vm, nodes, socket, header_bytes }));
             }
         }
         Err(Error::Usage(format!(
@@ -145,12 +162,29 @@ impl Options {
     }
 }
 
+/// The NBD exports in QEMU's name for a node, which has them in a URI or in JSON.
+fn export_names(file: &str) -> impl Iterator<Item = &str> {
+    let starts = ["nbd+unix:///", "\"export\": \""].into_iter();
+    starts.flat_map(|it| file.split(it).skip(1)).filter_map(|it| it.split(['?', '"']).next())
+}
+
+fn overtaken() -> Error {
+    Error::Conflict(
+        "the volume has grown, but its guest has begun to migrate: repeat this once that has ended"
+            .into(),
+    )
+}
+
 fn text_of_note() -> Value {
     json!({ "path": format!("/objects/{PAUSE_NOTE}"), "property": "identity" })
 }
 
+fn items(list: &Value) -> impl Iterator<Item = &Value> + Clone {
+    list.as_array().into_iter().flatten()
+}
+
 fn inserted(disks: &Value) -> impl Iterator<Item = &Value> {
-    disks.as_array().into_iter().flatten().map(|it| &it["inserted"])
+    items(disks).map(|it| &it["inserted"])
 }
 
 /// Whether the guest sees all of the volume, but for a LUKS header. QEMU spells any stack of nodes
@@ -168,15 +202,19 @@ fn maps_straight(driver: &Value, file: &str) -> bool {
     })
 }
 
-impl GuestDisk {
+impl GuestDisk<'_> {
     pub async fn show_size(self, volume: &Volume) -> Result<(), Error> {
         // QEMU can't be told only to grow a disk, so no other growth may come between a look and an order.
         // Nor may that of another disk end this one's pause.
         let turn = take_turn(("grow", &self.vm), || ()).await?;
         let mut interruptions = None;
         let resized = self.resize(volume, &turn, &mut interruptions).await;
-        let resumed = async { self.guest.connect().await?.end_pause().await }.await;
-        resized.and(resumed)?;
+        let resumed = async {
+            let mut monitor = self.guest.connect().await?;
+            monitor.drop_note(GROWTH_NOTE).await;
+            monitor.end_pause().await
+        };
+        resized.and(resumed.await)?;
         match interruptions {
             Some(mut interruptions) => interruptions.pause(RETRY).await,
             None => Ok(()),
@@ -192,6 +230,12 @@ impl GuestDisk {
     ) -> Result<(), Error> {
         let (nodes, size) = (&self.nodes, volume.size_bytes - self.header_bytes);
         let mut monitor = self.guest.connect().await?;
+        // libvirt would not resume a guest that is migrating. The script begins its migration and then
+        // looks for this note, so one of the two sees the other.
+        monitor.add_note(GROWTH_NOTE).await?;
+        if self.api.attachment(&self.vm).await?.migration.is_some() {
+            return Err(overtaken());
+        }
         let Some(socket) = &self.socket else {
             return monitor.resize(nodes, size, QEMU_PATIENCE).await;
         };
@@ -231,6 +275,10 @@ impl Redial {
         crate::remote::runtime()?.block_on(async {
             let _put_off = Interruptions::catch()?;
             let mut monitor = self.guest.connect().await?;
+            // The script does not wait for ever for a command that was held up.
+            if monitor.is_migrating().await? {
+                return Err(overtaken());
+            }
             let was_running = monitor.status().await? == "running";
             let redial = async {
                 // This QEMU may fail the requests that meet a closed connection, so the guest must make none.
@@ -263,11 +311,27 @@ impl Monitor {
         Ok(self.ask("query-status", json!({})).await?["status"].clone())
     }
 
+    async fn is_migrating(&mut self) -> Result<bool, Error> {
+        let migration = self.ask("query-migrate", json!({})).await?;
+        let status = migration["status"].as_str();
+        Ok(!matches!(status, None | Some("none" | "completed" | "failed" | "cancelled")))
+    }
+
+    /// A migration leaves a disk inactive at both ends, until the guest next runs. Before version 10,
+    /// QEMU's only sign of that is that the disk's device has no permission on it.
+    async fn is_active(&mut self, disk: &Value) -> Result<bool, Error> {
+        if let Some(is_active) = disk["active"].as_bool() {
+            return Ok(is_active);
+        }
+        let graph = self.ask("x-debug-query-block-graph", json!({})).await?;
+        let is_used = |node: &Value| {
+            items(&graph["edges"]).any(|it| it["child"] == node["id"] && it["perm"] != json!([]))
+        };
+        Ok(items(&graph["nodes"]).any(|it| it["name"] == disk["node-name"] && is_used(it)))
+    }
+
     async fn pause(&mut self) -> Result<(), Error> {
-        self.drop_note().await;
-        // This type does nothing unless it is used, and holds a string.
-        let note = json!({ "qom-type": "authz-simple", "id": PAUSE_NOTE, "identity": "" });
-        self.ask("object-add", note).await?;
+        self.add_note(PAUSE_NOTE).await?;
         self.order("stop", "suspend").await?;
         let mut text = text_of_note();
         text["value"] = self.progress().await?.into();
@@ -279,26 +343,33 @@ impl Monitor {
         if self.status().await? == "paused" {
             self.order("cont", "resume").await?;
         }
-        self.drop_note().await;
+        self.drop_note(PAUSE_NOTE).await;
         Ok(())
     }
 
+    async fn add_note(&mut self, id: &str) -> Result<(), Error> {
+        self.drop_note(id).await;
+        // This type does nothing unless it is used, and holds a string.
+        let note = json!({ "qom-type": "authz-simple", "id": id, "identity": "" });
+        self.ask("object-add", note).await.map(drop)
+    }
+
     /// There may be none.
-    async fn drop_note(&mut self) {
-        self.ask("object-del", json!({ "id": PAUSE_NOTE })).await.ok();
+    async fn drop_note(&mut self, id: &str) {
+        self.ask("object-del", json!({ "id": id })).await.ok();
     }
 
     /// Ends a pause that another process has left. If the guest has run since, the pause is somebody else's.
     async fn end_pause(&mut self) -> Result<(), Error> {
         let objects = self.ask("qom-list", json!({ "path": "/objects" })).await?;
-        if objects.as_array().into_iter().flatten().all(|it| it["name"] != PAUSE_NOTE) {
+        if items(&objects).all(|it| it["name"] != PAUSE_NOTE) {
             return Ok(());
         }
         let noted = self.ask("qom-get", text_of_note()).await?;
         if noted == "" || noted == self.progress().await? {
             return self.resume().await;
         }
-        self.drop_note().await;
+        self.drop_note(PAUSE_NOTE).await;
         Ok(())
     }
 
@@ -307,7 +378,7 @@ impl Monitor {
         let registers = json!({ "command-line": "info registers -a" });
         let mut all = vec![self.ask("human-monitor-command", registers).await?];
         let disks = self.ask("query-blockstats", json!({})).await?;
-        for stats in disks.as_array().into_iter().flatten().map(|it| &it["stats"]) {
+        for stats in items(&disks).map(|it| &it["stats"]) {
             all.extend(["rd_operations", "wr_operations"].map(|it| stats[it].clone()));
         }
         Ok(baton_proto::checksum(Value::from(all).to_string().as_bytes()).to_string())

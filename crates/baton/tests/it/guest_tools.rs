@@ -10,7 +10,10 @@ use std::path::Path;
 use baton_nbd_client::Client;
 use serde_json::Value;
 
+use crate::encryption::{OPTIONS, make_luks};
 use crate::harness::{Background, GIB, MIB, TestCluster, run, temporary_folder, wait_until};
+use crate::salvage::name_once_replaced;
+use crate::salvaged_snapshots::wait_until_level;
 
 fn ask(monitor: &str, command: &str) -> Value {
     let mut stream = UnixStream::connect(monitor).unwrap();
@@ -80,19 +83,58 @@ fn growth_reaches_a_guest_whose_disk_copies_on_read() {
     let (cluster, folder) = (TestCluster::start(), temporary_folder());
     let uri = &cluster.api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"];
     Client::connect(uri).unwrap().write(0, &[1; 512]).unwrap();
-    let socket = baton_api::socket_of(uri).unwrap();
     let monitor = folder.path().join("qmp").display().to_string();
+    let top = "-blockdev node-name=top,driver=copy-on-read,file.driver=raw,file.file=disk";
+    let _qemu = start_qemu(uri, &monitor, top);
+    assert_eq!(size_in_guest(&monitor), 64 * MIB);
+    cluster.baton(&format!("volume grow disk --size 128M --qmp {monitor}")).ok();
+    assert_eq!(size_in_guest(&monitor), 128 * MIB);
+}
+
+/// A QEMU with no `reconnect-delay`. Its disk is the node `top`, which `nodes` puts on the export `disk`.
+fn start_qemu(uri: &str, monitor: &str, nodes: &str) -> Background {
+    let socket = baton_api::socket_of(uri).unwrap();
     let qemu = format!(
         "qemu-system-x86_64 -accel tcg -m 32 -nodefaults -display none -S \
          -qmp unix:{monitor},server=on,wait=off \
          -blockdev driver=nbd,node-name=disk,server.type=unix,server.path={socket},export=disk \
-         -blockdev node-name=top,driver=copy-on-read,file.driver=raw,file.file=disk \
-         -device virtio-blk,drive=top"
+         {nodes} -device virtio-blk,drive=top"
     );
-    let _qemu = Background::start(&qemu, &[]);
-    wait_until("QEMU listened", || UnixStream::connect(&monitor).is_ok());
-    assert_eq!(size_in_guest(&monitor), 64 * MIB);
+    let qemu = Background::start(&qemu, &[]);
+    wait_until("QEMU listened", || UnixStream::connect(monitor).is_ok());
+    qemu
+}
+
+/// H334.
+#[test]
+fn growth_reaches_a_guest_whose_encrypted_disk_copies_on_read() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"];
+    let key = "--object secret,id=key,data=sesame";
+    make_luks(&format!("qemu-img create {key} -f luks -o {OPTIONS} {uri} 1M"));
+    let monitor = folder.path().join("qmp").display().to_string();
+    let top = "driver=copy-on-read,file.driver=luks,file.key-secret=key,file.file=disk";
+    let _qemu = start_qemu(uri, &monitor, &format!("{key} -blockdev node-name=top,{top}"));
+    let before = size_in_guest(&monitor);
     cluster.baton(&format!("volume grow disk --size 128M --qmp {monitor}")).ok();
+    assert_eq!(size_in_guest(&monitor), before + 64 * MIB);
+}
+
+/// H341.
+#[test]
+fn growth_reaches_a_guest_whose_volume_a_salvage_has_renamed() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"];
+    let monitor = folder.path().join("qmp").display().to_string();
+    let _qemu = start_qemu(uri, &monitor, "-blockdev node-name=top,driver=raw,file=disk");
+    assert_eq!(size_in_guest(&monitor), 64 * MIB);
+    wait_until_level(&cluster.api, "disk");
+    let (old, away) = (name_once_replaced(&cluster, "disk"), ["n1", "n2"]);
+    away.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    away.iter().for_each(|node| cluster.revive(node));
+    cluster.api.wait_healthy(&old);
+    cluster.baton(&format!("volume grow {old} --size 128M --qmp {monitor}")).ok();
     assert_eq!(size_in_guest(&monitor), 128 * MIB);
 }
 
