@@ -1,6 +1,6 @@
 //! `baton migration`
 
-use baton_api::{Client, Meant, Migration, NewMigration};
+use baton_api::{Client, Meant, Migration, MigrationState, NewMigration};
 
 use crate::error::Error;
 use crate::hypervisor::{self, Dialect};
@@ -80,6 +80,9 @@ impl Migrations {
 impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let meaning = async |id: &str| api.migration(id).await.map(|it| api.meaning(it.meant()));
+        let moving = async |id: &str| {
+            unless_outdated(api, api.migration(id).await?).await.map(|it| api.meaning(it.meant()))
+        };
         match self {
             Self::Begin { id, attachment, to, no_hold_writes, hold_writes } => {
                 // No attachment has generation 0. A repeat is answered though its VM is gone.
@@ -87,7 +90,8 @@ impl Verb {
                 let api = api.meaning(found.map_or(Meant::generation(0), |it| it.meant()));
                 let hold_writes = (hold_writes || no_hold_writes).then_some(hold_writes);
                 let new = NewMigration { id, attachment, to, hold_writes };
-                out.show(&api.create_migration(&new).await?, describe)
+                let begun = api.create_migration(&new).await?;
+                out.show(&unless_outdated(&api, begun).await?, describe)
             }
             Self::List => out.list(api.all::<Migration>().await?),
             Self::Show { id, only: None, .. } => out.show(&api.migration(&id).await?, describe),
@@ -97,11 +101,28 @@ impl Verb {
                 let disks = hypervisor::disks(&vm, &migration.exports, &encryption)?;
                 out.show(&migration, |_| dialect.spell(&disks))
             }
-            Self::Switch { id } => out.one(meaning(&id).await?.switch_migration(&id).await?),
-            Self::Finish { id } => out.one(meaning(&id).await?.finish_migration(&id).await?),
+            Self::Switch { id } => out.one(moving(&id).await?.switch_migration(&id).await?),
+            Self::Finish { id } => out.one(moving(&id).await?.finish_migration(&id).await?),
             Self::Abort { id } => out.one(meaning(&id).await?.abort_migration(&id).await?),
         }
     }
+}
+
+/// The API answers a used id as a repeat. Once the VM has moved on, that would pass for a move that has
+/// fenced the host where it is.
+async fn unless_outdated(api: &Client, migration: Migration) -> Result<Migration, Error> {
+    let Migration { id, attachment, to, state, .. } = &migration;
+    if *state == MigrationState::Finished
+        && let Some(vm) = if_found(api.attachment(attachment).await)?
+        && vm.host != *to
+    {
+        return Err(Error::Conflict(format!(
+            "migration {id} finished earlier, and {attachment} has since gone to {}, where it stays. \
+             To move it to {to}, begin a migration with a new id",
+            vm.host
+        )));
+    }
+    Ok(migration)
 }
 
 fn describe(migration: &Migration) -> String {

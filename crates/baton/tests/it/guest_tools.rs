@@ -138,6 +138,21 @@ fn growth_reaches_a_guest_whose_volume_a_salvage_has_renamed() {
     assert_eq!(size_in_guest(&monitor), 128 * MIB);
 }
 
+/// W305.
+#[test]
+fn a_used_id_does_not_pass_for_a_second_rescue() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    let steps = |id: &str, to: &str| {
+        [format!("begin --attachment vm --to {to}"), "switch".into(), "finish".into()]
+            .map(|step| cluster.baton(&format!("migration {step} {id}")))
+    };
+    for (id, to) in [("rescue", "h2"), ("rescue", "h2"), ("back", "h1")] {
+        steps(id, to).into_iter().for_each(|ran| drop(ran.ok()));
+    }
+    steps("rescue", "h2").into_iter().for_each(|ran| ran.failed(4, "with a new id"));
+}
+
 /// W125. An idle guest runs at the destination before the switch, and one in post-copy needs its source after it.
 #[test]
 fn neither_end_of_an_unsettled_migration_is_called_empty() {
