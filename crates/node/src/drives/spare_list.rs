@@ -37,7 +37,7 @@ impl SpareList {
             let spec = |device| DriveSpec { name: String::new(), device, capacity_bytes: None };
             // To open an empty folder would make files in it.
             !path.read_dir().is_ok_and(|mut it| it.next().is_none())
-                && FileDevice::open(path).is_ok_and(|device| !spec(device).holds_nothing())
+                && FileDevice::open(path).is_ok_and(|device| !spec(device).is_blank())
         };
         Changes::read(&self.0).unwrap_or_default().added.into_iter().filter(has_data).collect()
     }

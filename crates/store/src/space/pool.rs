@@ -498,6 +498,10 @@ impl<D: Device> Pool<D> {
 }
 
 impl<D: Device> DriveSpec<D> {
+    pub fn is_blank(&self) -> bool {
+        matches!(examine(&self.device), Ok(Contents::Blank))
+    }
+
     /// It is blank, or has a label and no store, as after a start that waited for a write-off.
     pub fn holds_nothing(&self) -> bool {
         self.has_none_of(u16::MAX)
