@@ -68,7 +68,8 @@ impl Vm {
             spared.insert(backup.id);
         }
         kept.extend(self.roots().await?.holds.keys().filter_map(|it| held_by_blank(it)));
-        ids.retain(|id| !kept.contains(id) && !spared.contains(id));
+        let staying = self.with_links(&kept | &spared, &all, &manifests).await?;
+        ids.retain(|id| !staying.contains(id));
         Ok(Expiry { expired: ids, spared })
     }
 
@@ -90,6 +91,34 @@ impl Vm {
             }
         }
         Ok(all)
+    }
+
+    /// A disk that has no identity can expire only while some backup ties it to its volume's later ones.
+    async fn with_links(
+        &self,
+        mut staying: BTreeSet<BackupId>,
+        all: &[Series],
+        manifests: &[Manifest],
+    ) -> Result<BTreeSet<BackupId>> {
+        for (rank, Manifest { id, disks, .. }) in manifests.iter().enumerate() {
+            for series in all {
+                let disk = series.get(&rank).map(|&place| &disks[place]);
+                let Some(disk) = disk.filter(|it| it.identity.is_none() && staying.contains(id))
+                else {
+                    continue;
+                };
+                let later = series.range(rank + 1..).map(|(&rank, &at)| (&manifests[rank], at));
+                let later = Vec::from_iter(later);
+                let next = later.iter().position(|(it, _)| staying.contains(&it.id));
+                for &(link, place) in later[..next.map_or(0, |it| it + 1)].iter().rev() {
+                    if self.continues(&link.disks[place], *id, disk).await? {
+                        staying.insert(link.id);
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(staying)
     }
 
     /// Whether a disk that has no identity is of the same volume as the next of its name.

@@ -255,6 +255,28 @@ async fn a_removed_disk_keeps_its_backup_though_a_scratch_disk_takes_its_place()
     }
 }
 
+/// H360. The disk is blank, so no shared pack tells that it is the same.
+#[tokio::test]
+async fn backups_without_identities_expire_though_no_rule_keeps_the_one_that_follows_them() {
+    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+    let (mut disk, mut ids) = (Model::default(), Vec::new());
+    for half_day in 0..12 {
+        disk.snapshots = half_day * 12 * 3600;
+        let mut new = disk.snapshot(None);
+        match half_day < 6 {
+            true => new.disks[0].identity = None,
+            false => new.disks[0].follows = ids.last().copied(),
+        }
+        ids.push(vm.back_up(new, Arc::new(())).await.unwrap().id);
+        let expiry = vm.expiry(Retention { daily: 3, ..LAST }).await.unwrap();
+        assert_eq!(expiry.spared, [].into());
+        for id in expiry.expired {
+            vm.delete(id).await.unwrap();
+        }
+    }
+    assert_eq!(vm.backups().await.unwrap(), [ids[7], ids[9], ids[11]]);
+}
+
 /// H177.
 #[test]
 fn a_bucket_that_is_full_is_told_from_one_that_fails() {
