@@ -20,6 +20,7 @@ use super::{Fleet, Links};
 use crate::catalog::rows::{Format, Presence, RosterVersion};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result};
+use crate::problems::warning;
 
 /// A controller that has not listed its members for this long no longer accounts for them.
 const LIST_LIFE: Duration = REPORT_INTERVAL.saturating_mul(3);
@@ -182,7 +183,11 @@ impl Versions {
         api::Versions { cluster: self.in_force().0, groups: groups.collect() }
     }
 
-    pub fn problem(&self) -> Option<Problem> {
+    pub fn problems(&self) -> impl Iterator<Item = Problem> + use<> {
+        self.unfinished_upgrade().into_iter().chain(self.absent_controllers())
+    }
+
+    fn unfinished_upgrade(&self) -> Option<Problem> {
         let members = self.members();
         let newest = members.values().flatten().map(|build| build.newest).max()?;
         let older = name_some(&members, |it| it.is_some_and(|it| it.newest < newest));
@@ -202,6 +207,17 @@ impl Versions {
             ),
         };
         Some(Problem { severity: Severity::Warning, message, advice: advice.into() })
+    }
+
+    /// Those that are only cut off from this one have a warning of their own.
+    fn absent_controllers(&self) -> Option<Problem> {
+        let (mut members, cut_off) = (self.members(), self.fleet.cut_off());
+        members.retain(|it, _| it.role == Role::Control && !cut_off.contains(&it.name));
+        let who = name_some(&members, |it| it.is_none()).filter(|_| !self.fleet.is_new())?;
+        Some(warning(
+            format!("nothing is heard from {who}"),
+            "Start each. If one is gone for good, `baton cert revoke control` it.",
+        ))
     }
 
     async fn list_controllers(&self) -> Result<(), CatalogError> {
@@ -227,8 +243,14 @@ impl Versions {
         let nodes = roster.nodes_in_use().map(|node| Identity::new(Role::Node, &node.name));
         let hosts = roster.hosts.values().map(|name| Identity::new(Role::Host, name));
         let controllers = heard.controllers.iter().map(|name| Identity::new(Role::Control, name));
-        let mut members: BTreeMap<_, Option<Build>> =
-            nodes.chain(hosts).chain(controllers).map(|member| (member, None)).collect();
+        // A rebuild forgets which controllers have run, but not their keys.
+        let enrolled = roster.enrolments.keys().filter(|it| it.role == Role::Control).cloned();
+        let mut members: BTreeMap<_, Option<Build>> = nodes
+            .chain(hosts)
+            .chain(controllers)
+            .chain(enrolled)
+            .map(|member| (member, None))
+            .collect();
         let fresh = heard.elsewhere.values().filter(|(at, _)| at.elapsed() < LIST_LIFE);
         for (build, some) in fresh.flat_map(|(_, builds)| builds).chain(&here) {
             for member in some {
@@ -253,5 +275,36 @@ fn name_some(
     match picked.count() {
         0 => (!named.is_empty()).then(|| named.join(", ")),
         more => Some(format!("{} and {more} more", named.join(", "))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::roster::Enrolment;
+
+    use super::*;
+    use crate::catalog::rows::Enrolled;
+    use crate::rig::Rig;
+
+    /// W326.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_controller_that_has_not_run_since_a_rebuild_is_missed() {
+        let rig = Rig::new().await;
+        let mut transaction = rig.catalog.transaction();
+        let enrolment = Enrolment { keys: [7].into(), ..Enrolment::default() };
+        let member = Identity::new(Role::Control, "c2");
+        transaction.put(&Enrolled { member: member.clone(), enrolment });
+        transaction.put(&RosterVersion(2));
+        transaction.commit().await.unwrap();
+        rig.calls.registrar.refresh().await.unwrap();
+
+        let versions = &rig.calls.versions;
+        let refusal = versions.finalise(Version::NEWEST).await.err();
+        assert_eq!(refusal, Some(Failure::AbsentMembers(format!("host h1, host h2, {member}"))));
+        while versions.fleet.is_new() {
+            sleep(REPORT_INTERVAL / 20).await;
+        }
+        let problems = rig.calls.status.get().await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.message == format!("nothing is heard from {member}")));
     }
 }

@@ -150,7 +150,7 @@ impl Status {
             let holds = or_else(self.migration_holds.problems(&stalled), || Ok(Vec::new())).await;
             problems.extend(holds.unwrap_or_default());
             problems.extend(self.keys.issuer.problems(&roster));
-            problems.extend(self.versions.problem());
+            problems.extend(self.versions.problems());
             problems.extend(self.schedules.problems());
         }
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
