@@ -258,6 +258,7 @@ impl Controller {
             &clones,
             &exports,
             &volume_views,
+            &versions,
         );
         let gatherings =
             Gatherings::new(&catalog, &targets, &fleet, &stakes, &exports, &volume_views);

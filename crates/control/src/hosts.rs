@@ -135,9 +135,6 @@ impl Hosts {
 
     /// Hangs up on the disk's clients that don't know its size.
     pub async fn reconnect(&self, host: &str, disk: &Disk) -> Result<()> {
-        if self.versions.in_force() < Version::FLEET_TOOLS {
-            return Err(Failure::Unfinalised("having a volume's clients reconnect"));
-        }
         let command = Command::Reconnect { volume: disk.id, generation: disk.generation };
         self.command(HostId::named(host), command).await.map(drop)
     }

@@ -46,11 +46,12 @@ pub struct Intent {
     named: Meant,
     caller: Caller,
     fixed: OnceLock<Meant>,
+    has_acted: OnceLock<()>,
 }
 
 impl Intent {
     pub fn new(named: Meant, caller: Caller) -> Self {
-        Self { named, caller, fixed: OnceLock::new() }
+        Self { named, caller, fixed: OnceLock::new(), has_acted: OnceLock::new() }
     }
 
     /// Refuses any other parameter, since its caller would take it for a safeguard.
@@ -97,6 +98,15 @@ impl Intent {
             ..Meant::id(volume.id.0)
         };
         self.check("volume", &volume.name, found)
+    }
+
+    /// Part of the call will take effect, so a later try of it must not answer with a refusal.
+    pub fn note_acted(&self) {
+        self.has_acted.get_or_init(|| ());
+    }
+
+    pub fn has_acted(&self) -> bool {
+        self.has_acted.get().is_some()
     }
 
     /// Whether the call began on something with another id, which is therefore gone.

@@ -153,6 +153,7 @@ impl Members {
                 None
             }
             Op::Commit(record) => Some(self.commit(volume, record)),
+            Op::GrowthByRevert { .. } => Some(Answer::Growth { bytes: 0, next: None }),
             Op::Describe => Some(Answer::Description(Box::new(Description {
                 state: self.volumes.get(&volume)?.clone(),
                 replicas: Vec::new(),

@@ -109,7 +109,9 @@ impl Salvages {
                 Err(failure) => return Err(failure),
             }
         }
-        self.volume_views.get(name).await
+        // The name may have gone meanwhile, or passed to another volume.
+        let volume = self.catalog.volume(volume.id).await?.unwrap_or(volume);
+        Ok(self.volume_views.show(volume).await)
     }
 
     /// The volume that has this name, or else the last to have given it up.

@@ -268,7 +268,7 @@ impl Clones {
 
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
     /// has a higher one, and so fences a revert that is late.
-    pub async fn revert(&self, name: &str, to: &api::Revert, intent: &Intent) -> Result<()> {
+    pub async fn revert(&self, name: &str, to: &api::Revert, intent: &Intent) -> Result<Volume> {
         check_name(&to.snapshot)?;
         let mut transaction = self.catalog.transaction();
         let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
@@ -285,7 +285,7 @@ impl Clones {
         let is_under_way = state.snapshots.origin().is_some_and(|it| it.snapshot == snapshot.id);
         if is_under_way && state.snapshots.was_reverted_by(state.ownership.highest) {
             // This call is a repeat, and no host has had the volume since.
-            return Ok(());
+            return Ok(volume);
         }
         let room = async {
             self.keepers.check_room(&volume, "the old blocks could not be copied back")?;
@@ -327,9 +327,10 @@ impl Clones {
                 let event = event(api::Change::Owner, None, generation.0, reason);
                 let mut transaction = self.catalog.transaction();
                 transaction.put(&Happening::new(volume.id, volume.owner_changes, event));
-                Ok(transaction.commit().await?)
+                transaction.commit().await?;
+                Ok(volume)
             }
-            Outcome::Applied | Outcome::Repeated => Ok(()),
+            Outcome::Applied | Outcome::Repeated => Ok(volume),
             Outcome::Busy => Err(Failure::Filling(volume.name)),
             Outcome::NoSnapshot => {
                 // Unless it has just been deleted.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_api as api;
 use baton_proto::admin::Limits;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Label, Record};
+use baton_proto::{Label, Record, Version};
 
 use crate::attachments::exports::Exports;
 use crate::catalog::rows::{Attachment, Deed, Volume, Work};
@@ -13,7 +13,7 @@ use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, known};
 use crate::hosts::Hosts;
 use crate::intent::Intent;
-use crate::members::Targets;
+use crate::members::{Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::snapshots::clones::Clones;
@@ -29,11 +29,30 @@ part! {
         clones: Arc<Clones>,
         exports: Arc<Exports>,
         volume_views: Arc<VolumeViews>,
+        versions: Arc<Versions>,
     }
 }
 
 impl VolumeChanges {
     pub async fn change(
+        &self,
+        name: &str,
+        change: &api::VolumeChange,
+        intent: &Intent,
+    ) -> Result<api::Volume> {
+        let has_acted = intent.has_acted();
+        match self.try_to_change(name, change, intent).await {
+            Err(failure)
+                if has_acted
+                    && api::ApiError::from(failure.clone()).code != api::Code::Unavailable =>
+            {
+                Err(Failure::TimedOut)
+            }
+            answer => answer,
+        }
+    }
+
+    async fn try_to_change(
         &self,
         name: &str,
         change: &api::VolumeChange,
@@ -58,20 +77,26 @@ impl VolumeChanges {
         if let Some(attachment) = &volume.attachment {
             // Its host could not be told.
             self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
+            if change.reconnect && self.versions.in_force() < Version::FLEET_TOOLS {
+                return Err(Failure::Unfinalised("having a volume's clients reconnect"));
+            }
         }
         if let Some(blocks) = size_blocks {
             if volume.growing_to.is_some_and(|earlier| earlier > blocks) {
                 self.grow(&mut transaction, &mut volume).await?;
             }
-            if blocks < volume.size_blocks {
+            if blocks < volume.size_blocks && !intent.has_acted() {
                 return Err(Failure::Shrinks(volume.size_blocks * BLOCK_BYTES as u64));
             }
+            // Another call may have grown it further since this one did.
+            let blocks = blocks.max(volume.size_blocks);
             // The record may be committed with no answer, and then someone must go on.
             if volume.growing_to.replace(blocks) != Some(blocks) {
                 transaction.put(&volume);
                 transaction.put(&Work::Growth.on(name));
                 transaction.commit().await?;
             }
+            intent.note_acted();
             self.grow(&mut transaction, &mut volume).await?;
         }
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
@@ -92,9 +117,9 @@ impl VolumeChanges {
                 Failure::Silent(host) => Failure::Untold(host),
                 failure => failure,
             })?;
-            if change.reconnect {
-                let Attachment { host, disks, .. } =
-                    self.catalog.known("attachment", attachment).await?;
+            if change.reconnect
+                && let Some(Attachment { host, disks, .. }) = self.catalog.get(attachment).await?
+            {
                 for disk in disks.iter().filter(|it| it.id == volume.id) {
                     self.hosts.reconnect(&host, disk).await?;
                 }
@@ -134,7 +159,67 @@ impl VolumeChanges {
         to: &api::Revert,
         intent: &Intent,
     ) -> Result<api::Volume> {
-        self.clones.revert(name, to, intent).await?;
-        self.volume_views.get(name).await
+        let volume = self.clones.revert(name, to, intent).await?;
+        Ok(self.volume_views.show(volume).await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+    use crate::intent::Caller;
+    use crate::repeat::repeat;
+    use crate::rig::Rig;
+
+    fn intent() -> Intent {
+        Intent::new(api::Meant::default(), Caller::new(|| true))
+    }
+
+    /// The call is not polled between the sending of its record and the end of the volume's row.
+    async fn deleted_during<T>(rig: &Rig, call: impl Future<Output = T>) -> T {
+        let mut call = Box::pin(call);
+        tokio::select! {
+            biased;
+            () = rig.until_a_record_is_delayed() => {}
+            _ = &mut call => panic!("the call has not waited for its record"),
+        }
+        rig.members.lock().deliver_delayed();
+        let mut transaction = rig.catalog.transaction();
+        let volume: Volume = transaction.get("disk").await.unwrap().unwrap();
+        transaction.delete(&volume);
+        transaction.commit().await.unwrap();
+        call.await
+    }
+
+    /// W327.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_revert_that_took_effect_is_not_refused() {
+        let (rig, intent) = (Rig::new().await, intent());
+        rig.add_volume("disk").await;
+        let snapshot = from_value(json!({ "name": "s", "volumes": ["disk"] })).unwrap();
+        rig.calls.snapshots.take(&snapshot).await.unwrap();
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Revert { .. }));
+        let to = from_value(json!({ "snapshot": "s" })).unwrap();
+        let call = rig.calls.volume_changes.revert("disk", &to, &intent);
+        assert_no_refusal(deleted_during(&rig, call).await);
+    }
+
+    /// W327.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_growth_that_took_effect_is_not_refused() {
+        let (rig, intent) = (Rig::new().await, intent());
+        rig.add_volume("disk").await;
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Grow { .. }));
+        let change = from_value(json!({ "size_bytes": 2 << 20 })).unwrap();
+        let call = repeat(|| rig.calls.volume_changes.change("disk", &change, &intent));
+        assert_no_refusal(deleted_during(&rig, call).await);
+    }
+
+    fn assert_no_refusal(answer: Result<api::Volume>) {
+        if let Err(failure) = answer {
+            assert_eq!(api::ApiError::from(failure).code, api::Code::Unavailable);
+        }
     }
 }
