@@ -26,7 +26,7 @@ In `shared_images.rs`: `clones_of_a_large_image_are_rebuilt_on_half_empty_nodes_
 
 ## Cost
 
-Two fields in version 20's reports. At version 19 such a rebuild begins about 6 s later, and the capacity report may still expect a wait that won't come.
+Two fields in version 20's reports. At version 19 such a rebuild begins about 6 s later. The capacity report there still expected waits that never came (W330).
 
 ## What a tester of the fix found
 

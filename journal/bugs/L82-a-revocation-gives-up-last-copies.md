@@ -35,3 +35,6 @@ A revocation of a node asks each of its volumes' shards once, 256 volumes at a t
 
 The second revocation was refused before finalising too. A rebuild still gave up last copies (L145). The check outlasted its call from about 10,000 volumes on, and now passes with 16,000.
 A first revocation can stop a volume until a node that is down returns, which the guide now says. A controller of 0.2.0 refuses the new flag.
+
+That first revocation stays allowed. It loses no write, and the volume goes on once the absent node is back. This bug's own case needs it to pass, as it did in 0.2.0.
+To refuse it would send the operator to `--accept-data-loss`, which also skips the check of last copies.

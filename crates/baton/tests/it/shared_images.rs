@@ -153,11 +153,15 @@ fn clones_of_a_large_image_are_rebuilt_on_half_empty_nodes_that_have_it() {
 fn a_node_with_clones_of_a_large_image_can_be_removed_as_the_capacity_report_says() {
     let cluster = four_small_nodes();
     lose_a_node_of_clones(&cluster, |node| {
-        wait_until("each node could be spared", || {
-            let racks = cluster.api.get("capacity").ok::<baton_api::Capacity>().racks;
-            let mut nodes = racks.iter().flat_map(|it| &it.nodes);
-            nodes.all(|it| it.if_lost.outlook == baton_api::Outlook::Repairable)
-        });
+        wait_until_each_node_is_spare(&cluster);
         cluster.baton(&format!("node remove {node} --timeout 60")).ok();
+    });
+}
+
+pub fn wait_until_each_node_is_spare(cluster: &TestCluster) {
+    wait_until("each node could be spared", || {
+        let racks = cluster.api.get("capacity").ok::<baton_api::Capacity>().racks;
+        let mut nodes = racks.iter().flat_map(|it| &it.nodes);
+        nodes.all(|it| it.if_lost.outlook == baton_api::Outlook::Repairable)
     });
 }

@@ -141,6 +141,11 @@ impl Roster {
         self.revoked.contains(&Identity::new(Role::Node, &node.name))
     }
 
+    /// Neither removed, being removed nor revoked: its replicas are not moved away.
+    pub fn is_staying(&self, node: &Node) -> bool {
+        node.is_staying() && !self.is_revoked(node)
+    }
+
     /// Those in use, and those that a rebuild has expelled and whose replicas have yet to be replaced.
     pub fn nodes_with_replicas(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|node| node.mode != NodeMode::Removed || node.has_lost_disk.0)

@@ -353,7 +353,8 @@ impl NodeModes {
     async fn check_replaceable(&self, node: &Node, roster: &Roster) -> Result<()> {
         let stays = |other: &&Node| other.name != node.name && other.mode != NodeMode::Removing;
         let others: Vec<_> = roster.nodes_in_use().filter(stays).collect();
-        let racks: BTreeSet<_> = others.iter().map(|other| &other.rack).collect();
+        let staying = others.iter().filter(|other| roster.is_staying(other));
+        let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
         let loses_rack = racks.len() < REPLICAS && !racks.contains(&node.rack);
         let is_needed =
             others.len() < REPLICAS || (loses_rack && self.node_views.as_reported(node).up);

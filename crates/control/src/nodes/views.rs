@@ -133,7 +133,8 @@ impl NodeViews {
 
     fn removal_problems(&self, node: &Node) -> Vec<Problem> {
         let (Node { name, rack, .. }, mut problems) = (node, Vec::new());
-        if node.is_staying() {
+        let roster = self.fleet.roster();
+        if roster.is_staying(node) {
             return problems;
         }
         if !node.needed_by.is_empty() {
@@ -150,7 +151,6 @@ impl NodeViews {
                 ),
             ));
         }
-        let roster = self.fleet.roster();
         let is_down = |it: &Node| !it.running_shards().any(|shard| self.fleet.is_up(shard));
         if node.mode == NodeMode::Removed
             && !roster.is_expelled(node.id())
@@ -163,7 +163,7 @@ impl NodeViews {
                 "Start those that are down, or `baton cert revoke` those that are lost.",
             ));
         }
-        let staying = roster.nodes.values().filter(|other| other.is_staying());
+        let staying = roster.nodes.values().filter(|other| roster.is_staying(other));
         let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
         let former: BTreeSet<_> = roster.nodes.values().map(|other| &other.rack).collect();
         if racks.len() < REPLICAS && former.len() >= REPLICAS && !racks.contains(rack) {
@@ -190,4 +190,38 @@ fn sickness(verdicts: impl Iterator<Item = Verdict>) -> Option<api::Sickness> {
         peers_latency_us: diagnosis.peers_latency_us.into(),
         recovering: !is_sick,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{Identity, Role};
+    use serde_json::{from_value, json};
+
+    use super::*;
+    use crate::catalog::rows::RosterVersion;
+    use crate::rig::Rig;
+
+    /// W325.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn revoking_a_third_racks_last_node_is_warned_of() {
+        let rig = Rig::new().await;
+        let mut transaction = rig.catalog.transaction();
+        for (name, rack) in [("n1", "r1"), ("n2", "r2"), ("n3", "r3"), ("n4", "r3")] {
+            let row = json!({
+                "name": name, "rack": rack, "address": "127.0.0.1:1", "joined_ms": 0,
+                "mode": "active", "shard_count": 1, "retiring": 0, "shards": {}, "needed_by": [],
+                "was_drained": false,
+            });
+            transaction.put(&from_value::<Node>(row).unwrap());
+        }
+        for (version, name, is_last) in [(2, "n3", false), (3, "n4", true)] {
+            transaction.put(&Identity::new(Role::Node, name));
+            transaction.put(&RosterVersion(version));
+            transaction.commit().await.unwrap();
+            rig.calls.registrar.refresh().await.unwrap();
+            let node = rig.catalog.known("node", name).await.unwrap();
+            let problems = rig.calls.node_views.as_reported(&node).problems;
+            assert_eq!(problems.iter().any(|it| it.message.contains("only 2 racks")), is_last);
+        }
+    }
 }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::{Capacity, NodeCapacity, NodeMode, Outlook, RackCapacity, Repairability, SpaceUse};
-use baton_plan::room::Account;
+use baton_plan::room::Size;
 use baton_plan::room::loss::{self, Holdings, Loss};
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{RackId, Version};
+use baton_proto::{RackId, Version, VolumeId};
 use tokio::time::sleep;
 
 use super::Room;
@@ -24,19 +24,40 @@ impl Room {
         if self.versions.in_force() < Version::RESERVED_ROOM {
             return Err(Failure::Unfinalised("the capacity report"));
         }
-        let (volumes, unmeasured_volumes) = self.measured_volumes().await?;
+        let (rows, mut sizes) = (self.catalog.all::<Volume>("").await?, self.reported_sizes());
+        let unmeasured_volumes =
+            rows.iter().filter(|it| !sizes.contains_key(&it.id)).count() as u64;
+        let mut racks = self.racks(measured(&rows, &sizes)).await?;
+        if self.versions.in_force() < Version::REPORTED_BASES
+            && racks.iter().any(lacks_room)
+            && rows.iter().any(|it| it.from.is_some())
+        {
+            for (clone, base) in self.clones().await.into_values().flatten() {
+                sizes.entry(clone).and_modify(|it| it.base = Some(base));
+            }
+            racks = self.racks(measured(&rows, &sizes)).await?;
+        }
+        Ok(Capacity { total: racks.iter().map(|it| it.space).sum(), racks, unmeasured_volumes })
+    }
+
+    async fn racks(&self, volumes: Vec<loss::Volume>) -> Result<Vec<RackCapacity>> {
         let roster = self.fleet.roster();
         let surveyed = |node: &Node| {
             // One that is down for maintenance is expected back.
             let is_there = node.mode == NodeMode::Draining
                 || node.running_shards().all(|shard| self.fleet.is_up(shard));
-            let takes_replicas = is_there && node.is_staying() && !roster.is_revoked(node);
-            (node.clone(), self.account(node.id()).unwrap_or_default(), takes_replicas)
+            let planned = loss::Node {
+                rack: RackId::named(&node.rack),
+                shards: node.cores(),
+                account: self.account(node.id()).unwrap_or_default(),
+                is_staying: roster.is_staying(node),
+                is_down: !is_there || roster.is_revoked(node),
+            };
+            (node.clone(), planned)
         };
         let nodes = roster.nodes_in_use().map(surveyed).collect();
         let racks = tokio::task::spawn_blocking(move || by_rack(nodes, &volumes));
-        let racks = racks.await.map_err(|_| Failure::TimedOut)?;
-        Ok(Capacity { total: racks.iter().map(|it| it.space).sum(), racks, unmeasured_volumes })
+        racks.await.map_err(|_| Failure::TimedOut)
     }
 
     /// Keeps the leader's gauges up to date.
@@ -58,38 +79,34 @@ impl Room {
             }
         }
     }
-
-    /// With how many of them no target has reported.
-    async fn measured_volumes(&self) -> Result<(Vec<loss::Volume>, u64)> {
-        let rows = self.catalog.all::<Volume>("").await?;
-        let sizes = self.reported_sizes();
-        let unmeasured = rows.iter().filter(|it| !sizes.contains_key(&it.id)).count();
-        let mut images = HashMap::new();
-        let measured = |row: Volume| {
-            let (image, next) = (row.from_id.zip(row.from.map(|it| it.volume)), images.len());
-            let size = sizes.get(&row.id).copied().unwrap_or_default();
-            loss::Volume {
-                shards: row.placement.shards,
-                size_bytes: row.size_blocks * BLOCK_BYTES as u64,
-                footprint_bytes: size.bytes,
-                base: size.base,
-                image: image.map(|it| *images.entry(it).or_insert(next)),
-            }
-        };
-        Ok((rows.into_iter().map(measured).collect(), unmeasured as u64))
-    }
 }
 
-/// Each node comes with whether it takes replicas.
-fn by_rack(mut nodes: Vec<(Node, Account, bool)>, volumes: &[loss::Volume]) -> Vec<RackCapacity> {
+fn lacks_room(rack: &RackCapacity) -> bool {
+    let mut losses = rack.nodes.iter().map(|it| it.if_lost).chain([rack.if_lost]);
+    losses.any(|it| it.outlook == Outlook::NoRoom)
+}
+
+fn measured(rows: &[Volume], sizes: &HashMap<VolumeId, Size>) -> Vec<loss::Volume> {
+    let mut images = HashMap::new();
+    let measured = rows.iter().map(|row| {
+        let (image, next) = (row.from_id.zip(row.from.as_ref().map(|it| &it.volume)), images.len());
+        let size = sizes.get(&row.id).copied().unwrap_or_default();
+        loss::Volume {
+            shards: row.placement.shards,
+            size_bytes: row.size_blocks * BLOCK_BYTES as u64,
+            footprint_bytes: size.bytes,
+            base: size.base,
+            image: image.map(|it| *images.entry(it).or_insert(next)),
+        }
+    });
+    measured.collect()
+}
+
+fn by_rack(mut nodes: Vec<(Node, loss::Node)>, volumes: &[loss::Volume]) -> Vec<RackCapacity> {
     nodes.sort_by(|a, b| a.0.name.cmp(&b.0.name));
-    let planned = |&(ref node, account, takes_replicas): &(Node, Account, bool)| {
-        let rack = RackId::named(&node.rack);
-        (node.id(), loss::Node { rack, shards: node.cores(), account, takes_replicas })
-    };
-    let holdings = Holdings::new(nodes.iter().map(planned), volumes);
+    let holdings = Holdings::new(nodes.iter().map(|(node, it)| (node.id(), *it)), volumes);
     let mut racks = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
-    for (node, account, _) in nodes {
+    for (node, loss::Node { account, .. }) in nodes {
         let id = node.id();
         let space = SpaceUse {
             capacity_bytes: account.capacity_bytes,
@@ -97,7 +114,7 @@ fn by_rack(mut nodes: Vec<(Node, Account, bool)>, volumes: &[loss::Volume]) -> V
             used_bytes: account.used_bytes,
             shared_bytes: holdings.shared_bytes(id),
             reserved_bytes: account.reserved_bytes,
-            free_for_copies_bytes: account.free_bytes(),
+            free_for_copies_bytes: holdings.free_bytes(id),
         };
         let if_lost = repairability(holdings.loss_of(&[id].into()));
         let (ids, shown) = racks.entry(node.rack).or_default();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_proto::admin::{Command, Done};
 use baton_proto::{Base, Party, ShardId, Version, VolumeId};
+use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::Room;
@@ -12,6 +13,7 @@ use super::waits::GAUGE_INTERVAL;
 
 /// The answers have every replica's whole state, so they are used for this long.
 const LIFE: Duration = Duration::from_secs(60);
+const ASKED_AT_ONCE: usize = 32;
 
 impl Room {
     /// Returns once the cluster is past version 19.
@@ -23,14 +25,20 @@ impl Room {
             {
                 continue;
             }
-            let mut all = HashMap::new();
-            for (shard, _) in self.fleet.sightings() {
-                all.insert(shard, self.clones_on(shard).await);
-            }
-            self.fleet.note_clones(all);
+            self.fleet.note_clones(self.clones().await);
             let _forget = scopeguard::guard((), |()| self.fleet.note_clones(HashMap::new()));
             sleep(LIFE).await;
         }
+    }
+
+    pub(super) async fn clones(&self) -> HashMap<ShardId, HashMap<VolumeId, Base>> {
+        let (shards, mut all) = (self.fleet.sightings(), HashMap::new());
+        for some in shards.chunks(ASKED_AT_ONCE) {
+            let asked = Vec::from_iter(some.iter().map(|it| self.clones_on(it.0)));
+            let answers = join_all(asked).await;
+            all.extend(some.iter().map(|it| it.0).zip(answers));
+        }
+        all
     }
 
     async fn clones_on(&self, shard: ShardId) -> HashMap<VolumeId, Base> {

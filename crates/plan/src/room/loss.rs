@@ -8,11 +8,21 @@ use baton_proto::{Base, BaseId, NodeId, RackId, ShardId};
 
 use super::{Account, Forecast, Need, Size};
 
+#[derive(Clone, Copy)]
 pub struct Node {
     pub rack: RackId,
     pub shards: u16,
     pub account: Account,
-    pub takes_replicas: bool,
+    /// It is neither being removed nor revoked.
+    pub is_staying: bool,
+    /// It counts as lost, beside whichever nodes are asked about.
+    pub is_down: bool,
+}
+
+impl Node {
+    fn takes_replicas(&self) -> bool {
+        self.is_staying && !self.is_down
+    }
 }
 
 pub struct Volume {
@@ -65,6 +75,12 @@ impl<'a> Holdings<'a> {
         self.nodes[&node].1.iter().map(|it| it.size_bytes).fold(0, u64::saturating_add)
     }
 
+    /// What copies may still take there.
+    pub fn free_bytes(&self, node: NodeId) -> u64 {
+        let node = &self.nodes[&node].0;
+        if node.takes_replicas() { node.account.free_bytes() } else { 0 }
+    }
+
     /// How much more the node would need if its clones shared nothing.
     pub fn shared_bytes(&self, node: NodeId) -> u64 {
         let (Node { account, .. }, held) = &self.nodes[&node];
@@ -81,16 +97,19 @@ impl<'a> Holdings<'a> {
         let takers = forecast.accounts.iter().map(|(id, ..)| usize::from(self.nodes[id].0.shards));
         let shards_left: usize = takers.sum();
         let (mut needs, mut clones) = (Vec::new(), BTreeMap::<_, usize>::new());
-        for &node in lost {
+        let down = self.nodes.iter().filter(|(_, (it, _))| it.is_down).map(|(&id, _)| id);
+        let absent = lost | &down.collect();
+        for &node in &absent {
             let mut shared_bytes = self.shared_bytes(node);
             for &&Volume { shards, footprint_bytes: mut bytes, image, base, .. } in
                 &self.nodes[&node].1
             {
                 let size = Size { bytes, base };
-                let mut gone = shards.into_iter().filter(|it| lost.contains(&it.node));
+                let is_asked_about = shards.iter().any(|it| lost.contains(&it.node));
+                let mut gone = shards.into_iter().filter(|it| absent.contains(&it.node));
                 let Some(from) = gone.next().filter(|it| it.node == node) else { continue };
                 if gone.next().is_some() || !forecast.has_place(&Need { from, shards, size }) {
-                    loss.unplaceable += 1;
+                    loss.unplaceable += u64::from(is_asked_about);
                     continue;
                 }
                 // At worst, each shard that is left needs a copy of the image.
@@ -117,8 +136,9 @@ impl<'a> Holdings<'a> {
 
     fn forecast_without(&self, lost: &BTreeSet<NodeId>) -> Forecast {
         let nodes = || self.nodes.iter().map(|(&id, (node, _))| (id, node));
-        let takers = nodes().filter(|(id, node)| node.takes_replicas && !lost.contains(id));
-        let racks = BTreeSet::from_iter(nodes().map(|(_, node)| node.rack)).len();
+        let takers = nodes().filter(|(id, node)| node.takes_replicas() && !lost.contains(id));
+        let staying = nodes().filter(|(_, node)| node.is_staying);
+        let racks = BTreeSet::from_iter(staying.map(|(_, node)| node.rack)).len();
         Forecast::new(
             takers.map(|(id, node)| (id, node.rack, node.account)).collect(),
             nodes().filter(|_| racks >= REPLICAS).map(|(id, node)| (id, node.rack)).collect(),
@@ -135,7 +155,10 @@ mod tests {
     fn nodes(used: [u64; 4]) -> impl Iterator<Item = (NodeId, Node)> {
         (0..).zip(used).map(|(id, used)| {
             let account = Account::new(1000, used);
-            (NodeId(id), Node { rack: RackId(id % 3), shards: 1, account, takes_replicas: true })
+            (
+                NodeId(id),
+                Node { rack: RackId(id % 3), shards: 1, account, is_staying: true, is_down: false },
+            )
         })
     }
 
@@ -163,6 +186,46 @@ mod tests {
                 Loss { unplaceable: 3, ..Loss::default() }
             );
         }
+    }
+
+    /// Each node has a rack of its own, and the last has room for 170.
+    fn beside_a_dead_node(volumes: &[Volume]) -> Holdings<'_> {
+        let node = |(id, used)| {
+            let (rack, account) = (RackId(id), Account::new(1000, used));
+            (NodeId(id), Node { rack, shards: 1, account, is_staying: true, is_down: id == 2 })
+        };
+        Holdings::new((0..).zip([870, 870, 870, 870, 700]).map(node), volumes)
+    }
+
+    /// W328.
+    #[test]
+    fn a_dead_node_has_no_vote_and_no_room() {
+        let volumes = volumes(1, 100, None);
+        let holdings = beside_a_dead_node(&volumes);
+        assert_eq!(holdings.loss_of(&[NodeId(0)].into()).unplaceable, 1);
+        assert_eq!(holdings.loss_of(&[NodeId(2)].into()).unplaceable, 0);
+        let nodes = nodes([0; 4]).map(|(id, it)| (id, Node { is_down: id.0 == 2, ..it }));
+        let holdings = Holdings::new(nodes, &volumes);
+        assert_eq!([1, 2].map(|it| holdings.free_bytes(NodeId(it))), [870, 0]);
+        assert_eq!(holdings.loss_of(&[NodeId(3)].into()), Loss::default());
+    }
+
+    /// W328.
+    #[test]
+    fn a_dead_nodes_rebuild_takes_room_from_the_next() {
+        let mut volumes = volumes(2, 100, None);
+        volumes[1].shards[2].node = NodeId(3);
+        let loss = beside_a_dead_node(&volumes).loss_of(&[NodeId(3)].into());
+        assert_eq!((loss.waiting, loss.lacked_bytes), (1, 30));
+    }
+
+    /// W325.
+    #[test]
+    fn a_rack_whose_nodes_are_all_leaving_keeps_no_replicas_apart() {
+        let volumes = volumes(1, 100, None);
+        let nodes = nodes([0; 4]).map(|(id, it)| (id, Node { is_staying: id.0 != 2, ..it }));
+        let loss = Holdings::new(nodes, &volumes).loss_of(&[NodeId(1)].into());
+        assert_eq!(loss, Loss { copied_bytes: 100, ..Loss::default() });
     }
 
     #[test]
@@ -198,7 +261,13 @@ mod tests {
             let node = |id| {
                 (
                     NodeId(id),
-                    Node { rack: RackId(id % 10), shards: 1, account, takes_replicas: true },
+                    Node {
+                        rack: RackId(id % 10),
+                        shards: 1,
+                        account,
+                        is_staying: true,
+                        is_down: false,
+                    },
                 )
             };
             let holdings = Holdings::new((0..100).map(node), &volumes);

@@ -78,7 +78,7 @@ fn clones_that_are_deleted_or_trimmed_give_their_room_back_before_finalising() {
     }
 }
 
-/// H99. The nodes still run the last release.
+/// H99, W330. The nodes still run the last release.
 #[test]
 fn clones_are_rebuilt_on_half_empty_nodes_before_finalising() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
@@ -87,5 +87,35 @@ fn clones_are_rebuilt_on_half_empty_nodes_before_finalising() {
     let cluster = &site.cluster;
     site.install(NEW);
     cluster.with_role(Role::Control).for_each(|it| site.restart(it));
-    crate::shared_images::lose_a_node_of_clones(cluster, |it| cluster.process(it).kill().unwrap());
+    crate::shared_images::lose_a_node_of_clones(cluster, |it| {
+        crate::shared_images::wait_until_each_node_is_spare(cluster);
+        cluster.process(it).kill().unwrap();
+    });
+}
+
+#[test]
+fn trims_between_snapshots_take_no_more_room_after_a_rollback() {
+    baton_known_bug::known_bug!("W329" fails with "the rollback has left");
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::founded_at(LAST, folder.path(), &etcd, "--hosts 1 --nodes 3");
+    let (cluster, api) = (&site.cluster, &site.apis[0]);
+    // One node is upgraded, and the others show what the last release makes of the same replica.
+    site.install(NEW);
+    cluster.process("n1").stop().unwrap();
+    cluster.revive("n1");
+    let mut vm = disk(cluster, "vm", GIB);
+    (0..20).for_each(|it| vm.write(it * MIB, &[1; 64 << 10]).unwrap());
+    for block in 0..12 {
+        api.snapshot(&format!("s{block}"), &["vm"]);
+        (0..20).for_each(|it| vm.trim(it * MIB + block * 4096, 4096).unwrap());
+    }
+    let used = |node| api.get(&format!("nodes/{node}")).ok::<baton_api::Node>().used_bytes;
+    wait_until("the last release had charged the trims", || used("n2") > used("n1") + 8 * MIB);
+    api.wait_healthy("vm");
+    let before = used("n1");
+    site.install(LAST);
+    cluster.process("n1").stop().unwrap();
+    cluster.revive("n1");
+    wait_until("the nodes agreed", || used("n1").abs_diff(used("n2")) < 4 * MIB);
+    assert!(used("n1") < before + 2 * MIB, "the rollback has left n1 fuller");
 }
