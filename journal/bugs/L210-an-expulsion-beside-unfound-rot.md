@@ -12,7 +12,7 @@ A copy counted as whole until a read or the scrub found otherwise, and the scrub
 ## Fix
 
 A survivor reads all of its copy at full speed, with its snapshots and its base, as soon as the volume waits for the other voter. It stops if the wait ends.
-For the first 10 s of that it does not report the wait, so a small copy is never called a risk. From then until the reading ends, it says that the other may have the last copy.
+For the first 5 s of that it does not report the wait, so a small copy is never called a risk. From then until the reading ends, it says that the other may have the last copy.
 
 ## Tests
 
@@ -21,5 +21,7 @@ For the first 10 s of that it does not report the wait, so a small copy is never
 ## Cost
 
 No format has changed. An operator who won't give `--accept-data-loss` waits until each survivor has read its waiting volumes, 2 MiB at a time on each shard. That competes with other volumes' reads.
+
+No expulsion reaches a volume in those first 5 s, even with the flag. They were 10 s at first, which a scenario with slow reads caught.
 
 A block can still rot after it has been read. Write-offs and revocations beside volumes that don't wait read nothing first, and go by the scrub.

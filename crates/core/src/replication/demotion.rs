@@ -33,8 +33,8 @@ use crate::store::Vote;
 use crate::tuning::{RECENT, STUCK_AFTER};
 
 /// How many reports may leave out a wait while the survivor rereads its copy. A small copy is so never
-/// called a risk.
-const QUIET_REPORTS: u32 = 10;
+/// called a risk. No expulsion reaches the volume meanwhile, so this must leave time for one within P4.
+const QUIET_REPORTS: u32 = 5;
 
 /// A target's way to the next demotion or promotion.
 #[derive(Default)]
