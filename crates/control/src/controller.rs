@@ -198,6 +198,7 @@ impl Controller {
             &continuity,
             &hosts,
             &snapshot_exports,
+            &versions,
         );
         let disks = Disks::new(
             &catalog,

@@ -163,6 +163,10 @@ impl Exports {
                 Some(devices) => return devices.locate(caller, generation, volume),
                 None => Err(CommandError::Unsupported),
             },
+            Command::StrayDevices { over } => match &self.devices {
+                Some(devices) => return devices.end_strays(caller, over),
+                None => Err(CommandError::Unsupported),
+            },
             _ => Err(CommandError::Unsupported),
         };
         self.answers.push_back((caller, result));

@@ -627,6 +627,9 @@ pub enum Command {
     /// To a shard or a host: whether that shard has returned a [`Probe`](crate::Probe) that was sent
     /// within this time. If not, it is sent another. Since version 20.
     Probe { shard: ShardId, within_us: u64 },
+    /// To a host: end these, of the block devices that no export has claimed since its agent started,
+    /// and list the rest. Each is a generation, and a volume's name. Since version 20.
+    StrayDevices { over: Vec<(Generation, String)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -672,6 +675,7 @@ pub enum Done {
     Receipts(std::collections::BTreeMap<u16, Receipt>),
     Deposit(Option<Box<SignedDeposit>>),
     Reaches(bool),
+    StrayDevices(Vec<(Generation, String)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -54,6 +54,8 @@ impl Version {
     pub const SURE_WITNESSES: Self = Self(20);
     /// Nodes and hosts can be asked to test a link.
     pub const PROBES: Self = Self(20);
+    /// Hosts can be asked for the block devices that they have no export for.
+    pub const STRAY_DEVICES: Self = Self(20);
     /// Shards report the bases of their clones.
     pub const REPORTED_BASES: Self = Self(20);
     /// A backup's job has its VM's volumes, and outlasts a detach.

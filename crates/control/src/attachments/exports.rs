@@ -1,5 +1,7 @@
 //! Keeping what hosts export in line with the catalog.
 
+mod stray_devices;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use crate::catalog::rows::{
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::hosts::Hosts;
-use crate::members::{Fleet, Links, Targets};
+use crate::members::{Fleet, Links, Targets, Versions};
 use crate::part::part;
 use crate::recovery::Continuity;
 use crate::repeat::repeat;
@@ -35,6 +37,7 @@ part! {
         continuity: Arc<Continuity>,
         hosts: Arc<Hosts>,
         snapshot_exports: Arc<SnapshotExports>,
+        versions: Arc<Versions>,
     }
 }
 
@@ -134,11 +137,13 @@ impl Exports {
             }
             Ok(())
         };
+        let lost = wanted.keys().copied().collect();
         let restorations: Vec<_> = wanted.into_values().map(restore).collect();
         let resends: Vec<_> = pinned.iter().map(|pinned| snapshots.resend(pinned)).collect();
         let (closed, restored, resent) =
             join3(self.close_if_over(host, &over), join_all(restorations), join_all(resends)).await;
-        restored.into_iter().chain(resent).chain([closed]).collect()
+        let ended = self.end_stray_devices(host, &lost).await;
+        restored.into_iter().chain(resent).chain([closed, ended]).collect()
     }
 
     /// The catalog lacks these exports, but it may be old. So each is closed only on the word of one

@@ -58,6 +58,7 @@ fn screen_answer(result: Result<Done, CommandError>) -> Result<Done, CommandErro
         Done::Generations(all) => all.len() <= EXPORTS_MAX,
         Done::Exported { socket: path } | Done::Device { path } => is_path(path),
         Done::HeldExports(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_export),
+        Done::StrayDevices(all) => all.len() <= EXPORTS_MAX && all.iter().all(|it| is_path(&it.1)),
         Done::Usage(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_usage),
         // A VM that returns to a host is exported there twice for a while.
         Done::Waits(all) => all.len() <= 2 * DISKS_MAX && all.iter().all(is_disk),

@@ -36,6 +36,7 @@ enum Order<Caller> {
     /// These are now all of the generation's volumes.
     Present(Generation, Vec<String>),
     Locate(Caller, Disk),
+    EndStrays(Caller, Vec<Disk>),
 }
 
 pub struct Devices<Caller> {
@@ -72,6 +73,12 @@ impl<Caller: Send + 'static> Devices<Caller> {
         self.send(Order::Locate(caller, (generation, volume)));
     }
 
+    /// Ends these, of the devices that an earlier run left and no export has claimed. It is answered
+    /// with the rest of those.
+    pub fn end_strays(&self, caller: Caller, over: Vec<Disk>) {
+        self.send(Order::EndStrays(caller, over));
+    }
+
     pub fn poll_answer(&self) -> Option<Answer<Caller>> {
         self.answers.try_recv().ok()
     }
@@ -86,7 +93,8 @@ struct Keeper {
     sockets: Sockets,
     wanted: BTreeSet<Disk>,
     /// Only these are disconnected. A device that this run knows nothing of is left waiting, since
-    /// the agent may have lost its data folder, and a controller then sends the export anew.
+    /// the agent may have lost its data folder, and a controller then sends the export anew,
+    /// or says that it is over.
     ended: BTreeSet<Disk>,
     /// Why a device that is wanted can't be used.
     problems: BTreeMap<Disk, String>,
@@ -105,11 +113,15 @@ impl Keeper {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
-            let mut questions = Vec::new();
+            let (mut questions, mut sweeps) = (Vec::new(), Vec::new());
             for order in iter::chain(first, inbox.try_iter()) {
                 match order {
                     Order::Present(generation, volumes) => self.want(generation, volumes),
                     Order::Locate(caller, disk) => questions.push((caller, disk)),
+                    Order::EndStrays(caller, over) => {
+                        self.ended.extend(over.into_iter().filter(|it| !self.wanted.contains(it)));
+                        sweeps.push(caller);
+                    }
                 }
             }
             if let Err(error) = self.round() {
@@ -117,6 +129,7 @@ impl Keeper {
                 continue;
             }
             questions.into_iter().for_each(|(caller, disk)| answer((caller, self.locate(&disk))));
+            sweeps.into_iter().for_each(|caller| answer((caller, self.strays())));
         }
     }
 
@@ -132,6 +145,16 @@ impl Keeper {
             Some(problem) => Err(CommandError::Failed(format!("it has no device: {problem}"))),
             None => Ok(Done::Device { path: self.link(disk).display().to_string() }),
         }
+    }
+
+    fn strays(&self) -> Result<Done, CommandError> {
+        let devices = kernel::devices().map_err(|error| CommandError::Failed(error.to_string()))?;
+        let disk = |link: &PathBuf| {
+            let (_, volume) = link.file_name()?.to_str()?.split_once('.')?;
+            Some((self.sockets.generation_at(link)?, volume.to_owned()))
+        };
+        let strays = devices.keys().filter_map(disk).filter(|it| !self.wanted.contains(it));
+        Ok(Done::StrayDevices(strays.collect()))
     }
 
     /// Brings the kernel and the links in line with what is wanted.

@@ -137,6 +137,18 @@ echo "Detaching removes those"
 baton attachment delete vm --dir /cluster
 wait_until are_devices 2
 [ -z "$(ls /cluster/rebooted/devices)" ]
+
+echo "Devices that ended while their agent was away fail, though it has lost its folder"
+a=$(connect a h2) c=$(connect c h2)
+crash h2
+refuse put "$a" 7 & fenced=$!
+baton attachment delete vm --dir /cluster
+baton volume delete c --dir /cluster
+rm /cluster/h2/exports.*
+start h2
+wait_until are_devices 2
+wait $fenced
+[ -z "$(ls /cluster/rebooted/devices)" ]
 trap - EXIT
 echo passed.
 poweroff -f

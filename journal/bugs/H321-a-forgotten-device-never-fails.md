@@ -1,0 +1,25 @@
+# H321: a fenced block device hung, if its agent had lost its folder
+
+**Fixed from version 20.** It lost no data.
+
+## How it showed
+
+A tester who recorded clients' requests moved a VM away while its agent was down, and started the agent without its saved exports. A write to the old device had no answer 30 s later, and its link was still there.
+
+## Cause
+
+An agent disconnected only the devices of exports that it had known in this run. Any other was left waiting, for a controller to send its export again. If none would, nothing ended the wait.
+An older folder does the same, as does a crash between saving an export's end and disconnecting its device.
+
+## Fix
+
+Whenever a controller reconciles a host, it asks for the devices that no export has claimed. It has the agent end each one whose volume's log no longer lets that generation read.
+A link has only the volume's name. One that the catalog lacks counts as deleted, if the catalog knows the latest volume that the nodes do.
+
+## Tests
+
+The last step of `a_device_outlives_its_agent_and_ends_with_its_export` has a volume that was detached and one that was deleted. It fails without the fix. The tester's case and its control pass.
+
+## Cost
+
+One more command in version 20, which each host gets once a minute. Until a cluster is finalised such a device still waits, and that has no test.
