@@ -1241,9 +1241,16 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | --- | --- | --- | --- |
 | `a_backlog_of_long_writes_is_served_in_time…` | It passed either way, and a hang would have passed for [T17](bugs/T17-a-backlog-of-long-writes.md). | Busy threads share the core for the first 10 s, so it must fail. Every write must then succeed. Its backlog and limit are the same. | Model-reviewed: stricter. The busy threads should go when T17 is worked on, since no fix could pass beside them. |
 
-## A judge that is still to be tightened
+## The judges are strict again
 
-`judge_deletions`, as H96's fix left it, was model-reviewed: **stricter in one way, and looser in another.** A member that was merely down at the confirmation counts as a lost holder, and nothing demands the spare's tombstone. It should require two holders at the confirmation, and three when a spare has answered.
+[Its entry](strict-judges.md) has the new rules. The first two rows were reviewed by someone who had not written them.
+
+| Test or judge | Change | Review |
+| --- | --- | --- |
+| `world/mod.rs` and `judge_deletions`, in H96's fix | The world keeps each deletion's holders. | Model-reviewed: `mod.rs` only gained the field, and is as strict. The judge **was looser:** a member that was merely down counted as a lost holder, and nothing demanded the spare's tombstone. Both are mended. |
+| `world/demotions.rs`, in H196's fix | A wait for one of two voters is excused beside a learner only if that has its replica. | Model-reviewed: stricter than H131 had left it, which excused any learner. It is wider than 0.2.0's, but a learner has no vote, so the same proof holds, and progress is still demanded after the expulsion. The stores must now also show that no majority is left. |
+| The simulator's judges of waits, failure domains, deletions and old disks | Each excuses less. No seed, limit or workload has changed. | Not yet reviewed. |
+| `rack-lost-when-full.toml` | It has its first capacity and working sets again. | Not yet reviewed, nor run again. |
 
 ## A reversed expectation
 

@@ -28,6 +28,7 @@ A node that runs, can't flush, and answers that it has no copy of a volume gets 
 - **A drive with a log can't be opened or read.** No fix is safe. It may be intact, and have the only copy of a write that another disk has lost, and nothing tells that from a dead drive beside sound disks.
   That is L1's argument, and the node counts as away. `a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk` shows the run in which going on would lose the write.
 - **A log's drive dies while its node runs.** The node can't flush its answer to a doubt, so it is away until the write-off, 10 s later. No operator is needed (seeds 1400011776, 1400018304 and 1300026304).
+  The log now goes on on another drive, if one has room: `a_reboot_beside_a_log_on_a_dead_drive_waits_for_no_write_off`.
 - **The lost drive has the data of an entry that neither other voter has.** By the same argument, that may have been acknowledged.
   A node that runs is taken to have such data if its log is the longest (seed 1400009063). If it was the target, it might know better, and is not asked.
 - **The other voter with the longest log has damage, or lacks writes that the third has not applied,** or neither is whole. The lost drive may then have the only good copy, and an empty drive may only stand in for it ([L44](L44-a-partial-list.md)).

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed wherever a fourth node is up. On three nodes the rebuild is refused. It counted as a wrong answer.
+Fixed if a node outside the volume's placement saves the tombstone within half a second. Otherwise the deletion is confirmed on two disks, as a write is.
+By reading, so it is if that node is the source of a move, and one of the two that logged it. On three nodes the rebuild is refused. It counted as a wrong answer.
 
 ## How it showed
 
@@ -32,11 +33,11 @@ The command is that of version 18, so this needs no finalising.
 With no fourth node up, only two disks can have a deletion that the third node misses. Without those, every byte is as if the volume had never been deleted.
 [L145](L145-a-rebuild-expels-the-last-whole-copy.md)'s fix already refuses that expulsion without `--accept-data-loss`. On three nodes the report now also says that a deletion may be undone.
 
-The judge notes which disks have a deletion as it is confirmed, and excuses only the loss of them all. That excuse can't go, for the reason above.
+The judge notes each disk that gets a deletion before it is confirmed. It demands two logs, and a spare's tombstone unless there has been a fault in the last 2 s. It excuses only the loss of them all. That excuse can't go, for the reason above.
 
 ## Tests
 
-`a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost`, in the simulator and on real processes. `with_no_spare_witness…` has three nodes.
+`a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost`, in the simulator and on real processes. `with_no_spare_witness…` has three nodes. `a_deletion_that_no_spare_is_told_of_is_caught` takes the fix out.
 
 ## Cost
 
@@ -45,4 +46,4 @@ A snapshot's deletion gets none, since backups make thousands a day. It is as sa
 
 ## What a tester of the fix found
 
-The volume stayed deleted with an old or an emptied disk. It came back under `--accept-data-loss` when the spare was paused during the deletion, and then died. The simulator's judge does not demand the spare's tombstone, so only the scenario and the real test show this fix.
+The volume stayed deleted with an old or an emptied disk. It came back under `--accept-data-loss` when the spare was paused during the deletion, and then died.

@@ -255,7 +255,7 @@ impl Identity {
 
     /// Whether this disk still holds all that it held when it was marked, or need not.
     pub fn bears(&self, mark: Mark) -> bool {
-        self.notes.is_trusted || self.notes.bears(mark)
+        self.notes.is_trusted || self.notes.bears(mark) || Bug::WitnessesAreIgnored.is_planted()
     }
 
     /// No witness condemns the disk until the next reboot. One that could has the writes that were

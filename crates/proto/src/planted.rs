@@ -39,6 +39,7 @@ pub enum Bug {
     HomesNotFlushed,
     FreedBeforeSettled,
     DeletionNotLogged,
+    DeletionNotWitnessed,
     RebuildSkipsUnapplied,
     PinKeepsNothing,
     PatchReachesFrozenLayer,
@@ -47,6 +48,7 @@ pub enum Bug {
     BasesAreConfused,
     RebootIsTrusted,
     BookmarkIsIgnored,
+    WitnessesAreIgnored,
     DemotionNotJoint,
     VoteReturnsUnasked,
 }

@@ -97,7 +97,7 @@ pub struct Node {
     work: Work,
     /// Each shard's, for as long as the machine has power.
     bookmarks: Vec<Option<Bookmark>>,
-    /// It has lost power at some time, so it is right if a replica here is in doubt.
+    /// It has lost power since the cluster was last calm, so it is right if a replica here is in doubt.
     pub has_rebooted: bool,
     /// These two are empty while the process is not running.
     pool: Option<Pool<SimDisk>>,

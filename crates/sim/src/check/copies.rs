@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Index, Member, MemberRole, Stamp, State, Time, VolumeId};
+use baton_proto::{Index, Member, Stamp, State, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::{Verdict, require};
@@ -21,16 +21,24 @@ pub struct Copies {
     flushed: FxHashMap<(VolumeId, Stamp), Vec<Pid>>,
     /// Each volume's members and placement, by the index from which they hold.
     steps: BTreeMap<VolumeId, BTreeMap<Index, Step>>,
+    causes: FxHashMap<(VolumeId, Stamp), Causes>,
+}
+
+/// Why a change of members could leave a voter out, at the moment when it was proposed.
+#[derive(Debug, Default)]
+pub struct Causes {
+    /// The shards that had lost their members.
+    pub lost: Vec<Pid>,
+    /// The members that it keeps, and that every remaining voter was missing.
+    pub missed: Vec<Pid>,
 }
 
 #[derive(Debug)]
 struct Step {
     /// The old voters and the new, which differ only in a joint configuration.
     sides: [Vec<Pid>; 2],
-    /// The members that are losing their votes, and are kept. It leaves out any that
-    /// some voter has not missed since it was given its vote.
-    demoted: Vec<Pid>,
-    reached_at: Time,
+    /// The last entry that had been applied.
+    entry: Stamp,
     /// The voters have been in three racks, and every placement since was in three.
     is_spread: bool,
     placement_version: u64,
@@ -38,7 +46,13 @@ struct Step {
 
 impl Copies {
     pub fn new(layout: Layout) -> Self {
-        Self { layout, flushed: FxHashMap::default(), steps: BTreeMap::new() }
+        let (flushed, steps, causes) = Default::default();
+        Self { layout, flushed, steps, causes }
+    }
+
+    /// The first to log an entry has proposed it.
+    pub fn note_causes(&mut self, volume: VolumeId, entry: Stamp, causes: Causes) {
+        self.causes.entry((volume, entry)).or_insert(causes);
     }
 
     pub fn note_flushed(&mut self, shard: Pid, volume: VolumeId, entry: Stamp) {
@@ -46,14 +60,7 @@ impl Copies {
     }
 
     /// Some store has this state. The first to reach each one does so in the order of the log.
-    /// `has_missed` tells whether one shard has missed another since some time.
-    pub fn note_state(
-        &mut self,
-        now: Time,
-        volume: VolumeId,
-        state: &State,
-        has_missed: impl Fn(Pid, Pid, Time) -> bool,
-    ) {
+    pub fn note_state(&mut self, volume: VolumeId, state: &State) {
         let (layout, index) = (self.layout, state.applied.index);
         let side = |votes: fn(&Member) -> bool| -> Vec<Pid> {
             state.members.iter().filter(|it| votes(it)).map(|it| layout.pid_of(it.shard)).collect()
@@ -62,21 +69,11 @@ impl Copies {
         let placed = state.placement.shards.map(|shard| layout.pid_of(shard));
         let before = self.step(volume, index);
         let are_spread = sides.iter().all(|side| self.racks(side) == REPLICAS);
-        let mut demoted = side(|it| matches!(it.role, MemberRole::Outgoing | MemberRole::Demoted));
-        demoted.retain(|&absent| {
-            let earlier =
-                self.steps.get(&volume).into_iter().flat_map(|it| it.range(..index).rev());
-            let first = earlier.take_while(|(_, it)| it.sides[1].contains(&absent)).last();
-            first.is_some_and(|(_, first)| {
-                sides[1].iter().all(|&it| has_missed(it, absent, first.reached_at))
-            })
-        });
         let step = Step {
             is_spread: self.racks(&placed) == REPLICAS
                 && (are_spread || before.is_some_and(|it| it.is_spread)),
             placement_version: state.placement.version,
-            demoted,
-            reached_at: now,
+            entry: state.applied,
             sides,
         };
         self.steps.entry(volume).or_default().entry(index).or_insert(step);
@@ -103,11 +100,10 @@ impl Copies {
     }
 
     /// Judges every step that a volume took. It may drop a voter and be left with fewer than three
-    /// only after the loss of that one's disk, which `has_forgotten` tells of; or if that one stays a
-    /// member, and the other two have both missed it and are in two failure domains.
+    /// only for one of the [`Causes`]. A demotion must leave two failure domains.
     ///
     /// This waits for the end of a run, or it would hide every write that such a step puts at risk.
-    pub fn conclude(&self, volumes: &[VolumeId], has_forgotten: impl Fn(Pid) -> bool) -> Verdict {
+    pub fn conclude(&self, volumes: &[VolumeId]) -> Verdict {
         for (volume, steps) in self.steps.iter().filter(|(it, _)| volumes.contains(it)) {
             let mut before: &[Pid] = &[];
             for (index, step) in steps {
@@ -119,12 +115,16 @@ impl Copies {
                 let voters = &step.sides[1];
                 let mut dropped = before.iter().filter(|voter| !voters.contains(voter));
                 let domains = if step.is_spread { self.racks(voters) } else { self.nodes(voters) };
-                let is_excused = dropped
-                    .all(|it| has_forgotten(*it) || (step.demoted.contains(it) && domains == 2));
+                let causes = self.causes.get(&(*volume, step.entry));
+                let is_excused = dropped.all(|voter| {
+                    causes.is_some_and(|it| {
+                        it.lost.contains(voter) || (it.missed.contains(voter) && domains == 2)
+                    })
+                });
                 require!(
                     SpareDomain,
                     voters.len() >= REPLICAS || is_excused,
-                    "{failure}: {step:?}"
+                    "{failure}: {step:?}, after {before:?} and for {causes:?}"
                 );
                 before = voters;
             }

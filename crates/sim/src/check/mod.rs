@@ -9,7 +9,7 @@ mod wiretap;
 
 use std::fmt;
 
-pub use copies::Copies;
+pub use copies::{Causes, Copies};
 pub use history::{Author, Fate, History, Operation, Reading};
 pub use sectors::{SECTOR_BYTES, origin, stamped};
 pub use silences::Silences;

@@ -12,6 +12,8 @@ use crate::network::{Input, Pid};
 
 /// How long real nodes wait before they demote a voter.
 const DEMOTE_AFTER: Duration = Duration::from_secs(30);
+/// How long a member's consent to be built anew justifies its demotion.
+const RENEWAL_TIME: Duration = Duration::from_secs(10);
 
 pub struct Silences {
     /// The shortest that the run has had, since a demotion may be committed long after it was agreed.
@@ -99,11 +101,19 @@ impl Silences {
         }
     }
 
-    /// Whether `survivor` has had cause to agree to a demotion since then.
-    pub fn has_missed(&self, times: (Time, Time), survivor: Pid, absent: Pid, since: Time) -> bool {
+    /// Whether `survivor` has had cause to agree to a demotion since `target` last heard from the member.
+    pub fn has_missed(&self, times: (Time, Time), survivor: Pid, absent: Pid, target: Pid) -> bool {
+        let since = self.answers.get(&(target, absent)).map_or(Time(0), |it| it.truly_arrived);
         self.is_silent(times, absent, survivor)
-            || self.renewed.get(&absent).is_some_and(|at| *at >= since)
+            || self.renewed.get(&absent).is_some_and(|at| times.0 - *at < RENEWAL_TIME)
             || self.ended.get(&(survivor, absent)).is_some_and(|at| *at >= since)
+    }
+
+    /// Whether the last answer that `shard` has from `peer` is of an earlier run.
+    pub fn is_outdated(&self, shard: Pid, peer: Pid) -> bool {
+        self.answers
+            .get(&(shard, peer))
+            .is_some_and(|it| self.boots.get(&peer) != Some(&it.boots[1]))
     }
 
     fn is_silent(&self, (now, local): (Time, Time), from: Pid, to: Pid) -> bool {

@@ -241,6 +241,9 @@ impl Script {
         let Some(placed) = self.catalog().volumes.get(&id).map(|it| it.placement.shards) else {
             return;
         };
+        if Bug::DeletionNotWitnessed.is_planted() {
+            return;
+        }
         let shards =
             Vec::from_iter(self.catalog().disks.keys().copied().filter(|it| it.index == 0));
         let note =

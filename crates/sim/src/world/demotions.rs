@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use baton_core::store::prelude::*;
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Member, MemberRole, Message, VolumeCopy, VolumeId};
+use baton_proto::{Member, MemberRole, Message, Stamp, VolumeCopy, VolumeId};
 
 use super::World;
 use super::finish::REPAIR;
-use crate::check::Verdict;
+use crate::check::{Causes, Verdict};
 use crate::dice::ms;
 use crate::network::Pid;
 
@@ -22,6 +23,44 @@ impl World {
 
     pub fn trust_flushes(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.configure(|it| it.trusts_flushes = true));
+    }
+
+    /// Called as `target` logs a change to these members.
+    pub(super) fn note_causes(
+        &mut self,
+        target: Pid,
+        volume: VolumeId,
+        entry: Stamp,
+        members: &[Member],
+    ) {
+        let pid = |it: &Member| self.layout.pid_of(it.shard);
+        let is_lost = |member: &&Member| {
+            if self.losses.expelled_members.contains(&(volume, member.id)) {
+                return true;
+            }
+            let runs = |it: &VolumeCopy| it.is_member && it.id == member.id;
+            let is_running =
+                self.shard(pid(member)).is_some_and(|it| it.copies(volume).iter().any(runs));
+            // No proof requires this. It is the open bug T127.
+            let is_mistaken = self.silences.is_outdated(target, pid(member));
+            self.node(pid(member)).has_forgotten
+                && (!is_running || is_mistaken || self.losses.has_old_disk(pid(member)))
+        };
+        let is_missed = |&absent: &Pid| {
+            members.iter().filter(|it| it.is_new_voter()).map(pid).all(|survivor| {
+                let local = self.processes[survivor].clock.read(self.now);
+                self.silences.has_missed((self.now, local), survivor, absent, target)
+            })
+        };
+        let before = self.store(target).and_then(|it| it.state(volume)).map(|it| &it.members);
+        let outgoing = members
+            .iter()
+            .filter(|it| matches!(it.role, MemberRole::Outgoing | MemberRole::Demoted));
+        let causes = Causes {
+            lost: before.into_iter().flatten().filter(is_lost).map(pid).collect(),
+            missed: outgoing.map(pid).filter(is_missed).collect(),
+        };
+        self.copies.note_causes(volume, entry, causes);
     }
 
     /// Whether the volume has a voter on this node.

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use baton_core::store::prelude::*;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Blocks, Time, VolumeCopy, VolumeId};
-use baton_store::DriveState;
+use baton_proto::{Blocks, VolumeId};
 
 use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
@@ -15,24 +14,22 @@ use crate::guest::{BLOCK_SECTORS, Load, Verb};
 use crate::network::Pid;
 
 /// P4's bound.
-const PROGRESS: Duration = ms(10_000);
+pub(super) const PROGRESS: Duration = ms(10_000);
 pub(super) const REPAIR: Duration = ms(20_000);
 /// How often the costlier conditions are tried.
 const GLANCE: Duration = ms(50);
-/// What a write-off may take beyond P4's bound: a drive's 10 s count from its first failure.
-const WRITE_OFF_LAG: Duration = ms(1000);
 const SWEEPS: usize = 3;
 
 impl World {
     pub fn finish(mut self) -> Verdict<Self> {
         self.breach.clone()?;
         self.heal()?;
-        let mut verdict = self.demand_progress_after_write_offs();
+        let mut verdict = self.demand_progress();
         if is_stall(&verdict)
             && self.keeper_of_a_last_copy().is_some()
             && self.is_waiting_after_a_reboot()
         {
-            self.trust_disks();
+            self.trust_disks_that_guard_a_write();
             verdict = self.demand_progress();
         }
         // That word is about nodes that are away. It gives up neither a running node's log, nor a vote.
@@ -80,7 +77,7 @@ impl World {
         self.judge_bases()?;
         self.wiretap.conclude()?;
         self.breach.clone()?;
-        self.copies.conclude(&self.volumes(), |shard| self.node(shard).has_forgotten)?;
+        self.copies.conclude(&self.volumes())?;
         self.compare_replicas()?;
         self.compare_snapshots()?;
         Ok(self)
@@ -123,7 +120,7 @@ impl World {
         if is_stall(&verdict) && self.is_waiting_after_a_reboot() {
             has_word = self.dice.percent(70);
             if has_word {
-                self.trust_disks()
+                self.trust_disks_that_guard_a_write()
             } else {
                 self.heal()?
             }
@@ -132,7 +129,7 @@ impl World {
         if is_stall(&verdict) && self.is_waiting_for_a_survivor() {
             if lost.len() == 1 && (has_word || self.dice.percent(70)) {
                 self.expel(node, 3 * PROGRESS)?;
-                self.trust_disks();
+                self.trust_disks_that_guard_a_write();
             } else {
                 self.heal()?;
             }
@@ -142,7 +139,7 @@ impl World {
                 && self.losses.expelled.is_some()
                 && self.is_waiting_after_a_reboot()
             {
-                self.trust_disks();
+                self.trust_disks_that_guard_a_write();
                 verdict = self.demand_progress();
             }
         }
@@ -161,157 +158,6 @@ impl World {
         }
         require!(Progress, self.now - since <= PROGRESS, "a request waits beside a majority{why}");
         Ok(true)
-    }
-
-    fn keeper_of_a_last_copy(&self) -> Option<Pid> {
-        self.away_with_a_last_copy().or_else(|| self.running_with_a_last_copy())
-    }
-
-    fn is_waiting_for_the_write_off_of(&self, node: Pid) -> bool {
-        match self.shard(node) {
-            Some(_) => self.are_waits_explained(self.write_off_obstacles(node)),
-            None => self.waiting_in_doubt().is_empty() && self.is_waiting_for_a_survivor(),
-        }
-    }
-
-    /// A node can't start without a write-off, which only volumes that are said to wait for its vote
-    /// stand in the way of.
-    fn survivor_that_waits_for_a_drive(&self) -> Option<Pid> {
-        let awaited = self.awaited_voters();
-        awaited.iter().map(|&(_, node)| node).find(|&node| {
-            let obstacles = self.write_off_obstacles(node);
-            self.shard(node).is_none()
-                && !obstacles.is_empty()
-                && obstacles.iter().all(|&volume| awaited.contains(&(volume, node)))
-                && self.is_waiting_for_a_survivor()
-        })
-    }
-
-    /// A node stays down, and so is away, since what it can't read may be the last copy of something:
-    /// the end of a log, an entry that no other has, or data of a volume whose other voter with the longest log
-    /// lacks blocks that the third is not known to have. What a clone has yet to fill counts only if its origin lacks it so.
-    fn away_with_a_last_copy(&self) -> Option<Pid> {
-        let voters = |volume| {
-            let copies = self.copies_of(volume).into_iter().map(|(_, copy)| copy);
-            let filled = copies.map(|copy| VolumeCopy { unfilled_extents: 0, ..copy });
-            Vec::from_iter(filled.filter(|it| it.is_member && it.was_voter))
-        };
-        let is_lacking = |voters: Vec<VolumeCopy>| {
-            voters.iter().max_by_key(|it| (it.last, it.is_whole())).is_some_and(|best| {
-                !best.is_whole() && !voters.iter().any(|it| has_all_that_is_lacked(it, best))
-            })
-        };
-        let lacks_a_stand_in = |volume| {
-            self.lineage(volume).flat_map(voters).any(|it| it.is_in_doubt)
-                && self.lineage(volume).map(voters).any(is_lacking)
-        };
-        let mut down = self.node_pids().filter(|&pid| self.shard(pid).is_none());
-        down.find(|&pid| {
-            let is_there = |it: &VolumeId| {
-                self.placement(*it).iter().any(|&it| self.layout.machine_of(it) == pid)
-            };
-            let is_ahead = |it: &baton_proto::admin::HeldReplica| {
-                let copies = self.copies_of(it.volume);
-                copies.iter().any(|(_, copy)| copy.is_in_doubt)
-                    && copies.iter().all(|(_, copy)| copy.last < it.at_stake)
-            };
-            self.node(pid).held().is_none_or(|held| held.iter().any(is_ahead))
-                || self.volumes().into_iter().filter(is_there).any(lacks_a_stand_in)
-        })
-    }
-
-    /// A running node wants to write off a dead drive, has a shard that is stuck, and has entries that no
-    /// other has, of a volume that waits for it.
-    fn running_with_a_last_copy(&self) -> Option<Pid> {
-        let is_ahead = |node: Pid, volume| {
-            let is_own = |shard| self.layout.machine_of(self.layout.pid_of(shard)) == node;
-            let (own, others): (Vec<_>, Vec<_>) =
-                self.copies_of(volume).into_iter().partition(|(shard, _)| is_own(*shard));
-            others.iter().any(|(_, it)| it.is_in_doubt)
-                && own.iter().any(|(_, own)| others.iter().all(|(_, it)| it.last < own.last))
-        };
-        self.node_pids().find(|&node| {
-            self.node(node).wants_write_off()
-                && self.layout.siblings(node).any(|pid| self.is_stuck(pid))
-                && self.volumes().into_iter().any(|volume| is_ahead(node, volume))
-        })
-    }
-
-    fn is_stuck(&self, shard: Pid) -> bool {
-        let flush_us = self.shard(shard).map_or(0, |it| it.report().health.flush_us);
-        Duration::from_micros(flush_us.into()) > PROGRESS / 2
-    }
-
-    /// It runs, but has yet to write off a dead drive, and so one of its shards can't flush the answer
-    /// that a replica on another node is waiting for after a reboot, or as the only other voter.
-    pub(super) fn is_away_for_a_dead_drive(&self, node: Pid) -> bool {
-        let is_dead = |bay| {
-            self.drive_state(node, bay).is_some_and(|it| it != DriveState::Failed)
-                && self.node(node).drive(bay).is_some_and(|it| it.is_dead())
-        };
-        let is_awaited = |pid: Pid| {
-            let others = self.waiting_in_doubt().into_iter().filter(|&it| it != pid);
-            let reports = Vec::from_iter(others.filter_map(|it| Some(self.shard(it)?.report())));
-            let mut named = reports.iter().flat_map(|it| it.in_doubt.first.iter());
-            self.is_stuck(pid) && named.any(|&it| self.placement(it).contains(&pid))
-        };
-        let is_one_of_two = self.awaited_voters().iter().any(|&(_, awaited)| awaited == node);
-        self.bays(node).into_iter().any(is_dead)
-            && (is_one_of_two || self.layout.siblings(node).any(is_awaited))
-            && self.are_waits_explained(Vec::new())
-    }
-
-    /// A node that is away for a dead drive is back once it has written that off. The bound counts from then.
-    fn demand_progress_after_write_offs(&mut self) -> Verdict {
-        let healed_at = self.now;
-        let verdict = self.demand_progress();
-        if !matches!(verdict, Err(Violation { promise: Promise::Progress, .. })) {
-            return verdict;
-        }
-        let (is_away, deadline) = (Self::is_away_for_a_dead_drive, self.now + WRITE_OFF_LAG);
-        while self.now < deadline && self.node_pids().any(|node| is_away(self, node)) {
-            self.run_for(GLANCE)?;
-        }
-        match self.losses.awaited_write_off.filter(|at| *at > healed_at) {
-            Some(at) => self.demand_progress_since(at),
-            None => verdict,
-        }
-    }
-
-    fn is_waiting_after_a_reboot(&self) -> bool {
-        !self.waiting_in_doubt().is_empty() && self.are_waits_explained(Vec::new())
-    }
-
-    fn is_waiting_for_a_survivor(&self) -> bool {
-        !self.awaited_voters().is_empty() && self.are_waits_explained(Vec::new())
-    }
-
-    /// Whether only these volumes wait, and those that are in doubt or lack one of their two voters.
-    /// One volume's wait excuses no other
-    /// VM's, but for a clone that still fills from it.
-    fn are_waits_explained(&self, mut named: Vec<VolumeId>) -> bool {
-        let waiting = self.waiting_in_doubt();
-        let reports = waiting.iter().filter_map(|&pid| Some(self.shard(pid)?.report()));
-        named.extend(reports.flat_map(|it| it.in_doubt.first.iter().copied()));
-        named.extend(self.awaited_voters().into_iter().map(|(volume, _)| volume));
-        let waits = |it| self.lineage(it).any(|it| named.contains(&it));
-        let is_explained = |volumes: &[VolumeId]| volumes.iter().copied().any(waits);
-        let is_long = |since| self.now - since > PROGRESS / 2;
-        let mut guests = self.hosts.iter().flat_map(|host| host.guests.values());
-        let catalog = self.controller.catalog();
-        let mut vms = catalog.vms.iter().enumerate();
-        waiting.iter().all(|&pid| self.node(pid).has_rebooted)
-            && guests
-                .all(|it| !it.waiting_since().is_some_and(is_long) || is_explained(&it.volumes))
-            && vms.all(|(vm, it)| {
-                it.volumes.is_empty() || self.owner(vm).is_some() || is_explained(&it.volumes)
-            })
-    }
-
-    /// The volume, the one that it fills from, and so on.
-    fn lineage(&self, volume: VolumeId) -> impl Iterator<Item = VolumeId> {
-        let source = |it: &VolumeId| Some(self.state(*it)?.snapshots.origin()?.source.as_ref()?.0);
-        std::iter::successors(Some(volume), source)
     }
 
     /// A pool needs data before it takes a stock of slabs, and a moment to do so.
@@ -337,12 +183,8 @@ impl World {
 
     /// Every move ends, every request is answered, and each volume takes a new write.
     pub fn demand_progress(&mut self) -> Verdict {
-        self.demand_progress_since(self.now)
-    }
-
-    fn demand_progress_since(&mut self, healed_at: Time) -> Verdict {
-        let left = PROGRESS.saturating_sub(self.now - healed_at);
-        self.demand(left, "a move has not ended", Self::are_vms_settled)?;
+        let healed_at = self.now;
+        self.demand(PROGRESS, "a move has not ended", Self::are_vms_settled)?;
         for volume in self.volumes() {
             self.request(Verb::Write, volume, 0..BLOCK_SECTORS);
         }
@@ -525,23 +367,6 @@ impl World {
 
 fn is_stall(verdict: &Verdict) -> bool {
     matches!(verdict, Err(Violation { promise: Promise::Progress, .. }))
-}
-
-/// The plainest case in which one copy can mend another. It shares no code with the leader's rule.
-fn has_all_that_is_lacked(source: &VolumeCopy, copy: &VolumeCopy) -> bool {
-    let Some(needed) = copy.gaps_end.map(|end| end.saturating_sub(1)) else {
-        return source.is_whole()
-            && source.last == copy.last
-            && !copy.is_part_built()
-            && !copy.is_verifying;
-    };
-    let epoch_at = |it: &VolumeCopy| {
-        Some(it.detail.0.as_ref()?.epoch_ends.iter().find(|end| end.index >= needed)?.epoch)
-    };
-    let mended = VolumeCopy { has_gaps: false, incomplete_extents: 0, ..copy.clone() };
-    source.is_whole()
-        && mended.is_whole()
-        && (needed <= source.applied || epoch_at(source) == epoch_at(copy))
 }
 
 fn sectors(blocks: Blocks) -> std::ops::Range<u64> {

@@ -10,6 +10,7 @@ use baton_plan::cluster::Cause;
 use baton_plan::moves::is_vacated;
 use baton_proto::admin::{Command, Limits};
 use baton_proto::limits::REPLICAS;
+use baton_proto::peer::{Envelope, PeerMessage};
 use baton_proto::{HostId, Message, Op, Party, Request, State, Time, VolumeId};
 use baton_store::Config;
 
@@ -172,7 +173,16 @@ impl World {
         self.send(host, Party::Shard(self.layout.shard_of(node)), Message::Request(request))
     }
 
+    /// Sends a message from the shard, behind its back.
+    pub fn forge_envelope(&mut self, from: Pid, to: Pid, envelope: Envelope) -> Verdict {
+        let message = Message::Peer(PeerMessage::Replica(envelope));
+        self.send(from, Party::Shard(self.layout.shard_of(to)), message)
+    }
+
     pub fn tell(&mut self, shard: Pid, command: Command) {
+        if let Command::Expelled(members) = &command {
+            self.losses.expelled_members.extend(members);
+        }
         self.controller.tell(self.layout.shard_of(shard), command);
         self.wake_all();
     }

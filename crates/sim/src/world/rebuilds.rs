@@ -1,22 +1,35 @@
 //! Rebuilding the catalog from the shards as they are, and comparing that with what was confirmed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_core::store::prelude::*;
 use baton_plan::rebuild::{Attendance, Contents, Standing, Survey};
 use baton_proto::admin::{Command, DELETED, Deletion, Done};
-use baton_proto::{Label, NodeId, Record, VolumeId};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{NodeId, VolumeId};
 
 use super::{Fault, World};
 use crate::check::{Verdict, require};
+use crate::dice::ms;
 use crate::network::Pid;
 
-/// The nodes that had a deletion when it was confirmed.
-pub(super) struct Holders {
-    seen: BTreeSet<Pid>,
-    /// These were down or harmed by then, and may have had it.
-    unseen: BTreeSet<Pid>,
+/// By so long after the last fault, the controller reaches every node again.
+const RECONNECTED: Duration = ms(2000);
+
+#[derive(Default)]
+pub(super) struct Deletions {
+    holders: BTreeMap<VolumeId, Holders>,
+    /// These had no majority for good, and so no log that could take a deletion.
+    pub(super) abandoned: BTreeSet<VolumeId>,
+}
+
+/// The nodes that got a deletion before it was confirmed, even if they were down by then.
+#[derive(Default)]
+struct Holders {
+    logged: BTreeSet<Pid>,
+    spares: BTreeSet<Pid>,
+    is_confirmed: bool,
 }
 
 impl World {
@@ -37,24 +50,46 @@ impl World {
 
     /// Called just as a deletion is confirmed, when no copy has yet been erased.
     pub(super) fn judge_new_deletion(&mut self) -> Verdict {
-        let (down, mut new) = (self.nodes_down(), self.controller.catalog().deleted.clone());
-        new.retain(|id| !self.deletions.contains_key(id));
-        for id in new {
-            let shards = self.shard_pids().filter(|&shard| self.has_deletion(shard, id));
-            let seen = shards.map(|shard| self.layout.machine_of(shard)).collect();
-            let unseen = down.iter().copied().chain(self.harmed_nodes()).collect();
-            self.deletions.insert(id, Holders { seen, unseen });
+        let catalog = self.controller.catalog();
+        for &id in &catalog.deleted {
+            let Holders { logged, spares, is_confirmed } =
+                self.deletions.holders.entry(id).or_default();
+            if std::mem::replace(is_confirmed, true) || self.deletions.abandoned.contains(&id) {
+                continue;
+            }
+            require!(WholeRebuilds, logged.len() >= 2, "only {logged:?} logged {id}'s deletion");
+            // It waits only briefly for a spare, so any fault may have kept the tombstone from that.
+            let is_calm = self.faults.is_empty() && self.now - self.calm_since >= RECONNECTED;
+            let has_spare = catalog.disks.keys().filter(|it| it.index == 0).count() > REPLICAS;
+            require!(
+                WholeRebuilds,
+                !(is_calm && has_spare && spares.is_empty()),
+                "no spare has {id}'s deletion"
+            );
         }
+        let down = self.nodes_down();
         self.survey_nodes(&down).map_or(Ok(()), |it| self.judge_deletions(&it, &down))
     }
 
-    fn has_deletion(&self, shard: Pid, id: VolumeId) -> bool {
-        let Some(store) = self.store(shard) else { return false };
-        let record = Record::Label(Label::Deleted.into());
-        store.tombstone(Deletion::Name(id).tombstone()).0 >= DELETED
-            || store.state(id).is_some_and(|state| {
-                state.labels.is_deleted || store.unapplied(id).iter().any(|it| it.record == record)
-            })
+    pub(super) fn note_logged_deletion(&mut self, shard: Pid, id: VolumeId) {
+        let holders = self.deletions.holders.entry(id).or_default();
+        if !holders.is_confirmed {
+            holders.logged.insert(self.layout.machine_of(shard));
+        }
+    }
+
+    pub(super) fn note_spare_tombstones(&mut self, shard: Pid) {
+        let Some(store) = self.store(shard) else { return };
+        let open = self.deletions.holders.iter().filter(|it| !it.1.is_confirmed).map(|it| *it.0);
+        let noted = open.filter(|&id| store.tombstone(Deletion::Name(id).tombstone()).0 >= DELETED);
+        for id in Vec::from_iter(noted) {
+            self.deletions
+                .holders
+                .entry(id)
+                .or_default()
+                .spares
+                .insert(self.layout.machine_of(shard));
+        }
     }
 
     pub fn nodes_down(&self) -> Vec<Pid> {
@@ -66,12 +101,16 @@ impl World {
         for id in &self.controller.catalog().deleted {
             let Some(found) = contents.volumes.get(id) else { continue };
             let is_back = !found.state.labels.is_deleted && found.standing != Standing::Ended;
-            let (Holders { seen, unseen }, harmed) =
-                (&self.deletions[id], BTreeSet::from_iter(self.harmed_nodes()));
-            let members = found.state.members.iter().map(|it| it.shard.node.0 as Pid).collect();
-            let holders = seen | &(unseen & &members);
-            let lost = &holders & &harmed.iter().chain(expelled).copied().collect();
-            let is_excused = seen.is_subset(&lost) && lost.len() >= 2 && !lost.is_disjoint(&harmed);
+            let Holders { logged, spares, .. } = &self.deletions.holders[id];
+            let (holders, harmed) = (logged | spares, BTreeSet::from_iter(self.harmed_nodes()));
+            let is_lost = |it: &Pid| harmed.contains(it) || expelled.contains(it);
+            let is_excused = if self.deletions.abandoned.contains(id) {
+                let members = found.state.members.iter().map(|it| it.shard.node.0 as Pid);
+                let lost = BTreeSet::from_iter(members.filter(is_lost));
+                lost.len() >= 2 && !lost.is_disjoint(&harmed)
+            } else {
+                holders.iter().all(is_lost) && !holders.is_disjoint(&harmed)
+            };
             require!(WholeRebuilds, !is_back || is_excused, "{id} is back: {:?}", found.standing);
         }
         Ok(())
@@ -83,7 +122,7 @@ impl World {
             self.trace.note(self.now, format_args!("FAULT the catalog is lost, and rebuilt"));
             self.inflict(Fault::Kill(self.controller_pid()), span);
             self.controller.adopt(&contents);
-            self.losses.note_catalog_lost();
+            self.losses.note_catalog_lost(&self.controller.catalog().marks);
         }
         Ok(())
     }

@@ -72,6 +72,7 @@ impl World {
 
     /// Deletes a VM's volumes, which have no majority and never will.
     pub fn abandon(&mut self, vm: usize) {
+        self.deletions.abandoned.extend(&self.controller.catalog().vms[vm].volumes);
         self.controller.abandon(vm);
         self.wake_all();
     }
@@ -138,9 +139,13 @@ impl World {
         let has_all = |(_, it): &Found| it.incomplete_extents == 0 && it.last >= needed;
         let is_kept = self.copies_of(volume).iter().any(has_all);
         require!(SafeSalvage, is_kept, "the last good copy of {volume} was erased");
-        // The frozen member may have the longest log, or have been in doubt itself.
-        if !self.waiting_in_doubt().is_empty() {
-            self.trust_disks();
+        // Nobody can catch up with the frozen member, if that has the longest log.
+        if self
+            .copies_of(volume)
+            .iter()
+            .all(|(_, it)| !(it.is_member && it.was_voter) || it.last < remnant.copy.last)
+        {
+            self.trust_disks_that_guard_a_write();
         }
         self.heal_after_salvage(new).map(|()| true)
     }

@@ -44,9 +44,6 @@ impl World {
                 && self.is_write_off_within_envelope(node)
                 && self.is_whole_without(node, None)
             {
-                if self.is_away_for_a_dead_drive(node) {
-                    self.losses.awaited_write_off = Some(self.now);
-                }
                 self.nodes[node].write_off();
                 self.note_write_off(node);
             }

@@ -55,6 +55,17 @@ fn assert_nothing_lost(world: &mut World, before: [DiskId; 2]) -> Verdict {
     Ok(())
 }
 
+/// The node must flush before it answers a doubt. Its log goes on on another drive.
+#[test]
+fn a_reboot_beside_a_log_on_a_dead_drive_waits_for_no_write_off() {
+    tell_of_drives(3, |world| {
+        world.kill_drive(NODE, 0);
+        world.inflict(Fault::PowerOff(2), ms(1));
+        world.request(Verb::Write, LEAD, 0..8);
+        drain(world, STALL_MAX)
+    });
+}
+
 #[test]
 fn an_emptied_drive_costs_the_shard_whose_log_it_held_and_what_else_was_on_it() {
     // One drive alone can't show that a log never left it.

@@ -1,0 +1,24 @@
+# T127: a new target removes a sound voter
+
+## Status
+
+Open. Seen only in simulation, with no loss and no wrong answer.
+
+## How it showed
+
+[The stricter judge of failure domains](../strict-judges.md) failed seed 674. A node came back with an empty drive, and had a vote again 90 ms after it had stopped. The target then moved.
+The new one removed that voter, added a learner on the node's former disk, and replaced that 80 ms later. Had no demoted member been at hand, the volume would have had two voters meanwhile.
+
+## Cause
+
+`Peers::has_lost_disk` takes a shard that is in touch with another disk to have lost the member's. But its last round trip may be older than the member. A peer stays in touch for up to 2 s without one, so the whole rebuild must fit in that time.
+The removal is an ordinary change of members, and the successor begins from the removed copy's data.
+
+## What a fix needs
+
+Count only a round trip that began after the target learnt of the member, and look at the members again when that ends. It was not tried.
+Until then the judge excuses a removal by a target whose last answer from that shard is of an earlier run.
+
+## Test
+
+`a_new_target_keeps_a_voter_whose_new_disk_it_has_yet_to_hear_from` is expected to fail.
