@@ -1274,7 +1274,6 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The store's wide model, on merges | After any harm it repaired while it waited, and so missed a row that waited needlessly. | It first demands, with no repair, the merge of every row but one with a bad page, or a bad block to copy. `MergeWaitsForAnyRepair` is caught. | Not yet reviewed. |
-| The same, on drains | It repaired nothing while it waited, though a drain waits for rot since [L84](bugs/L84-a-drain-gives-up-blocks-that-read-wrong.md). Seeds 29, 40, 80 and 106, which CI does not run, were stuck. | It repairs during that wait, only in runs that have flipped bits. The limit is the same. | Not yet reviewed. |
 | The simulator's judge of refusals | A remnant could refuse any block of an extent that had a flaw. | The read must have a damaged block, or its extent a gap. `RemnantRefusesWholeExtent` is caught. | Not yet reviewed. |
 
 ## A write within a zeroing
