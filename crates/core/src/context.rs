@@ -1,7 +1,7 @@
 //! All that a shard's replicas share: the store, the peers, the clock, budgets and outgoing
 //! messages.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -92,6 +92,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub long_reads: LongReads,
     pub stats: Stats,
     pub deferred_copies: DeferredCopies,
+    /// When targets here lately withdrew the edge of a trim. A withdrawal loads its replica anew.
+    pub edges_withdrawn_at: BTreeMap<VolumeId, Time>,
     scheduler: Scheduler,
     budget: Budget,
     backlogs: Backlogs,
@@ -136,6 +138,7 @@ impl<S: Store> Context<S> {
             repairs: Repairs::default(),
             scheduler: Scheduler::new(now, memory),
             health: store.health(now),
+            edges_withdrawn_at: BTreeMap::new(),
             had_room_at: now,
             stats: Stats::default(),
             deferred_copies: DeferredCopies::default(),
@@ -172,6 +175,13 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn takes_appends(&self) -> bool {
         self.store.takes_writes()
             && self.store.usage().backlog_bytes <= self.memory().backlog_bytes()
+    }
+
+    /// Whether there is room for this many edges of trims, if each takes a new unit. They may have
+    /// more than a write, but leave what the store needs to commit.
+    pub fn has_room_for_edges(&self, count: u64) -> bool {
+        self.store.health(self.now).space < Space::Exhausted
+            || self.store.has_room_for(count, count)
     }
 
     pub fn backlogs(&self) -> &Backlogs {

@@ -5,7 +5,7 @@
 //! inherits, so a guest can mend a lost block by writing it, as on any volume.
 
 use baton_proto::peer::Want;
-use baton_proto::{Extent, Index, VolumeId};
+use baton_proto::{Extent, Index, Version, VolumeId};
 use roaring::RoaringBitmap;
 
 use crate::drive::Queue;
@@ -34,17 +34,25 @@ impl<'a, Q: Queue> Heir<'a, Q> {
     }
 
     pub fn next_unfilled(&self, from: Extent) -> Option<Extent> {
-        self.is_filling().then(|| first_in_both(self.gaps(), self.extents, from))?
+        let first = self.is_filling().then(|| first_in_both(self.gaps(), self.extents, from))??;
+        match self.skipped().filter(|it| it.contains(first)) {
+            Some(skipped) => first_in_both(&(self.gaps() - skipped), self.extents, first),
+            None => Some(first),
+        }
     }
 
     pub fn unfilled_extents(&self) -> u64 {
-        if self.is_filling() { self.gaps().intersection_len(self.extents) } else { 0 }
+        if !self.is_filling() {
+            return 0;
+        }
+        let gaps = self.gaps() & self.extents;
+        self.skipped().map_or(gaps.len(), |skipped| gaps.difference_len(skipped))
     }
 
     /// What it lacks of the extent, incomplete or unfilled.
     pub fn want(&self, extent: Extent) -> Want {
         let needed = self.clone.needed_of_base(extent);
-        let fills = self.is_filling() && self.extents.contains(extent);
+        let fills = self.fills(extent);
         let mut want = self.jobs.want(self.engine, self.base_id, extent);
         want.damaged.retain(|block| needed.contains(*block));
         want.gaps.retain(|_| fills || !needed.is_empty());
@@ -95,6 +103,18 @@ impl<'a, Q: Queue> Heir<'a, Q> {
 
     fn is_filling(&self) -> bool {
         self.clone.is_filling_base()
+    }
+
+    fn fills(&self, extent: Extent) -> bool {
+        self.is_filling()
+            && self.extents.contains(extent)
+            && !self.skipped().is_some_and(|it| it.contains(extent))
+    }
+
+    /// The extents that its fill leaves as gaps, as if they had been filled and then freed.
+    fn skipped(&self) -> Option<&'a RoaringBitmap> {
+        let may_shrink = self.engine.lease().version() >= Version::SHRINKING_BASES;
+        may_shrink.then(|| self.clone.replaced_extents())
     }
 
     /// The base's gaps that only another replica can fill for it.

@@ -142,8 +142,9 @@ fn drop_if_full(
         (writes, total) = (writes + 1, total + u64::from(blocks.count));
         // A new target can't withdraw such a write, and serves nothing until it is committed.
         let is_inherited = entry.stamp.epoch < epoch && entry.stamp.index > commit;
-        !(is_edge
-            || (space < Space::Exhausted && cx.store.is_overwrite(group.volume, blocks))
+        let may_overwrite = is_edge || space < Space::Exhausted;
+        !((may_overwrite && cx.store.is_overwrite(group.volume, blocks))
+            || (is_edge && cx.has_room_for_edges(writes))
             || (space == Space::Exhausted && is_inherited && cx.store.has_room_for(writes, total)))
     };
     if !has_room && let Some(at) = entries.iter().position(is_refused) {

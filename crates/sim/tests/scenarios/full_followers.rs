@@ -1,7 +1,10 @@
 //! A burst of writes outruns the room that followers have, while their target has plenty.
 
+use baton_proto::VolumeId;
+use baton_proto::peer::Space;
 use baton_sim::{Ailments, Fault, Verb};
 
+use super::origins::{SOURCES, clone, is_filled, take, take_and_read, tell_on};
 use super::*;
 
 /// Six volumes are sent 18 MiB at once, and these followers have room for 8.
@@ -71,5 +74,100 @@ fn writes_that_overfill_one_follower_are_answered_though_the_other_dies_and_the_
         world.run_for(ms(900))?;
         world.inflict(Fault::Kill(TARGET), ms(1));
         Ok(())
+    });
+}
+
+const EXTENTS: u64 = 48;
+
+fn write_all_of(world: &mut World, volume: VolumeId) -> Verdict {
+    (0..EXTENTS * EXTENT_SECTORS).step_by(512).try_for_each(|first| {
+        world.request(Verb::Write, volume, first..first + 512);
+        drain(world, STALL_MAX)
+    })
+}
+
+/// Each trim begins and ends within a block, in a unit of its own.
+fn trim_sectors_of(world: &mut World, volume: VolumeId) -> Verdict {
+    for first in (1..EXTENTS * EXTENT_SECTORS).step_by(128) {
+        if world.refused_for_space() < 8 {
+            world.request(Verb::Trim, volume, first..first + 16);
+            drain(world, ms(10_000))?;
+        }
+    }
+    Ok(())
+}
+
+fn read_and_trim_every_volume(world: &mut World) -> Verdict {
+    for volume in world.volumes() {
+        world.request(Verb::Read, volume, 0..EXTENT_SECTORS);
+        world.request(Verb::Trim, volume, EXTENT_SECTORS..3 * EXTENT_SECTORS);
+    }
+    drain(world, STALL_MAX)
+}
+
+/// H345.
+#[test]
+fn a_clones_trims_of_sectors_leave_full_nodes_their_last_room() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    let vms = vec![vec![SOURCES]];
+    tell_in(&Shape { size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
+        rest(world)?;
+        write_all_of(world, LEAD)?;
+        let snapshot = take_and_read(world, LEAD)?;
+        let clone = clone(world, LEAD, snapshot, SOURCES)?;
+        wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))?;
+        SOURCES.into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(3000))?;
+        trim_sectors_of(world, clone)?;
+        world.run_for(ms(3000))?;
+        assert!(world.shard(TARGET).expect("it runs").report().health.space < Space::Exhausted);
+        read_and_trim_every_volume(world)
+    });
+}
+
+/// Node 1 is full and has missed all of `LEAD`'s data, and node 2 is dead.
+fn trim_sectors_that_a_full_follower_lacks(at_first: impl Fn(&mut World) -> Verdict) {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        rest(world)?;
+        at_first(world)?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(3000))?;
+        write_all_of(world, LEAD)?;
+        world.inflict(Fault::Kill(2), FOREVER);
+        world.run_for(ms(4000))?;
+        trim_sectors_of(world, LEAD)?;
+        read_and_trim_every_volume(world)
+    });
+}
+
+/// H346. The data is newer than the snapshot, so to the target each edge is an overwrite.
+/// The judge accepts ENOSPC for an edge only once there has been a snapshot.
+#[test]
+fn trims_of_sectors_that_a_full_follower_lacks_are_answered() {
+    trim_sectors_that_a_full_follower_lacks(|world| take(world, LEAD).map(drop));
+}
+
+#[test]
+fn trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots() {
+    baton_known_bug::known_bug!("W315" fails with "TrueRefusals");
+    trim_sectors_that_a_full_follower_lacks(|_| Ok(()));
+}
+
+/// W316.
+#[test]
+fn a_clone_on_full_nodes_lets_go_of_an_origin_that_it_has_trimmed_whole() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell_on(6, |world| {
+        let snapshot = take_and_read(world, LEAD)?;
+        world.partition(&[3, 4, 5], &SOURCES, ms(5000));
+        let clone = clone(world, LEAD, snapshot, [3, 4, 5])?;
+        (3..6).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(8000))?;
+        assert!(!is_filled(world, clone));
+        world.request(Verb::Trim, clone, 0..3 * EXTENT_SECTORS);
+        wait(world, ms(10_000), "it is filled", |world| is_filled(world, clone))?;
+        world.request(Verb::Read, clone, 0..3 * EXTENT_SECTORS);
+        drain(world, STALL_MAX)
     });
 }

@@ -6,7 +6,7 @@
 //! requests again, and the writes among those are refused. `journal/withdrawn-writes.md` has the argument.
 
 use baton_proto::peer::Body;
-use baton_proto::{Index, Member, Record, is_quorum};
+use baton_proto::{Member, Record, is_quorum};
 use roaring::RoaringBitmap;
 
 use super::Target;
@@ -14,26 +14,26 @@ use super::need::Need;
 use crate::context::Context;
 use crate::replication::Fate;
 use crate::replication::group::Group;
-use crate::tuning::{LASTING, STUCK_AFTER};
+use crate::tuning::{LASTING, RECENT, STUCK_AFTER};
 
 impl Target {
     /// Whether the log has long waited for a write that only exhausted followers could commit.
     pub(super) fn is_overfilled(&self, cx: &Context, group: &Group) -> bool {
-        let is_write = |index: Index| {
-            let record = group.log().get(index).map(|entry| &entry.record);
-            matches!(record, Some(Record::Write { is_edge: false, .. }))
-        };
         self.has_waited(cx, group, LASTING)
             && group.applied == group.committed()
             && group.is_in_touch(cx)
             && !group.reaches_majority(cx, |peer| Need::Overwrite.is_met_at(peer.health().space))
-            && (group.committed() + 1..=group.log().last().index).any(is_write)
+            && first_uncommitted_write(group).is_some()
     }
 
     /// Ends the epoch if that can help, and says so.
     pub(super) fn withdraw(&self, cx: &mut Context, group: &mut Group) -> bool {
         let is_other = |it: &Member| it.id != group.me && cx.peers.reach(it).is_some();
         if self.is_ready(group) {
+            if let Some(Record::Write { is_edge: true, .. }) = first_uncommitted_write(group) {
+                cx.edges_withdrawn_at.retain(|_, at| cx.now - *at < RECENT);
+                cx.edges_withdrawn_at.insert(group.volume, cx.now);
+            }
             // All that is left is of this epoch, so nobody else can have counted our copy of it.
             let (vote, state) = (cx.store.vote(group.volume), group.state(cx).clone());
             cx.store.install(group.volume, vote, state, &RoaringBitmap::new());
@@ -49,4 +49,10 @@ impl Target {
         group.other_voters().for_each(|it| group.tell(cx, it.id, Body::Resigned));
         true
     }
+}
+
+fn first_uncommitted_write(group: &Group) -> Option<&Record> {
+    (group.committed() + 1..=group.log().last().index)
+        .filter_map(|index| Some(&group.log().get(index)?.record))
+        .find(|record| matches!(record, Record::Write { .. }))
 }
