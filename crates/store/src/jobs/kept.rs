@@ -30,6 +30,8 @@ struct KeptPatch {
     /// The store's uptime when it came.
     since: Duration,
     bytes: usize,
+    /// A read has found all that it needed of the extent.
+    has_served: bool,
     patch: Arc<Patch>,
 }
 
@@ -55,13 +57,30 @@ impl Kept {
         let key = (volume, patch.want.extent);
         // A read may need several. The largest goes first, so that many reads' small ones can gather.
         // Those that have gathered for this extent go last, since its read is about to use them.
-        let goes_first = |it: &KeptPatch| (it.key != key || it.bytes >= bytes, it.bytes);
+        // But none gives way to one that has served, or two reads could push out each other's for as
+        // long as those last.
+        let goes_first =
+            |it: &KeptPatch| (it.key != key || it.bytes >= bytes, it.has_served, it.bytes);
         while self.0.iter().map(|it| it.bytes).sum::<usize>() + bytes > BYTES_MAX
             && let Some(at) = (0..self.0.len()).rev().max_by_key(|&at| goes_first(&self.0[at]))
         {
             self.0.remove(at);
         }
-        self.0.push_back(KeptPatch { key, since: uptime, bytes, patch: Arc::new(patch) });
+        self.0.push_back(KeptPatch {
+            key,
+            since: uptime,
+            bytes,
+            has_served: false,
+            patch: Arc::new(patch),
+        });
+    }
+
+    pub fn note_served(&mut self, overlay: &Overlay) {
+        for patch in &overlay.0 {
+            if let Some(it) = self.0.iter_mut().rfind(|it| Arc::ptr_eq(&it.patch, patch)) {
+                it.has_served = true;
+            }
+        }
     }
 
     pub fn expire(&mut self, uptime: Duration) {
@@ -146,6 +165,22 @@ mod tests {
         add(&mut kept, 0, MISSED, 64, &data);
         add(&mut kept, 0, ORIGIN, 256, &data);
         assert!(can_read(&kept, 0));
+    }
+
+    /// T140.
+    #[test]
+    fn reads_at_once_do_not_push_out_each_others_patches_for_those_that_have_served() {
+        let (mut kept, data) = (Kept::default(), data());
+        for earlier in 8..60 {
+            add(&mut kept, earlier, MISSED, 100, &data);
+            add(&mut kept, earlier, ORIGIN, 256, &data);
+            kept.note_served(&kept.overlay(VolumeId(1), earlier));
+        }
+        (0..8).for_each(|extent| add(&mut kept, extent, MISSED, 200, &data));
+        for extent in 0..8 {
+            add(&mut kept, extent, ORIGIN, 256, &data);
+            assert!(can_read(&kept, extent), "extent {extent}");
+        }
     }
 
     #[test]

@@ -743,6 +743,9 @@ impl Jobs {
         job.blocks.clear();
         let is_for_repair = matches!(job.task, Task::Gather(..));
         let tries_damaged = is_for_repair || matches!(job.task, Task::Vacate(..));
+        if past_gaps == 0 {
+            self.kept.note_served(&job.overlay);
+        }
         let kept = job.overlay.latest(versions.end);
         for (row, numbers) in chosen {
             let view = job.pages.view(volume, row);
