@@ -39,3 +39,7 @@ An idle node's drive that refuses data is now written off after 10 s, as a busy 
 ## Review
 
 A tester reran the first case, with a drive of each of three nodes refusing data for 25 s at 78% full. The longest wait was 0.2 s, nothing was written off, and all data read back after a restart. By reading, a trial's slab is not used again while its write is under way, nor freed on a drive that has taken its drive's number.
+
+## A second look
+
+Nothing more was tried. Once the sound devices are full, only one node can flush a write, so an answer would break P1. The part that is Baton's is the log that is not compacted, which brings that moment sooner.

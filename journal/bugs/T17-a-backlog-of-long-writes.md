@@ -25,3 +25,7 @@ Now busy threads take most of that core for the first 10 s, as other runs did wh
 ## Review
 
 A tester ran an earlier form of the test, and the backlog was not served in 10 s. It shows the stall, with two reservations. It may pass, and a debug build or other work on its core is enough to fail it. And it never waits for the writes, so a hang for good would pass for T17 too.
+
+## A second look
+
+Nothing more was tried. The backlog costs 10 s or more of CPU, so one core can't serve it in 10 s in any order. Only less work for each byte would help.

@@ -65,3 +65,8 @@ A transfer that fails after its successor was told may hold I/O for longer: by u
 ## Review
 
 A tester read the change, found only timers in it, and ran six busy volumes with read-back on real processes, before and after it: 92 faults on each build. Targets were killed, stopped, paused and cut off, and drains met a kill, a pause or a link that came and went, on quick drives and on drives late by 500 to 900 ms. No answer was wrong, no wait passed 10 s since the fix, and no target flapped: a volume's epoch rose by at most 3 in a fault, against 4 before. An ordinary failover takes as long as before: at 900 ms, 18 kills cost 5.6 to 8.1 s, against 6.3 to 8.1 s, and on quick drives under a second. The first case passed its three rounds, with at most 8.9 s. Several drains on quick drives were refused, so those are thinly covered. A candidate that lives while its port refuses was staged only for new connections.
+
+## A second look
+
+The timers were read again, and nothing was built or measured. No timer is left to shorten when the successor dies at the end: the 11.9 s are about 13 flushes of 0.9 s, for a transfer and then a failover.
+The bare drives would need about half, since each of those waits behind a flush that is under way. So this is Baton's stall. To end it takes overlapping commits, or votes that are asked for before they are flushed.

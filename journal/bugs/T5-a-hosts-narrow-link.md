@@ -97,3 +97,7 @@ The other failed without the second fix, and so did `a_connection_that_is_far_an
 T25 has been fixed since. The second fix is not yet reviewed.
 
 A tester ran the outside check's `narrow-host-cubic` once, as root: the longest wait was 14.6 s, as the known issue says. **The change to BBR needs a permission that the shipped units lack.** Linux gives a process without `CAP_NET_ADMIN` only the algorithms in `net.ipv4.tcp_allowed_congestion_control`, which lacks BBR by default where CUBIC is the default, and loads no module for it. The refusal is ignored, so such a connection keeps CUBIC. This was found by reading, and by a bare socket of an ordinary user, which was refused an algorithm that was not listed. It was not run on Baton. The added pings were only read.
+
+## A second look
+
+Nothing more was tried or measured. In each row of the last table, bare TCP passes 10 s in at least one run, so no change above TCP would keep P4 there. `narrow-host` has no such floor, and may be Baton's own.

@@ -68,3 +68,7 @@ and the rows above, which are in [`late_drives.rs`](../../crates/sim/tests/scena
 ## Review
 
 A tester cut the power of the target or of all nodes 24 times, during 32 MiB of writes to each of two volumes, on drives with flushes of 80 to 400 ms that forgot what was unflushed. No byte was wrong, and no process died. Two batches took 10.3 and 11.9 s in all, each with a power cut in the middle of it; the others took under 10 s. Those two were not looked into. Narrow links were not tried.
+
+## A second look
+
+Nothing more was tried. The bare drives need 0.5 to 5.8 s for the rows in bold, so these stalls are Baton's. At 8 MiB a flush, 128 MiB take 16 flushes or 8 s, and the growth of credit and the last commit take the rest. Only more throughput on late drives would help.

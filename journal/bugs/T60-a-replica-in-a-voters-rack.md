@@ -34,3 +34,7 @@ No write is lost. The volume goes on when the source returns, or at `node expel`
 ## Tests
 
 `spare_replicas::a_volume_with_two_voters_goes_on_with_the_replica_that_was_built_beside_one_that_dies` is expected to fail.
+
+## A second look
+
+Nothing more was tried. Each small change in the table gives up C2 or risks a write, and quorums by rack need new rules for elections and expulsions.

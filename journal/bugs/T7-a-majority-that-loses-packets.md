@@ -51,3 +51,8 @@ A glitch on a lossy connection is noticed up to 3 s later. Linux does not raise 
 ## Review
 
 A tester ran a light load beside a dead node and 20% of loss, and the longest wait was 0.9 s. Once the link was mended, no node stayed sick. A target with 20% of loss was still replaced. Cutting off the target just after another node's loss stalled I/O for 1.3 to 1.5 s, against 0.25 s otherwise, which is within the recorded cost. Nothing was found.
+
+## A second look
+
+Nothing more was tried or measured. At 30% each way, a segment and its acknowledgement both arrive 49% of the time. With timeouts that double from 200 ms, six failures in a row take 12.6 s, and one lone segment in 57 has those.
+From 5 ms it takes eleven, or one in 1,600. So no single TCP connection keeps P4 under any steady load, as the bare runs show.

@@ -47,3 +47,9 @@ Under such overload more waits at the nodes, within the same limits on memory, a
 ## Review
 
 A tester read it, and ran two of the outside check's scenarios once each. `slow-drives-one-dead` waited at most 5.1 s, and `narrow-node` 1.7 s. Both kept every promise. A host's narrow link was not run.
+
+## A second look
+
+Nothing more was tried. At 6 MB/s the bare drives need 11.1 s, so nothing could keep P4. At 8 MB/s they need 8.3 s, and the 3 s beyond that are Baton's. To win those, shards would have to order their queues together.
+
+A file system that allocates slowly is such a drive for writes to new space ([T37](T37-slow-allocation.md)). At 300 ms a slab it gives 27 MiB/s, which is 430 scattered writes a second, once the log is full.

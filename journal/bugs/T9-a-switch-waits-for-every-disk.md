@@ -34,3 +34,8 @@ None.
 ## Review
 
 A tester checked the argument. It holds for the cut that it describes: B can't refuse the source instead, since it can't know that the destination has written. But "that cut looks the same as B's nodes being down" is true only if the source's host is out of reach as well. In the case that was seen it was not, and its agent could have promised to write no more. That would rest P6 on a host's word, where it now rests on the nodes alone. The file should say that this is why it is not done.
+
+## A second look
+
+The argument was checked again, and nothing was built. A held migration's `Yield` is no way round: it lies in the lead volume's log, and the other disks can't see it. If they took the source's word instead, a source that went on writing would break P6.
+T22 stays with it, since NBD gives no way to reach a read behind writes that have not been taken.

@@ -251,6 +251,21 @@ fn slow_drives_or_starved_cpus_everywhere_move_no_target() -> Verdict {
 }
 
 #[test]
+fn a_node_that_is_far_only_from_its_hosts_serves_them_in_time() -> Verdict {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut fleet = Fleet::new(seed)?;
+        for (from, to) in fleet.world.host_pids().flat_map(|it| [(it, SICK), (SICK, it)]) {
+            fleet.world.inflict(Fault::Lag { from, to, by: ms(50 + 100 * seed) }, FOREVER);
+        }
+        fleet.work(ms(6000))?;
+        drain(&mut fleet.world, ms(10_000))?;
+        assert_stall(&mut fleet.world, ms(10_000));
+        assert!(changes(&fleet.world).iter().all(|&it| it == 0));
+        fleet.world.finish().map(drop)
+    })
+}
+
+#[test]
 fn a_lossy_host_moves_no_target() -> Verdict {
     moves_nothing(|fleet| fleet.lose(fleet.world.host_pids().start, 20, FOREVER))
 }
