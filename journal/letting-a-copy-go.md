@@ -35,7 +35,18 @@ What is left is a wait for what may be the only copy, and `status` names its vol
 **A full replica that is behind is dropped by its target,** and not by a controller, whose command could come late. It is demoted jointly, removed, and added again. It agrees if a quarter of it is stale and all would then fit (H63),
 or if its shard commits nothing while its drives are idle ([H28](bugs/H28-trims-outgrow-the-leap.md)).
 
+## Freeing in place
+
+A voter is no longer dropped for being stale, unless its store is exhausted. Guests could take the room that its rebuild had counted on ([H371](bugs/H371-a-dropped-replica-never-votes.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Keep the dropped replica's room from guests | A copy would then cause ENOSPC, and the volume would still lack a vote meanwhile. |
+| Ask sources for trims alone | It would save traffic, but needs a new message, and so a finalised cluster. |
+| **Fetch ordinary patches once, and keep only their trims** | Chosen. It also ends [H370](bugs/H370-catch-up-stops-before-the-trims.md), where too little was stale for a drop. |
+
 ## What went wrong
 
+- Trims alone did not free a clone's base, which gives up only whole extents. The tester's case showed that, after the simulator's had passed.
 - Two copies with more than 256 flaws between which a repair would succeed still wait, and so does an unfinalised cluster in all the new cases.
 - H28's cure needs the other two replicas whole, so that bug stays listed for when they are not.

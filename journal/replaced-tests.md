@@ -1281,3 +1281,9 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `a_long_zeroing_holds_up_only_the_writes_that_overlap_it` | It required a write at the zeroing's end to be unanswered still, which was [H217](bugs/H217-writes-behind-a-zeroing-stall-the-disk.md). | It requires both to succeed, and as before, the write to land after the zeros. | Not yet reviewed. |
+
+## A replica that is built anew
+
+| Test | What was wrong | What it does now | Review |
+| --- | --- | --- | --- |
+| The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. It was not run again without H86's fix. | Not yet reviewed. |

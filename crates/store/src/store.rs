@@ -270,6 +270,27 @@ impl<Q: Queue> ShardStore<Q> {
             && (may_copy || !self.keepers(volume, extent).any(lacks_a_copy))
     }
 
+    /// Whether a patch that takes these units would let the clone's base free twice as many. A base
+    /// gives up only whole extents, and a little later, so the patch goes beyond the guests' room till then.
+    fn pays_for_itself(&self, volume: VolumeId, patch: &Patch, units: u64) -> bool {
+        let (index, extent) = (self.engine.index(), patch.want.extent);
+        let (clone, Some(base)) = (self.volume(volume), self.volume(volume).base()) else {
+            return false;
+        };
+        let oldest = clone.spans_from(INHERITED + 1).next().expect("the last span never ends");
+        let hides = |it: &&PatchBlock| (INHERITED + 1..oldest.end).contains(&it.version);
+        let hidden: Bits = patch.blocks.iter().filter(hides).map(|it| it.block).collect();
+        let would_need = |heir| {
+            let needed = self.volume(heir).needed_of_base(extent);
+            self.volume(heir).is_filling_base()
+                || !if heir == volume { needed & !hidden } else { needed }.is_empty()
+        };
+        self.version() >= Version::SHRINKING_BASES
+            && self.engine.space() < Space::Exhausted
+            && index.extent(key(base, extent)).is_some_and(|it| it.row.data.groups() >= 2 * units)
+            && !index.bases().heirs(base).any(would_need)
+    }
+
     fn patch_of_origin(&self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) -> Patch {
         let (version, needed) = self.volume(volume).needed_of_origin(extent);
         let missing_block = self.want(volume, extent);
@@ -765,7 +786,9 @@ impl<Q: Queue> Room for ShardStore<Q> {
         // Sparse blocks from under many snapshots take more than one extent would.
         let units = self.volume(volume).growth_by_patch(patch, self.base_of(volume));
         let excess = units.saturating_sub(EXTENT_UNITS as u64);
-        units == 0 || self.has_room_beyond(volume, patch.want.extent, excess)
+        units == 0
+            || self.has_room_beyond(volume, patch.want.extent, excess)
+            || self.pays_for_itself(volume, patch, units)
     }
 
     fn repairs_in_place(&self, volume: VolumeId, mut patch: Patch) -> Option<Patch> {

@@ -300,20 +300,19 @@ impl ExtentFetch {
         }
         let was_asked = it.round.awaited().any(|awaited| awaited == source);
         it.round.pass_over(|_| true);
-        // A learner serves no read, and a clone that waits for it has other sources.
-        let me = cx.store.state(volume).and_then(|state| state.member(cx.store.vote(volume).me));
-        let can_wait = !is_awaited || me.is_some_and(|me| me.role == MemberRole::Learner);
-        self.lacks_room = can_wait && !cx.store.has_room_to_merge(volume, &patch);
         // Until we have applied the same snapshots as its source, we can't tell which versions to keep.
         let is_ahead = patch.snapshots_changed_at > applied(cx, volume)
             && !Bug::PatchReachesFrozenLayer.is_planted();
         if is_ahead || it.held_up_to > Some(applied(cx, volume)) {
             return;
         }
-        if self.lacks_room {
-            // Damage can keep room from being freed.
-            let Some(repairs) = cx.store.repairs_in_place(volume, patch) else { return };
-            patch = repairs;
+        // A learner serves no read, and a clone that waits for it has other sources.
+        let me = cx.store.state(volume).and_then(|state| state.member(cx.store.vote(volume).me));
+        let can_wait = !is_awaited || me.is_some_and(|me| me.role == MemberRole::Learner);
+        if can_wait && !cx.store.has_room_to_merge(volume, &patch) {
+            self.lacks_room = true;
+            let Some(part) = part_that_frees_room(cx, volume, patch) else { return };
+            patch = part;
         } else {
             it.more = patch.more_from.map(|version| (source, version));
             if was_asked && patch.applied >= it.applied && it.is_last_word(&patch) {
@@ -484,6 +483,15 @@ impl FromOrigin {
     fn new(image: Image, extent: Extent) -> Self {
         Self { round: Round::default(), image, found: Found::of_extent(extent), verdict: None }
     }
+}
+
+/// A patch's trims, and its repairs in place, since damage can keep room from being freed. It closes no gap.
+fn part_that_frees_room(cx: &Context, volume: VolumeId, mut patch: Patch) -> Option<Patch> {
+    let others = patch.blocks.extract_if(.., |it| it.content != Content::Zeros).collect();
+    let repairs = cx.store.repairs_in_place(volume, Patch { blocks: others, ..patch.clone() });
+    patch.blocks.extend(repairs.into_iter().flat_map(|it| it.blocks));
+    patch.want.gaps.clear();
+    Some(patch).filter(|it| !it.blocks.is_empty())
 }
 
 fn applied(cx: &Context, volume: VolumeId) -> Index {

@@ -1,9 +1,12 @@
-//! A replica that is full and behind is dropped, and built anew in the same place.
+//! A replica that is full and behind frees the data that the volume no longer has.
 //!
-//! It learns of the trims that it has missed only by repair, which waits for room. So it may be full of
-//! data that the volume no longer has. While the other two voters are whole, the target offers a fresh
-//! start, and the replica takes that if it would gain room, and its shard could then hold all that it
-//! should. A rebuild that did not fit would cost the volume a voter, which can still serve reads and trims.
+//! It is spared the log, so it doesn't know of trims that came while it was away. While the other two
+//! voters are whole, the target tells it the size of a whole copy. If that suggests trims, it asks which
+//! extents have changed, and `repair` takes their trims.
+//!
+//! A store that is exhausted can't take even those. Its replica is dropped, and built anew in the same
+//! place, if it would gain room and its shard could then hold all that it should. That is a voter's last
+//! resort: guests may take the room first, and it then has no vote for reads and trims.
 //!
 //! ```text
 //!  Voter ── it agrees ──▶ demoted, jointly ──▶ removed, and erased ──▶ added anew, as demoted
@@ -101,8 +104,20 @@ pub fn consider(cx: &mut Context, group: &Group, target: ReplicaId, whole_bytes:
         - i128::from(usage.used_bytes);
     let growth = i128::from(whole_bytes) - i128::from(own_bytes);
     let would_fit = cx.outlook.would_fit(cx.now, group.volume, growth, free_bytes);
-    if (is_stale && would_fit) || is_choked {
+    let can_take_trims = cx.health().space < Space::Exhausted;
+    let keeps_vote = can_take_trims && group.member(group.me).is_some_and(Member::is_voter);
+    // A clone's size counts all of its base, however much of that has been freed.
+    let may_lack_trims = own_bytes > whole_bytes || group.state(cx).base().is_some();
+    if (is_stale && would_fit && !keeps_vote && !group.seeks_trims) || is_choked {
         tracing::warn!(volume = %group.volume, "this copy is full and behind, and is to be built anew");
         group.tell(cx, target, Body::Renew);
+    } else if may_lack_trims
+        && cx.outlook.may_ask_for_changes(
+            cx.now,
+            group.volume,
+            can_take_trims && !group.seeks_trims,
+        )
+    {
+        group.tell(cx, target, Body::Absent { applied: group.applied });
     }
 }

@@ -2,9 +2,11 @@
 //!
 //! It goes over the incomplete extents in order and has `blocks` fetch a few at a time, so its sources
 //! set the pace. From the outcomes it tells whether the replica counts as repaired, and when to look
-//! again.
+//! again. Once it has no room for a patch, it goes over the gaps for their trims alone.
 
-use baton_proto::peer::Space;
+use std::collections::BTreeSet;
+
+use baton_proto::peer::{Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Extent, Member, MemberRole, Record, ShardId, Time};
 
@@ -13,7 +15,7 @@ use crate::blocks::{Fetched, Verdict};
 use crate::context::Context;
 use crate::flow::FETCHES_PER_VOLUME;
 use crate::need::{Cause, Need};
-use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME, RETRY_HOPELESS_AFTER};
+use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME, LIST_MAX, RETRY_HOPELESS_AFTER};
 
 #[derive(Default)]
 enum Pass {
@@ -39,6 +41,32 @@ pub struct Repair {
     is_unsure: bool,
     /// When a gap was first left open for a source that is away.
     away_since: Option<Time>,
+    trims: TrimSearch,
+}
+
+/// A full replica's way through its gaps. Most of each patch is thrown away, so it goes only once.
+#[derive(Default)]
+struct TrimSearch {
+    next: Extent,
+    /// The extents before that whose fetch has brought nothing: in this pass, and in earlier ones.
+    missed: BTreeSet<Extent>,
+    due_again: BTreeSet<Extent>,
+}
+
+impl TrimSearch {
+    /// The next extent that may hold data which has been trimmed. It gives up after a turn's worth.
+    fn advance(&mut self, cx: &Context, group: &Group) -> Option<Extent> {
+        let wants = std::iter::from_fn(|| {
+            let want = cx.store.next_missing_block(group.volume, self.next)?;
+            self.next = want.extent + 1;
+            Some(want)
+        });
+        wants
+            .take(LIST_MAX)
+            .find(may_hide_trims)
+            .map(|want| want.extent)
+            .or_else(|| self.due_again.pop_first())
+    }
 }
 
 impl Repair {
@@ -87,15 +115,20 @@ impl Repair {
                 && (group.waits_for_room || cx.health().space == Space::Exhausted);
         }
         let mut next = missing_block.map(|want| want.extent);
+        let mut resume_at = None;
         if group.waits_for_room && next.is_some() {
             // Damage can keep room from being freed: a log's slabs, or a deleted snapshot's layer.
             self.postponed = true;
             let may_merge = cx.health().space < Space::Exhausted;
             next = cx.store.next_damaged(group.volume, from).filter(|_| may_merge);
+            if next.is_none() && may_merge && has_source {
+                (next, resume_at) = (self.trims.advance(cx, group), Some(from));
+                group.seeks_trims |= next.is_some();
+            }
         }
         match next {
             Some(extent) if has_source => {
-                self.pass = Pass::Full(extent + 1);
+                self.pass = Pass::Full(resume_at.unwrap_or(extent + 1));
                 self.fetching.push(extent);
                 cx.repairs_mut().note_started();
                 cx.need(group.volume, Need::Extent(extent, Cause::Repair));
@@ -158,6 +191,11 @@ impl Repair {
             self.is_unsure |= verdict != Verdict::Lost;
             group.has_lost_blocks |= verdict.is_hopeless();
             group.waits_for_room |= lacks_room;
+            let has_trims = lacks_room && cx.health().space < Space::Exhausted;
+            let is_passed = ended > 0 && extent < self.trims.next && may_hide_trims(&missing_block);
+            if is_passed && !has_trims && !verdict.is_hopeless() {
+                self.trims.missed.insert(extent);
+            }
             // A fill may bring damage, which no pass would come to.
             if has_filled || matches!(self.pass, Pass::None) {
                 group.repaired = false;
@@ -206,6 +244,15 @@ impl Repair {
         group.has_lost_blocks &= !is_sound;
         group.waits_for_room &= !is_sound;
         self.away_since.take_if(|_| is_sound);
+        if is_sound {
+            self.trims = TrimSearch::default();
+        }
+        let TrimSearch { next, missed, due_again } = &mut self.trims;
+        due_again.append(missed);
+        group.seeks_trims = group.waits_for_room
+            && cx.health().space < Space::Exhausted
+            && (!due_again.is_empty()
+                || cx.store.next_missing_block(group.volume, *next).is_some());
         self.pass = Pass::None;
         if !is_sound {
             let at = cx.now
@@ -218,6 +265,11 @@ impl Repair {
             group.wake_by(cx, at);
         }
     }
+}
+
+/// An extent that has never been copied has next to nothing to free.
+fn may_hide_trims(want: &Want) -> bool {
+    want.gaps.first().is_some_and(|gap| gap.start > 1)
 }
 
 fn sources(group: &Group) -> impl Iterator<Item = &Member> {

@@ -23,7 +23,7 @@ pub trait Room {
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
     /// Whether a write of these blocks, which lie in one extent, would take no more room.
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
-    /// Whether the patch takes no more room, or may take what it does.
+    /// Whether the patch takes no more room, frees more, or may take what it does.
     fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
     /// The part of a patch that replaces damaged blocks and needs no room, if any does. It closes no gap.
     fn repairs_in_place(&self, volume: VolumeId, patch: Patch) -> Option<Patch>;

@@ -2,7 +2,7 @@
 
 use baton_core::store::prelude::*;
 use baton_proto::Snapshot;
-use baton_sim::{Fault, Kind, Verb};
+use baton_sim::{Ailments, Fault, Kind, Verb};
 
 use super::origins::{BLOCK, SOURCES, clone, is_filled, take_and_read, tell_on};
 use super::*;
@@ -147,5 +147,30 @@ fn a_base_outlives_its_snapshot_and_its_first_clone_on_disks_that_are_all_replac
         delete(world, third)?;
         assert_eq!(HOLDERS.map(|it| bases(world, it)), [0; 3]);
         Ok(())
+    });
+}
+
+/// H370. A base gives up only whole extents, so the trims alone would free nothing.
+#[test]
+fn a_full_replica_takes_the_missed_writes_that_let_its_base_go() {
+    let (full, extents) = (HOLDERS[2], 0..3);
+    let all = 0..extents.end * EXTENT_SECTORS;
+    tell_on(6, |world| {
+        world.request(Verb::Write, LEAD, all.clone());
+        drain(world, STALL_MAX)?;
+        let (_, [clone]) = siblings(world)?;
+        let no_room = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+        world.inflict(Fault::Disk(full, no_room), FOREVER);
+        world.run_for(ms(3000))?;
+        world.inflict(Fault::Kill(full), ms(5000));
+        world.run_for(ms(1000))?;
+        world.request(Verb::Trim, clone, all.clone());
+        for first in extents.clone().map(|it| it * EXTENT_SECTORS) {
+            drain(world, STALL_MAX)?;
+            world.request(Verb::Write, clone, first..first + 8);
+        }
+        wait(world, ms(30_000), "the base is freed", |world| {
+            world.store(full).is_some_and(|it| it.inner.bases().all(|(_, bytes)| bytes < 1 << 20))
+        })
     });
 }

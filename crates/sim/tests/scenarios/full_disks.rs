@@ -1,7 +1,10 @@
 //! Disks that are full.
 
+use std::ops::Range;
+
 use baton_core::store::prelude::*;
-use baton_proto::peer::Space;
+use baton_proto::Message;
+use baton_proto::peer::{Body, PeerMessage, Space};
 use baton_sim::{Ailments, Fault, Plan, Verb};
 
 use super::*;
@@ -433,7 +436,14 @@ fn tell_of_a_renewed_replica_without_room(sequel: impl Fn(&mut World) -> Verdict
         world.run_for(ms(3000))?;
         request(world, LEAD, Verb::Write, 2 * KEPT - 8, 2 * KEPT)?;
         let before = newest(world);
+        // It loses its vote, and never learns where the trims were. It would not be dropped otherwise.
+        world.inflict(Fault::PowerOff(2), ms(40_000));
+        world.run_for(ms(45_000))?;
+        assert!(!world.has_voter_on(LEAD, 2));
         world.inflict(Fault::Kill(2), ms(5000));
+        world.filter_messages(|_, _, message| {
+            !matches!(message, Message::Peer(PeerMessage::Replica(it)) if matches!(it.body, Body::Absent { applied: 1.. }))
+        });
         world.run_for(ms(1000))?;
         request(world, LEAD, Verb::Trim, KEPT, 2 * KEPT - 1)?;
         // Its sources are slow, so that the guest is the first to reach most extents.
@@ -447,7 +457,8 @@ fn tell_of_a_renewed_replica_without_room(sequel: impl Fn(&mut World) -> Verdict
         request(world, other, Verb::Write, 0, left - 12)?;
         world.run_for(ms(3000))?;
         assert!(world.judge_room(&[2]).is_ok(), "patches alone have filled it");
-        world.inflict(Fault::Kill(2), ms(3000));
+        // After a reboot it is told what it has missed, even if it has said that it waits for room.
+        world.inflict(Fault::PowerOff(2), ms(3000));
         request(world, LEAD, Verb::Write, 0, KEPT)?;
         wait(world, ms(10_000), "it has missed a write", |world| {
             first_missing_block(world) == Some(0)
@@ -494,7 +505,7 @@ fn damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up() {
 }
 
 /// A full replica has the `kept` sectors, whose first block rots, and lacks those `missed` in extent 0.
-fn repair_damage_without_room(kept: std::ops::Range<u64>, missed: std::ops::Range<u64>) {
+fn repair_damage_without_room(kept: Range<u64>, missed: Range<u64>) {
     let block = baton_proto::Blocks { first: (kept.start / 8) as u32, count: 1 };
     tell(|world| {
         rest(world)?;
@@ -584,7 +595,7 @@ fn a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_
 }
 
 /// The next target's log ends in a write that was acknowledged, but that it does not know to be committed.
-fn lose_the_target_beside_an_exhausted_follower(last_write: std::ops::Range<u64>) {
+fn lose_the_target_beside_an_exhausted_follower(last_write: Range<u64>) {
     tell(|world| {
         exhaust_a_follower(world, ms(10_000))?;
         world.run_for(ms(5000))?;
@@ -609,4 +620,109 @@ fn a_target_is_replaced_beside_an_exhausted_follower_after_a_short_write() {
 fn a_target_is_replaced_beside_an_exhausted_follower_after_a_long_write() {
     baton_known_bug::known_bug!("T100" fails with "still unanswered after 10s");
     lose_the_target_beside_an_exhausted_follower(0..EXTENT_SECTORS);
+}
+
+/// One request for the same sectors of each of these extents.
+fn request_in_each(
+    world: &mut World,
+    (verb, volume): (Verb, VolumeId),
+    extents: Range<u64>,
+    sectors: Range<u64>,
+) -> Verdict {
+    extents.map(|extent| extent * EXTENT_SECTORS).try_for_each(|first| {
+        world.request(verb, volume, first + sectors.start..first + sectors.end);
+        drain(world, STALL_MAX)
+    })
+}
+
+/// Node 2 holds extents 32 to 96 of the lead, and another disk has then filled it this far.
+/// It is down while the first 28 of those are trimmed, but for one unit each, and the guest writes others.
+fn tell_of_missed_trims(space: Space, written: Range<u64>, sequel: impl Fn(&mut World) -> Verdict) {
+    tell_in(&Shape { size_blocks: 96 * 256, ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        drain(world, STALL_MAX)?;
+        request_in_each(world, (Verb::Write, LEAD), 32..96, 0..EXTENT_SECTORS)?;
+        world.leave_for_copies(&[(2, 2 << 20)])?;
+        let (other, mut first) = (world.volumes()[1], 0);
+        while world.store(2).expect("it runs").health(world.now()).space < space {
+            request_in_each(world, (Verb::Write, other), 0..1, first..first + 256)?;
+            world.run_for(ms(100))?;
+            first += 256;
+        }
+        world.run_for(ms(3000))?;
+        assert_eq!(space_of_the_small_disk(world), space);
+        world.inflict(Fault::Kill(2), ms(8000));
+        world.run_for(ms(1000))?;
+        request_in_each(world, (Verb::Trim, LEAD), 32..60, 128..EXTENT_SECTORS)?;
+        request_in_each(world, (Verb::Write, LEAD), written.clone(), 0..EXTENT_SECTORS)?;
+        wait(world, ms(8000), "it is back", |world| world.shard(2).is_some())?;
+        world.run_for(ms(2000))?;
+        sequel(world)
+    });
+}
+
+/// H370.
+#[test]
+fn a_replica_that_fills_up_with_missed_writes_still_comes_to_the_trims_behind_them() {
+    tell_of_missed_trims(Space::Ample, 0..24, |world| {
+        wait(world, ms(30_000), "it catches up", is_whole)
+    });
+}
+
+/// A replica that is dropped has no vote until it is whole again, and guests may take its room first.
+fn keep_the_vote_and_free_missed_trims(space: Space) {
+    tell_of_missed_trims(space, 0..9, |world| {
+        let members = |world: &World| world.state(LEAD).map(|it| it.members.clone());
+        let before = members(world);
+        see_the_small_disk_recover(world)?;
+        assert_eq!(members(world), before, "it was dropped");
+        Ok(())
+    });
+}
+
+/// H371.
+#[test]
+fn a_full_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_absence() {
+    [Space::Low, Space::Scarce].into_iter().for_each(keep_the_vote_and_free_missed_trims);
+}
+
+#[test]
+fn an_exhausted_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_absence() {
+    baton_known_bug::known_bug!("H372" fails with "it frees them");
+    tell(|world| {
+        exhaust_a_follower(world, ms(10_000))?;
+        world.run_for(ms(5000))?;
+        let members = |world: &World| world.state(LEAD).map(|it| it.members.clone());
+        let used_bytes = |world: &World| world.store(1).map(|it| it.used_bytes(LEAD));
+        let before = members(world);
+        assert!(used_bytes(world) > Some(0));
+        world.inflict(Fault::Kill(1), ms(3000));
+        world.run_for(ms(1000))?;
+        request_everywhere(world, Verb::Trim)?;
+        wait(world, ms(30_000), "it frees them", |world| used_bytes(world) == Some(0))?;
+        assert_eq!(members(world), before, "it frees them only by being dropped");
+        Ok(())
+    });
+}
+
+/// The node has no room for copies, but has some for guests.
+#[test]
+fn writes_that_were_missed_just_after_a_snapshot_are_fetched_into_the_guests_room() {
+    baton_known_bug::known_bug!("H373" fails with "snapshot: true");
+    for has_snapshot in [false, true] {
+        tell(|world| {
+            rest(world)?;
+            world.request(Verb::Trim, LEAD, 0..128);
+            world.leave_for_copies(&[(2, -(512 << 10))])?;
+            if has_snapshot {
+                snapshot_every_volume(world)?;
+            }
+            world.run_for(ms(3000))?;
+            world.inflict(Fault::Kill(2), ms(8000));
+            world.request(Verb::Write, LEAD, 0..8);
+            world.run_for(ms(10_000))?;
+            assert_eq!(space_of_the_small_disk(world), Space::Ample);
+            wait(world, ms(30_000), &format!("it catches up; snapshot: {has_snapshot}"), is_whole)
+        });
+    }
 }

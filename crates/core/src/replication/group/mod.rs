@@ -54,6 +54,8 @@ pub struct Group {
     pub has_lost_blocks: bool,
     /// Repair has declined a patch for want of room, and has found none since.
     pub waits_for_room: bool,
+    /// Its repair has no room for the writes in its gaps, and has yet to take all of the trims there.
+    pub seeks_trims: bool,
     /// Since when it has got no further with the origin of this version.
     pub fill_stalled_since: Option<(Index, Time)>,
     pub fate: Fate,
@@ -100,6 +102,7 @@ impl Group {
             whole_at: flushed_at,
             has_lost_blocks: false,
             waits_for_room: false,
+            seeks_trims: false,
             fill_stalled_since: None,
             fate: Fate::Lives,
             stands_aside_until: Time(0),

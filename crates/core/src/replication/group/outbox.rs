@@ -21,7 +21,9 @@ impl Group {
         };
         let position = match envelope.body {
             Body::VoteReply { .. } if Bug::VoteBeforeDurable.is_planted() => Position(0),
-            Body::Appended(_) | Body::Filled { .. } => self.logged_at.max(self.voted_at),
+            Body::Appended(_) | Body::Absent { .. } | Body::Filled { .. } => {
+                self.logged_at.max(self.voted_at)
+            }
             Body::VoteRequest(VoteRequest { round: Round::Vote, .. })
             | Body::VoteReply { round: Round::Vote, .. }
             | Body::Append { .. }
