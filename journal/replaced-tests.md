@@ -1286,4 +1286,4 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. It was not run again without H86's fix. | Not yet reviewed. |
+| The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. With H86's guard off for the new member, the judge of room still fails the first. | Not yet reviewed. |
