@@ -15,7 +15,7 @@ With the first node made 6 or 10 MiB smaller at its restart, 29 runs of 32 faile
 
 ## Fix
 
-The wait passes over a node that is 94% full. The faults, and the demand that the clone reads right after them, are the same.
+The wait passes over one node, if that is 94% full. The faults, and the demand that the clone reads right after them, are the same.
 
 ## Tests
 
