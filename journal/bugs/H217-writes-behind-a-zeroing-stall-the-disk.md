@@ -22,3 +22,7 @@ Only one long zeroing is under way at a time. So writes into a second one still 
 ## Tests
 
 `writes_that_wait_for_a_zeroing_leave_room_for_other_requests`. `writes_that_wait_for_a_second_zeroing_leave_room_for_other_requests` is expected to fail.
+
+## What a tester of the fix found
+
+About 11,900 overlapping, pipelined zeroings, trims and writes matched a model, with and without a limit, through 10 kills and pauses of nodes. Other I/O waited at most 0.5 s behind a limited zeroing.

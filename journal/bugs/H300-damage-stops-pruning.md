@@ -21,3 +21,7 @@ No data is freed beside either, or beside a damaged manifest that the rules keep
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+With a junk or an empty hold, pruning succeeded, named the hold and freed nothing. With EIO on a manifest, that backup was kept, the others expired, and all that were left verified.

@@ -23,3 +23,7 @@ The last step of `a_device_outlives_its_agent_and_ends_with_its_export` has a vo
 ## Cost
 
 One more command in version 20, which each host gets once a minute. Until a cluster is finalised such a device still waits, and that has no test.
+
+## What a tester of the fix found
+
+The first case passes, and reading found no gap.

@@ -23,3 +23,7 @@ Neither libvirt's reason, `query-status` nor `query-migrate` tells such a guest 
 ## Cost
 
 Such a guest must run for a moment before its disk can grow.
+
+## What a tester of the fix found
+
+Moves and growths of running and paused guests worked with virtio, SCSI, IDE, SATA, USB, I/O threads, CD-ROMs, throttling and LUKS. Only the guest that had not run since it arrived was refused, and it survived.

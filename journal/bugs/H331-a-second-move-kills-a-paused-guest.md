@@ -21,3 +21,7 @@ The script asks the QEMU of any guest that is not running, as [H330](H330-a-grow
 ## Cost
 
 Such a guest must run for a moment before it can move again.
+
+## What a tester of the fix found
+
+Moves and growths of running and paused guests worked with virtio, SCSI, IDE, SATA, USB, I/O threads, CD-ROMs, throttling and LUKS. Only the guest that had not run since it arrived was refused, and it survived.

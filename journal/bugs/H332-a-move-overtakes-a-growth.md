@@ -25,3 +25,7 @@ A note counts against a paused guest only if libvirt's reason is `user`.
 ## Cost
 
 A move waits for a growth, and for 30 s after one that was killed. libvirt marks the source's domain as tainted.
+
+## What a tester of the fix found
+
+Six races of a growth against a move all succeeded.

@@ -25,3 +25,7 @@ A restart of the agent under a guest that is not moving is H302. The guide now s
 ## Cost
 
 The script makes four more calls of `virsh`, and one for each disk. libvirt marks the domain as tainted.
+
+## What a tester of the fix found
+
+Paused, encrypted, throttled and post-copy guests all ran after the destination's agent restarted during the copy.

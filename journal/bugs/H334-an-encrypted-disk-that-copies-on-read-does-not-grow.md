@@ -21,3 +21,7 @@ It looks at every node above the volume.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+An encrypted disk that copies on read grew to the right size, before and after moves.

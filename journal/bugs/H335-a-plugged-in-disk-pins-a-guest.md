@@ -21,3 +21,7 @@ It demands them of the running guest alone, before it begins a migration, and re
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Only the first case was run again. It passes.

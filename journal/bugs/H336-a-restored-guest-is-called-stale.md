@@ -21,3 +21,7 @@ Such a guest moves if it uses the attachment's sockets and its QEMU's disks are 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Guests that were saved and restored, paused or running, grew and moved. One that was started paused moved too.

@@ -21,3 +21,7 @@ If the destination answers, and does not list the guest, the script says at once
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+When the destination's guest was destroyed in post-copy, the script said so at once, and exited with 3.

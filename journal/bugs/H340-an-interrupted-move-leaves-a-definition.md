@@ -21,3 +21,7 @@ Once the disks are settled, the script undefines the other end's domain if that 
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+With a `virsh` that left the source's definition and reported failure, the script removed that definition. SIGTERM and a killed libvirtd left none at the destination.

@@ -21,3 +21,7 @@ It matches names as the agent does.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+A volume that a salvage had renamed grew before and after a move. With both volumes plugged in, each growth reached the right disk, and the move was refused.

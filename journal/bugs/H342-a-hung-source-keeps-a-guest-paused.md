@@ -23,3 +23,7 @@ If the source hangs before `migrate` has succeeded, the guest still stays paused
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+With the source's libvirtd stopped just after `migrate`, the move ended in 3 s with the guest writing.

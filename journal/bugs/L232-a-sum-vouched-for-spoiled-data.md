@@ -19,3 +19,7 @@ The pass that makes the sum compares each cluster with the snapshot.
 ## Cost
 
 A qcow2 backup reads what it copies twice from the cluster.
+
+## What a tester of the fix found
+
+28 chained backups with odd sizes, growths, trims and empty increments all matched a model. None was wrongly refused.

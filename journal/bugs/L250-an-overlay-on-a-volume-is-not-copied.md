@@ -21,3 +21,7 @@ It goes by the disk's own source. Either kind of copy writes only to the destina
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Only the first case was run again. It passes.

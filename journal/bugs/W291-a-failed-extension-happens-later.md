@@ -19,3 +19,7 @@ Nobody waits for an extension, so the driver repeats it until it has a final ans
 ## Cost
 
 A volume stays `extending` through an outage of the controllers.
+
+## What a tester of the fix found
+
+It was only read. A final error such as a 401, after an unanswered call, would still call the extension failed.

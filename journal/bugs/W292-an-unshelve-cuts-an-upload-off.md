@@ -19,3 +19,7 @@ A connection that is made while its volume is `uploading` or `backing-up` has th
 ## Cost
 
 Such an unshelve fails, and must be repeated after the upload.
+
+## What a tester of the fix found
+
+It was only read. An upload on the very host that the server returns to would still lose its connection.

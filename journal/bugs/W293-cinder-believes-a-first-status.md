@@ -19,3 +19,7 @@ It asks again until that is false, for up to `baton_patience_s`. After that it r
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+It was only read, and nothing was found.

@@ -21,3 +21,7 @@ The recipe had a fixed id. The API answers a used id as a repeat, as A8 and D32 
 ## Cost
 
 A true repeat of such a command now fails if the VM has moved again meanwhile. The API is unchanged.
+
+## What a tester of the fix found
+
+Only the first case was run again. It passes.

@@ -21,3 +21,7 @@ The script exits with 1 for such a guest. A destination that is started with the
 ## Cost
 
 Such a guest moves only once one of the two volumes is removed from it.
+
+## What a tester of the fix found
+
+A volume that a salvage had renamed grew before and after a move. With both volumes plugged in, each growth reached the right disk, and the move was refused.
