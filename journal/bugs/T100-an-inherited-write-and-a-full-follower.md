@@ -16,14 +16,18 @@ An exhausted follower dropped every write (`drop_if_full`), though its log still
 
 An exhausted follower takes a write of an earlier epoch that its target has yet to commit, if its store has the spare slabs for that write and its homes. That is the measure by which it admits any batch of writes, and it leaves the emergency checkpoints theirs.
 
+A tester then hung a volume on real processes with a write of 4 KiB, since trims of sectors had had the follower's last spare slab. So up to 256 KiB at a time now need no spare slab, while the store still has what it keeps for its homes and its emergency checkpoints.
+
 ## What is left
 
-If those writes need more than the spare slabs, the volume waits until the old target returns or the follower gets room. To count a follower that has not stored them would leave a write that may never have been acknowledged with one copy.
+If those writes need more than that, the volume waits until the old target returns or the follower gets room. To count a follower that has not stored them would leave a write that may never have been acknowledged with one copy.
 [H215](H215-reboot-beside-full-followers.md) and [H216](H216-restart-beside-a-full-and-a-dead-follower.md) wait for the same reason.
+To keep room for all that can be in flight was considered, and not built. Nothing bounds that over all of a node's volumes, so each target would need credit from a follower that it sends no writes.
 
 ## Tests
 
-`a_target_is_replaced_beside_an_exhausted_follower_after_a_short_write` fails under all eight seeds without the fix. `…_after_a_long_write` is marked, and fails under all eight.
+`a_target_is_replaced_beside_an_exhausted_follower_after_a_short_write` fails under all eight seeds without the fix. `…_after_a_long_write` and `a_target_is_replaced_after_a_short_write_though_trims_have_had_a_followers_last_room` fail without its second part.
+`a_target_is_replaced_after_more_writes_than_a_full_follower_can_hold` is expected to fail.
 
 ## Cost
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, NodeSpeed, Top, TopBy, TopOf, TopQuery, VmWaits};
 use baton_proto::admin::{Command, Done};
+use baton_proto::peer::Space;
 use baton_proto::usage::{DiskWaits, Grouping};
 use baton_proto::{HostId, Identity, Party, Role, ShardId, Version};
 use futures_util::future::join_all;
@@ -109,7 +110,10 @@ impl Usage {
             None => NodeSpeed { node: roster.node_name(shard), ..NodeSpeed::default() },
         };
         let replicas: Vec<_> = disk.shards.iter().map(speed).collect();
-        let (waits_for, explanation) = verdict::judge(host, &disk, &replicas);
+        let space = |shard| Some(self.fleet.sighting(shard)?.report.health.space);
+        let full = disk.shards.iter().filter(|&&it| space(it) == Some(Space::Exhausted));
+        let full = Vec::from_iter(full.map(|&shard| roster.node_name(shard)));
+        let (waits_for, explanation) = verdict::judge(host, &disk, &replicas, &full);
         api::DiskWaits {
             volume: disk.volume,
             host: host.to_owned(),

@@ -10,8 +10,13 @@ const QUICK_US: u64 = 2000;
 /// A limit that holds a disk for this share of the time is the first thing to change.
 const THROTTLED_SHARE: f64 = 0.25;
 
-/// The target is the first of `replicas`.
-pub fn judge(host: &str, disk: &DiskWaits, replicas: &[NodeSpeed]) -> (WaitsFor, String) {
+/// The target is the first of `replicas`. `full` names those of their nodes that have no room at all.
+pub fn judge(
+    host: &str,
+    disk: &DiskWaits,
+    replicas: &[NodeSpeed],
+    full: &[String],
+) -> (WaitsFor, String) {
     let (Some(mean_us), Some(target)) = (disk.mean_us.map(u64::from), replicas.first()) else {
         return (WaitsFor::Nothing, "it has had no requests lately".into());
     };
@@ -36,6 +41,8 @@ pub fn judge(host: &str, disk: &DiskWaits, replicas: &[NodeSpeed]) -> (WaitsFor,
         (WaitsFor::Room, "its nodes are too full to take its writes: see `baton status`".into())
     } else if 2 * down.len() >= replicas.len() || (is_stuck && !down.is_empty()) {
         (WaitsFor::Node, format!("its replicas on {} are down", down.join(" and ")))
+    } else if is_stuck && 2 * full.len() >= replicas.len() {
+        (WaitsFor::Room, format!("nodes {} are full: see `baton status`", full.join(" and ")))
     } else if is_stuck && drive_us > crate::problems::STUCK_FLUSH_US {
         drive()
     } else if is_stuck {
@@ -98,7 +105,7 @@ mod tests {
     use super::*;
 
     /// Of a disk whose writes take 30 ms. A node with no flush time is down.
-    fn verdict(path: PathState, flushes_us: [u64; 3]) -> (WaitsFor, String) {
+    fn verdict(path: PathState, flushes_us: [u64; 3], full: &[String]) -> (WaitsFor, String) {
         let replica = |(flush_us, node): (u64, &str)| NodeSpeed {
             node: node.into(),
             up: flush_us > 0,
@@ -109,7 +116,16 @@ mod tests {
         let (volume, figures, shards) = Default::default();
         let disk =
             DiskWaits { volume, figures, mean_us: Some(30_000), mostly_writes: true, shards, path };
-        judge("h1", &disk, &replicas)
+        judge("h1", &disk, &replicas, full)
+    }
+
+    /// W318.
+    #[test]
+    fn a_disk_that_is_stuck_on_two_full_nodes_waits_for_room() {
+        let stuck = PathState { is_stuck: true, ..PathState::default() };
+        let full = ["n2".to_owned(), "n3".to_owned()];
+        assert_eq!(verdict(stuck, [100; 3], &full).0, WaitsFor::Room);
+        assert_eq!(verdict(stuck, [100; 3], &full[1..]).0, WaitsFor::Network);
     }
 
     #[test]
@@ -126,7 +142,7 @@ mod tests {
             (PathState { round_trip_us: 300, ..slow }, [100; 3], WaitsFor::Host, "queue"),
             (PathState { is_held: true, ..slow }, [100; 3], WaitsFor::Migration, "source"),
         ] {
-            let (found, why) = verdict(path, flushes_us);
+            let (found, why) = verdict(path, flushes_us, &[]);
             assert!(found == expected && why.contains(named), "{path:?} {flushes_us:?}: {why}");
         }
     }

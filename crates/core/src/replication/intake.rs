@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use baton_proto::limits::SILENCE;
+use baton_proto::limits::{IO_BLOCKS_MAX, SILENCE};
 use baton_proto::peer::{Body, Space};
 use baton_proto::{Entry, Epoch, Index, Record, Stamp};
 
@@ -145,10 +145,17 @@ fn drop_if_full(
         let may_overwrite = is_edge || space < Space::Exhausted;
         !((may_overwrite && cx.store.is_overwrite(group.volume, blocks))
             || (is_edge && cx.has_room_for_edges(writes))
-            || (space == Space::Exhausted && is_inherited && cx.store.has_room_for(writes, total)))
+            || (space == Space::Exhausted && is_inherited && may_inherit(cx, writes, total)))
     };
     if !has_room && let Some(at) = entries.iter().position(is_refused) {
         entries.truncate(at);
     }
     entries.len() < sent
+}
+
+/// The edges of trims may have had the last spare slab. So up to one longest write needs none, as
+/// long as the store has what it keeps for its homes and its emergency checkpoints.
+fn may_inherit(cx: &Context, writes: u64, blocks: u64) -> bool {
+    cx.store.has_room_for(writes, blocks)
+        || (blocks <= IO_BLOCKS_MAX && cx.store.has_room_for(0, 0))
 }

@@ -173,3 +173,20 @@ fn only_a_devices_write_waits_for_room_and_only_while_its_connection_lasts() {
         assert!(host.frontend.requests.pending.is_empty());
     }
 }
+
+/// The kernel sends nothing more, not even a read or a trim, while this many requests are unanswered.
+const DEVICE_TAGS: usize = 128;
+
+#[test]
+fn writes_that_wait_for_room_leave_a_device_a_tag_for_reads_and_trims() {
+    baton_known_bug::known_bug!("H347" fails with "no tag is left");
+    let mut host = Host::new();
+    host.frontend.has_devices = true;
+    let mut client = host.connect();
+    for id in 1..=DEVICE_TAGS as u64 {
+        client.write_all(&write(NEW_BYTES)).unwrap();
+        host.turn(|| {});
+        host.frontend.finish(Time(0), id, Err(IoError::NoSpace));
+    }
+    assert!(host.frontend.requests.pending.len() < DEVICE_TAGS, "no tag is left");
+}

@@ -618,7 +618,6 @@ fn a_target_is_replaced_beside_an_exhausted_follower_after_a_short_write() {
 
 #[test]
 fn a_target_is_replaced_beside_an_exhausted_follower_after_a_long_write() {
-    baton_known_bug::known_bug!("T100" fails with "still unanswered after 10s");
     lose_the_target_beside_an_exhausted_follower(0..EXTENT_SECTORS);
 }
 

@@ -154,6 +154,43 @@ fn trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots() {
     trim_sectors_that_a_full_follower_lacks(|_| Ok(()));
 }
 
+/// The trims leave the follower no spare slab.
+fn lose_the_target_after_trims_and_a_write_of(sectors: u64) {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        rest(world)?;
+        take(world, LEAD)?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(3000))?;
+        write_all_of(world, LEAD)?;
+        world.inflict(Fault::Pause(2), ms(25_000));
+        world.run_for(ms(4000))?;
+        trim_sectors_of(world, LEAD)?;
+        assert!(world.refused_for_space() > 0);
+        world.run_for(ms(25_000))?;
+        world.request(Verb::Write, LEAD, 40 * EXTENT_SECTORS..40 * EXTENT_SECTORS + sectors);
+        world.run_for(us(300))?;
+        drain(world, STALL_MAX)?;
+        world.inflict(Fault::Kill(TARGET), FOREVER);
+        world.run_for(ms(5000))?;
+        world.request(Verb::Trim, world.volumes()[1], 0..8);
+        wait(world, STALL_MAX, "the follower commits", |world| world.waiting_since().is_none())?;
+        read_and_trim_every_volume(world)
+    });
+}
+
+/// T100.
+#[test]
+fn a_target_is_replaced_after_a_short_write_though_trims_have_had_a_followers_last_room() {
+    lose_the_target_after_trims_and_a_write_of(8);
+}
+
+#[test]
+fn a_target_is_replaced_after_more_writes_than_a_full_follower_can_hold() {
+    baton_known_bug::known_bug!("T100" fails with "a request is still unanswered");
+    lose_the_target_after_trims_and_a_write_of(8 * EXTENT_SECTORS);
+}
+
 /// W316.
 #[test]
 fn a_clone_on_full_nodes_lets_go_of_an_origin_that_it_has_trimmed_whole() {

@@ -326,6 +326,21 @@ fn the_edge_of_a_trim_is_not_starved_by_writes_that_keep_being_refused() {
 }
 
 #[test]
+fn an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again() {
+    baton_known_bug::known_bug!("W317" fails with "the overwrite was refused");
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    story.write(1, MIB, 4 * KIB, 2);
+    let overwrite = story.write(1, 0, 4 * KIB, 3);
+    story.wait_ms(5000);
+    story.answer_one(0, NO_SPACE);
+    story.serve_all();
+    assert_ne!(story.result(overwrite), Some(Err(IoError::NoSpace)), "the overwrite was refused");
+    assert!(story.is_acknowledged(overwrite));
+}
+
+#[test]
 fn an_edge_that_is_refused_twice_gives_up() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
