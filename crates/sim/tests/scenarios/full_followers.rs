@@ -208,3 +208,18 @@ fn a_clone_on_full_nodes_lets_go_of_an_origin_that_it_has_trimmed_whole() {
         drain(world, STALL_MAX)
     });
 }
+
+#[test]
+fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away() {
+    baton_known_bug::known_bug!("W319" fails with "two replicas had room");
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Pause(2), ms(8000));
+        world.request(Verb::Write, LEAD, 0..3 * EXTENT_SECTORS);
+        world.run_for(ms(9000))?;
+        assert_eq!(world.refused_for_space(), 0, "two replicas had room");
+        Ok(())
+    });
+}
