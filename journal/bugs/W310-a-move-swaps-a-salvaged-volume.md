@@ -1,6 +1,6 @@
 # W310: a move gave a guest the new volume in place of a salvaged one
 
-It was found while fixing [H341](H341-a-growth-misses-a-renamed-volume.md).
+It was found by reading, and never seen, while fixing [H341](H341-a-growth-misses-a-renamed-volume.md).
 
 ## How it showed
 

@@ -209,7 +209,10 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
         |generations| Message::Admin(AdminMessage::HostJoins { generations, may_be_old: false });
     intruder.reach(controller());
     intruder.endpoint.send(controller(), joins(vec![]));
-    intruder.until("it had joined", |_| (cluster.api.get("hosts/h9").status == 200).then_some(()));
+    wait_until("it had joined", || {
+        intruder.endpoint.flush(baton_net::now());
+        cluster.api.get("hosts/h9").status == 200
+    });
 
     for generation in 1..=FLOOD {
         let out_of_place = AdminMessage::Report(Box::default());
@@ -225,6 +228,14 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
             }
             _ => None,
         });
+        // Every host is asked these.
+        if matches!(command, admin::Command::Exports | admin::Command::StrayDevices { .. }) {
+            let result = Err(admin::CommandError::Unsupported);
+            intruder
+                .endpoint
+                .send(controller(), Message::Admin(AdminMessage::Done { tag, result }));
+            continue;
+        }
         heeded += 1;
         if command == (admin::Command::Unexport { generation }) {
             break;
