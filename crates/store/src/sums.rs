@@ -115,6 +115,19 @@ mod tests {
         }
     }
 
+    /// No secret is used: these are merely a lot of blocks.
+    #[test]
+    fn no_block_passes_for_another_by_chance() {
+        baton_known_bug::known_bug!("W340" fails with "two blocks have one sum");
+        let (key, mut seen) = (SumKey::new(1, Version::NEWEST), HashMap::new());
+        for block in (0..1 << 20).map(u64::to_le_bytes) {
+            let stored = key.convert(&block, checksum(&block));
+            if let Some(other) = seen.insert(stored, block) {
+                assert!(key.verify(&other, stored).is_none(), "two blocks have one sum");
+            }
+        }
+    }
+
     /// With another CPU or release of the library, a sum that changed would damage every stored block.
     #[test]
     fn a_blocks_sum_never_changes() {

@@ -559,3 +559,19 @@ fn a_write_is_answered_though_a_full_node_writes_off_a_drive_as_a_follower_stall
     });
     assert!(exhausted.get() > 0, "the node always had some room");
 }
+
+/// The fourth node is away. So the second volume is not whole elsewhere, and the first has no spare.
+#[test]
+fn a_node_with_an_emptied_drive_heals_those_of_its_volumes_that_are_whole_elsewhere() {
+    baton_known_bug::known_bug!("H380" fails with "the first volume is whole again");
+    let vms = vec![vec![[TARGET, NODE, 2]], vec![[TARGET, NODE, SPARE]]];
+    tell_in(&Shape { drives: Drives { count: 2, are_thick: false }, vms, ..shape() }, |world| {
+        rest(world)?;
+        world.leave_write_offs_to_the_leader();
+        world.inflict(Fault::PowerOff(SPARE), ms(40_000));
+        world.wipe_drive(NODE, 0, ms(100));
+        world.run_for(ms(5000))?;
+        let is_healed = |world: &World| world.shard(NODE).is_some() && world.is_whole(LEAD);
+        wait(world, ms(30_000), "the first volume is whole again", is_healed)
+    });
+}
