@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open.** A review of admitted limits found it. A migration fails at its end, and the destination's guest is destroyed with a write held. The source writes on. A second attempt uses the same connections and succeeds, and the old write lands (P9). Nova makes new connections, and so is safe, as are sockets.
+A review of admitted limits found it. A migration fails at its end, and the destination's guest is destroyed with a write held. The source writes on. A second attempt uses the same connections and succeeds, and the old write lands (P9). Nova makes new connections, and so is safe, as are sockets.
 
 ## Cause
 
@@ -10,10 +10,23 @@ The kernel's client outlives QEMU, so the agent never learns that the writer has
 
 ## Fix
 
-None was built. The destination could fail each held write after which the source has written. That needs a count of the source's writes in the hold, switched on by a new record: sequence numbers also count snapshots, and would fail a good guest's write.
+A hold counts the source's writes. While a write waits, a host with devices asks every disk's log for that count, and once more after a yield.
+If it has risen, each write that came before the earlier question gets EPERM. A source that has handed its guest over writes no more, so no good guest's write fails.
 
-It would still miss a write that the kernel sends again to a restarted agent, which looks new.
+| Rejected | Why |
+| --- | --- |
+| Comparing sequence numbers | They also count snapshots, and would fail a good guest's write |
+| Failing the write only when the hold is lifted | `switch` ends the count, and until then the kernel could send the write again to a restarted agent |
+| Failing every held write when the count rises | The next attempt's guest may have written by then |
+
+[L235](L235-a-dead-guests-write-that-looks-new.md) remains.
 
 ## Tests
 
-`a_devices_write_from_a_failed_attempt_is_not_applied_when_the_next_attempt_succeeds`, which is expected to fail.
+`a_devices_write_from_a_failed_attempt_is_not_applied_when_the_next_attempt_succeeds`, and `a_snapshot_at_the_source_fails_no_held_write_of_a_device`.
+Both run the real agent against the real log's state, with no kernel.
+
+## Cost
+
+A field in `HeldOffer` and one in `Hold`, so it needs a migration that began at version 20. On a host with devices, a switch takes one more read of each log.
+There, a stale guest's writes fail and don't wait, even through a socket.

@@ -89,6 +89,7 @@ impl Server {
         let libvirt = Libvirt::start(addresses, sockets.clone(), is_connected, wake.clone())?;
 
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
+        agent.set_has_devices(config.devices);
         let path = config.data.join("exports");
         let exports = Archive::open(&path, sockets, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {

@@ -64,7 +64,8 @@ impl Handoff {
             return label.map_or(Record::Offer(self.to), |it| Record::LabelledOffer(it.into()));
         }
         let (grant, is_lead, disks) = (self.to, position == 0, disks.into());
-        Record::HeldOffer(Box::new(HeldOffer { grant, is_lead, disks, label }))
+        let counts_writes = baton_proto::Since(true);
+        Record::HeldOffer(Box::new(HeldOffer { grant, is_lead, disks, label, counts_writes }))
     }
 
     /// Moves the lead without the source's help.

@@ -28,6 +28,9 @@ pub struct HeldOffer {
     /// All of the VM's disks, the lead first, each with the generation under which the source owns it.
     pub disks: Vec<(VolumeId, Generation)>,
     pub label: Option<GrantLabel>,
+    /// Whether the hold is to have [`Hold::writes`].
+    #[serde(default)]
+    pub counts_writes: crate::Since<20, bool>,
 }
 
 /// What a log has of a held offer, until that is claimed or withdrawn.
@@ -40,6 +43,8 @@ pub struct Hold {
     pub bars_claim: bool,
     /// A write or a trim has landed since the offer.
     pub is_written: bool,
+    /// How many have, if the offer asked for that.
+    pub writes: crate::Since<20, Option<u64>>,
 }
 
 /// An owner's word on one offer. It counts only while both the session and the offer are current.
@@ -87,6 +92,11 @@ impl HoldReport {
     /// The hold, while this offer is open.
     pub fn hold_on(&self, offer: Generation) -> Option<&Hold> {
         self.hold().filter(|hold| hold.offer == offer)
+    }
+
+    /// How many of the source's writes have landed, while this offer is open and counts them.
+    pub fn writes_since(&self, offer: Generation) -> Option<u64> {
+        self.hold_on(offer)?.writes.0
     }
 
     pub fn is_abandoned(&self, offer: Generation) -> bool {

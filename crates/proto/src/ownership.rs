@@ -192,7 +192,8 @@ impl Ownership {
         let outcome = self.offer(held.grant);
         if outcome == Outcome::Applied {
             let (offer, disks) = (held.grant.generation, held.disks.clone());
-            let hold = Hold { offer, disks, bars_claim: held.is_lead, is_written: false };
+            let writes = Since(held.counts_writes.0.then_some(0));
+            let hold = Hold { offer, disks, bars_claim: held.is_lead, is_written: false, writes };
             self.hold.0 = Some(Box::new(hold));
         }
         outcome
@@ -222,6 +223,7 @@ impl Ownership {
     pub(crate) fn note_change(&mut self) {
         if let Some(hold) = &mut self.hold.0 {
             hold.is_written = true;
+            hold.writes.0 = hold.writes.0.map(|count| count.saturating_add(1));
         }
     }
 

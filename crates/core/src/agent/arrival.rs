@@ -8,6 +8,9 @@
 //!
 //! The log would refuse an early claim. But a copy that was delayed could land once the hold is lifted,
 //! and with it the write of a guest that has long been destroyed.
+//!
+//! A block device never hangs up. So a host that has them fails each held write after which the source has
+//! written to any disk, which a source that has handed its guest over never does.
 
 use baton_proto::{Generation, Hold, Time};
 
@@ -24,6 +27,10 @@ pub struct Arrival {
     overdue_at: Option<Time>,
     has_warned: bool,
     has_sent_lift: bool,
+    /// When every log is next asked for its count of the source's writes.
+    asks_at: Option<Time>,
+    /// What every log was asked once the hold was lifted.
+    last_question: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +51,8 @@ impl Arrival {
             overdue_at: None,
             has_warned: false,
             has_sent_lift: false,
+            asks_at: None,
+            last_question: None,
         }
     }
 
@@ -78,13 +87,19 @@ impl Arrival {
         if !self.is_held() {
             return None;
         }
+        let stale_before = disks.iter_mut().filter_map(|it| it.hold.stale_before.take()).max();
+        if let Some(question) = stale_before.filter(|_| cx.has_devices) {
+            disks.iter_mut().for_each(|disk| disk.refuse_before(cx, question));
+        }
         let is_over = is_claimed || disks.iter().any(|disk| disk.has_finished);
         let wants_to_write = disks.iter().any(Disk::wants_to_write);
         let lead = &mut disks[0];
         if self.stage == Stage::Unknown && (is_over || lead.standing() != Standing::Opening) {
             self.stage = if lead.was_offered_held { Stage::Held } else { Stage::Free };
         }
-        if self.stage == Stage::Held && (is_over || self.has_lifted(lead)) {
+        if self.stage == Stage::Held
+            && (is_over || self.has_lifted(lead) && self.has_last_counts(cx, disks))
+        {
             self.stage = Stage::Lifted;
             cx.events.push_back(Event::HoldLifted(self.generation));
         }
@@ -95,11 +110,28 @@ impl Arrival {
             self.has_warned = true;
             cx.events.push_back(Event::HeldLong(self.generation));
         }
+        let lead = &mut disks[0];
         let asks_at = lead.hold.poll(cx.now, waits);
         if self.is_held_by_export && lead.hold.take_due() {
             lead.ask_if_finished();
+        } else if cx.has_devices && asks_at.is_some() && asks_at != self.asks_at {
+            // The lead's turn has come.
+            self.asks_at = asks_at;
+            ask_all(cx, disks);
         }
         earliest(earliest(asks_at, self.overdue_at), self.lift_if_abandoned(cx.now, waits, disks))
+    }
+
+    /// The source may have written since the logs were last asked, so they are asked once more.
+    fn has_last_counts(&mut self, cx: &mut Context, disks: &mut [Disk]) -> bool {
+        let count = |disk: &Disk| disk.hold.report()?.writes_since(self.generation);
+        if cx.has_devices
+            && self.last_question.is_none()
+            && disks.iter().any(|it| count(it).is_some())
+        {
+            self.last_question = Some(ask_all(cx, disks));
+        }
+        self.last_question.is_none_or(|last| disks.iter().all(|it| it.hold.answered() >= last))
     }
 
     /// A controller that has fenced the source may die before its switch. The logs can't change any more,
@@ -124,4 +156,11 @@ impl Arrival {
         let is_yielded = |hold: &Hold| hold.is_yielded(lead.volume());
         lead.is_decided || hold.is_some_and(|hold| hold.is_none_or(is_yielded))
     }
+}
+
+/// Returns the question's number.
+fn ask_all(cx: &mut Context, disks: &mut [Disk]) -> u64 {
+    cx.last_question += 1;
+    disks.iter_mut().for_each(|disk| disk.hold.ask_as(cx.last_question));
+    cx.last_question
 }

@@ -3,7 +3,7 @@
 use baton_proto::{Answer, Generation, HoldReport, Op, Outcome, OwnerOnOffer, Record, Time};
 
 use super::{Disk, Errand};
-use crate::agent::{Context, Standing};
+use crate::agent::{Context, Event, IoError, Standing};
 use crate::tuning::{ANSWER_TIME, LASTING, STUCK_AFTER};
 
 #[derive(Default)]
@@ -18,6 +18,8 @@ pub struct HoldView {
     /// The latest question about this disk, and the agent's latest when the disk was last sent a write.
     question: u64,
     written_after: u64,
+    /// At a destination: the source has written since this question was asked.
+    pub stale_before: Option<u64>,
     /// Since when the log has been asked at intervals, and when it is next.
     polling: Option<(Time, Time)>,
 }
@@ -114,7 +116,21 @@ impl Disk {
             self.fence();
         }
         self.hold.paused_for.take_if(|offer| report.has_withdrawn(*offer));
-        self.hold.report = Some((question, report));
+        let writes = report.writes_since(self.generation());
+        if let Some((asked, before)) = self.hold.report.replace((question, report))
+            && before.writes_since(self.generation()).is_some_and(|it| Some(it) < writes)
+        {
+            self.hold.stale_before = Some(asked);
+        }
+    }
+
+    /// Fails the held writes that came before this question.
+    pub fn refuse_before(&mut self, cx: &mut Context, question: u64) {
+        for id in self.jobs.unsent_before(question) {
+            if self.cancel(cx, id) {
+                cx.events.push_back(Event::Done { id, result: Err(IoError::Fenced) });
+            }
+        }
     }
 
     /// It is not a snapshot's, and is not known to be fenced.

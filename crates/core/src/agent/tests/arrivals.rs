@@ -23,6 +23,13 @@ impl Story {
         story
     }
 
+    fn source_writes(&mut self, volume: u64) {
+        let writer = baton_proto::Writer { grant: SOURCE, session: SESSION, sequence: 0 };
+        let blocks = baton_proto::Blocks { first: 0, count: 1 };
+        self.commit(volume, &Record::Zero { writer, blocks });
+        assert!(self.ownership(volume).hold().unwrap().is_written);
+    }
+
     fn source_yields(&mut self) {
         let word = OwnerOnOffer { owner: SOURCE, session: SESSION, offer: GRANT.generation };
         self.commit(1, &Record::Yield(word));
@@ -220,17 +227,51 @@ fn a_hold_of_version_18_lasts_until_the_lead_is_claimed_and_asks_nothing_new() {
     assert!(story.is_acknowledged(write));
 }
 
-/// The kernel's client outlives its guest, so nothing cancels the write.
+/// L234. The kernel's client outlives its guest, so nothing cancels the write.
 #[test]
 fn a_devices_write_from_a_failed_attempt_is_not_applied_when_the_next_attempt_succeeds() {
-    baton_known_bug::known_bug!("L234" fails with "the dead guest's write has landed");
+    for (written, pause_ms) in [(1, 500), (2, 500), (1, 0), (2, 0)] {
+        let mut story = Story::held();
+        story.agent.set_has_devices(true);
+        let stale = story.write(1, 0, 4 * KIB, 7);
+        story.serve_for_ms(500);
+        story.source_writes(written);
+        story.serve_for_ms(pause_ms);
+        assert_eq!(story.result(stale).is_some(), pause_ms > 0, "it fails before any switch");
+        let good = story.write(2, 0, 4 * KIB, 8);
+        story.hear_of_yield();
+        story.release();
+        story.serve_all();
+        assert_eq!(story.result(stale), Some(Err(IoError::Fenced)));
+        assert!(story.is_acknowledged(good));
+        assert_eq!(story.sectors(1, 1), [0], "the dead guest's write has landed");
+    }
+}
+
+#[test]
+fn a_snapshot_at_the_source_fails_no_held_write_of_a_device() {
     let mut story = Story::held();
-    let stale = story.write(1, 0, 4 * KIB, 7);
+    story.agent.set_has_devices(true);
+    let write = story.write(1, 0, 4 * KIB, 7);
     story.serve_for_ms(500);
+    // All that a marker does to the fence.
     let writer = baton_proto::Writer { grant: SOURCE, session: SESSION, sequence: 0 };
-    story.commit(1, &Record::Zero { writer, blocks: baton_proto::Blocks { first: 0, count: 1 } });
-    assert!(story.ownership(1).hold().unwrap().is_written);
+    story.volumes.values_mut().for_each(|it| _ = it.state.ownership.write(writer));
     story.serve_for_ms(500);
+    story.hear_of_yield();
+    story.release();
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
+fn a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last() {
+    baton_known_bug::known_bug!("L235" fails with "the dead guest's write has landed");
+    let mut story = Story::held();
+    story.agent.set_has_devices(true);
+    story.source_writes(1);
+    let stale = story.write(1, 0, 4 * KIB, 7);
+    story.serve_for_ms(1000);
     story.hear_of_yield();
     story.release();
     story.serve_all();

@@ -319,7 +319,13 @@ fn a_disk_that_was_plugged_in_later_is_one_of_the_vms() {
     let disks = vec![(VolumeId(1), GRANT.generation), (VolumeId(2), plugged.generation)];
     for volume in 1..=2 {
         let (is_lead, disks) = (volume == 1, disks.clone());
-        let offer = HeldOffer { grant: DESTINATION, is_lead, disks, label: None };
+        let offer = HeldOffer {
+            grant: DESTINATION,
+            is_lead,
+            disks,
+            label: None,
+            counts_writes: Since(true),
+        };
         story.commit(volume, &Record::HeldOffer(Box::new(offer)));
     }
     story.destination_waits();

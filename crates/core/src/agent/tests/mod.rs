@@ -342,7 +342,13 @@ impl Story {
     /// Makes a held offer of one of the disks, all of which `source` owns.
     fn offer_held(&mut self, volume: u64, source: Generation, grant: Grant) {
         let disks = self.volumes.keys().map(|&volume| (volume, source)).collect();
-        let offer = HeldOffer { grant, is_lead: volume == 1, disks, label: None };
+        let offer = HeldOffer {
+            grant,
+            is_lead: volume == 1,
+            disks,
+            label: None,
+            counts_writes: Since(true),
+        };
         self.commit(volume, &Record::HeldOffer(Box::new(offer)));
     }
 
