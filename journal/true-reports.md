@@ -39,7 +39,7 @@ For `undrain`, a node's own report can't do: a replica doesn't know what it has 
 
 - **Counts.** Each is the size of a set ([`members/tally.rs`](../crates/control/src/members/tally.rs)), which `status` and the metrics share. A volume is unavailable only if
   no target serves it. That removed `tally_without`, `Fleet::total` and the sums over nodes. Longer lists need no new format, but the list of served
-  volumes is version 19's. Until then a handover may count twice for a second, and W90 remains. The count of stranded volumes is still an estimate beyond 50, and says "about".
+  volumes is version 19's. Until then a handover may count twice for a second, and a controller asks the targets ([W296](bugs/W296-no-majority-before-finalising.md)). The count of stranded volumes is still an estimate beyond 50, and says "about".
   The metrics read no catalog, so they count deleted volumes for the second or two until a returning node has erased them.
 - **`undrain`** has a controller ask the target of each of the node's volumes, in order of id and with a cursor. A volume with no target is not known to have caught up.
 - **The page** keeps each part true by one function, `follow`, which takes the part away if its answer fails or is late. Snapshots are asked for less often, since

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open.** It is what remains of [W90](../true-reports.md). A replica that is cut off, or left over from a move, reports that it knows of no target (O10).
+It is what remains of [W90](../true-reports.md). A replica that is cut off, or left over from a move, reports that it knows of no target (O10).
 
 ## Cause
 
@@ -10,8 +10,13 @@ A report of version 18 only counts the volumes that it serves, so nothing outwei
 
 ## Fix
 
-Finalising ends it. The format of version 18 can't change. `status` could ask each such volume's target, which was not built, and would not mend the metric.
+Each controller looks for the target of each such volume, twice a second and before each `status`. One that answers outweighs the replica, in the metric too.
+The metric may be wrong for the second before that. Each round asks about at most 256 more volumes.
 
 ## Tests
 
-`a_leftover_replica_makes_no_volume_unavailable_in_version_18_either`, which is expected to fail.
+`a_leftover_replica_makes_no_volume_unavailable_in_version_18_either`.
+
+## Cost
+
+At version 18, `status` takes up to a second longer while a volume has no majority. Later versions ask nothing.

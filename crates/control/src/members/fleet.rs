@@ -16,6 +16,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use super::{Reports, Roster};
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
+use crate::members::tally::Answering;
 use crate::problems::STUCK_FLUSH_US;
 
 /// A shard that has missed this many reports counts as down. It takes fewer to give up a silent
@@ -43,6 +44,7 @@ struct Inner {
     missed: HashMap<ShardId, (Duration, Instant)>,
     /// Each shard's clones, as it has last listed them. Version 19's reports don't tell of bases.
     clones: HashMap<ShardId, HashMap<VolumeId, Base>>,
+    answering: Answering,
     placer: Placer,
     started: Instant,
     /// When a shard last came or went, or a target last failed.
@@ -91,6 +93,7 @@ impl Fleet {
             sightings: HashMap::new(),
             missed: HashMap::new(),
             clones: HashMap::new(),
+            answering: Answering::default(),
             placer: Placer::new(&[], 0),
             started: Instant::now(),
             unsettled: Instant::now(),
@@ -333,7 +336,13 @@ impl Fleet {
     }
 
     pub fn reports(&self) -> Reports {
+        let answering = self.inner.lock().answering.clone();
         Reports::new(self.sightings().into_iter().map(|(_, it)| it.report).collect())
+            .knowing(answering)
+    }
+
+    pub fn set_answering(&self, answering: Answering) {
+        self.inner.lock().answering = answering;
     }
 
     /// The highest volume id in any shard's latest report.

@@ -60,6 +60,7 @@ impl Status {
     pub async fn get(&self) -> Result<api::Status> {
         self.node_views.await_admissions().await;
         self.hosts.await_dialling().await;
+        self.unheld.ask_targets().await;
         let roster = self.fleet.roster();
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());
