@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open.** The reviewer of [W7](W7-forgotten-migrations.md) found it by reading. The late call opens a migration that nobody ends, and that blocks the next until it is aborted (N11). It moves no ownership.
+The reviewer of [W7](W7-forgotten-migrations.md) found it by reading. The late call opens a migration that nobody ends, and that blocks the next until it is aborted (N11). It moves no ownership.
 
 ## Cause
 
@@ -10,10 +10,15 @@ An abort leaves the attachment's `generation` as it was. So the late call is byt
 
 ## Fix
 
-One was built, and undone. An attachment had a `revision`, the highest generation that it had offered, and `begin` took `if_revision`. That refused the late call. But a rebuild raises that number, so attachments differed afterwards (O6), and five tests of rebuilds failed.
+An attachment has a `revision`: its generation, or that of its last aborted migration if that is later. `begin` takes `if_revision`, and `baton migration begin` sends it.
+A rebuild recovers it from the volumes' labels.
 
-The next to try is the generation of the last aborted migration, which the volumes' labels keep. It needs a field in the attachment's row.
+A first fix used the highest generation that had been offered, and was undone. A rebuild raises that number, so attachments differed afterwards (O6).
 
 ## Tests
 
-`a_beginning_that_arrives_after_another_migration_was_aborted_does_nothing`, which is expected to fail.
+`a_beginning_that_arrives_after_another_migration_was_aborted_does_nothing`.
+
+## Cost
+
+A field in the attachment's row, from version 20. Before that, or with `if_generation` alone, the late call still can't be told from a new try.

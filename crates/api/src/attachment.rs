@@ -38,6 +38,9 @@ pub struct Attachment {
     pub name: String,
     /// The latest under which its host owns any of its volumes. No other attachment has the same.
     pub generation: u64,
+    /// From cluster version 20 on. Unlike `generation`, it also changes when a migration is aborted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
     pub host: String,
     pub volumes: Vec<String>,
     /// Where the guest is to find each volume. A volume keeps its slot while it is attached, and one

@@ -14,7 +14,7 @@ pub struct Meant {
     /// The `id` of the volume, snapshot or write-off. Only calls on those take it.
     #[serde(rename = "if_id")]
     pub id: Option<u64>,
-    /// The volume's `revision`. Only calls on a volume take it.
+    /// The `revision` of the volume, or of the attachment whose migration is to begin. No other call takes it.
     #[serde(rename = "if_revision")]
     pub revision: Option<u64>,
     /// The `generation` of the attachment, migration or export. Only calls on those take it.
@@ -68,6 +68,10 @@ impl SnapshotExport {
 }
 
 impl Attachment {
+    pub fn meant_to_migrate(&self) -> Meant {
+        Meant { revision: self.revision, ..self.meant() }
+    }
+
     pub fn meant(&self) -> Meant {
         Meant::generation(self.generation)
     }

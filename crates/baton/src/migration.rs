@@ -87,7 +87,8 @@ impl Verb {
             Self::Begin { id, attachment, to, no_hold_writes, hold_writes } => {
                 // No attachment has generation 0. A repeat is answered though its VM is gone.
                 let found = if_found(api.attachment(&attachment).await)?;
-                let api = api.meaning(found.map_or(Meant::generation(0), |it| it.meant()));
+                let api =
+                    api.meaning(found.map_or(Meant::generation(0), |it| it.meant_to_migrate()));
                 let hold_writes = (hold_writes || no_hold_writes).then_some(hold_writes);
                 let new = NewMigration { id, attachment, to, hold_writes };
                 let begun = api.create_migration(&new).await?;

@@ -62,6 +62,8 @@ impl Version {
     pub const JOB_HISTORY: Self = Self(20);
     /// A destination claims its other disks with the lead's key, and may lift an abandoned hold.
     pub const LOCKED_CLAIMS: Self = Self(20);
+    /// An attachment has a revision, which a migration's beginning can name.
+    pub const ATTACHMENT_REVISIONS: Self = Self(20);
     /// A disk can leave from an attachment of its own, though its VM has the same generation.
     pub const DISKS_ASIDE: Self = Self(20);
     /// A store frees the extents of a base that no heir needs.

@@ -452,7 +452,9 @@ pub fn record_owner(
 }
 
 pub fn check_meant(intent: &Intent, attachment: &Attachment) -> Result<()> {
-    intent.check("attachment", &attachment.name, Meant::generation(attachment.generation().0))
+    let revision = intent.named().revision.map(|_| attachment.revision());
+    let found = Meant { revision, ..Meant::generation(attachment.generation().0) };
+    intent.check("attachment", &attachment.name, found)
 }
 
 /// Moves a leaving disk, which has a generation of its own, into a new attachment, and returns that.

@@ -100,6 +100,11 @@ impl Migrations {
         }
     }
 
+    /// What a beginning's `if_revision` must be. An older controller would refuse that parameter.
+    pub fn revision(&self, attachment: &Attachment) -> Option<u64> {
+        (self.versions.in_force() >= Version::ATTACHMENT_REVISIONS).then(|| attachment.revision())
+    }
+
     pub async fn get(&self, id: &str) -> Result<api::Migration> {
         self.wish(id, Wish::Look).await
     }
@@ -574,6 +579,7 @@ impl UnderWay<'_> {
         if is_hold_logged.0 && has(from, true) && !has(from, false) && has(to, false) {
             release_source(targets, &self.migration, &self.volumes).await?;
         }
+        self.attachment.last_aborted = Since(generation);
         self.record_end(end, &[self.destination()]);
         Ok(())
     }
@@ -758,19 +764,22 @@ mod tests {
         assert_eq!(rig.calls.migrations.get("m").await.unwrap(), begun);
     }
 
+    /// W294
     #[tokio::test(flavor = "multi_thread")]
     async fn a_beginning_that_arrives_after_another_migration_was_aborted_does_nothing() {
-        baton_known_bug::known_bug!("W294" fails with "the late call was carried out");
         let rig = Rig::new().await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
         let seen = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
-        let intent = Intent::new(seen.unwrap().meant(), Caller::new(|| true));
+        let intent = Intent::new(seen.unwrap().meant_to_migrate(), Caller::new(|| true));
         begin(&rig).await.unwrap();
         rig.calls.migrations.wish("m", Wish::Abort).await.unwrap();
         let (id, attachment, to) = ("late".into(), "vm".into(), "h2".into());
         let late = api::NewMigration { id, attachment, to, hold_writes: None };
         let answer = rig.calls.migrations.begin(&late, &intent).await;
-        assert!(answer.is_err(), "the late call was carried out");
+        assert!(matches!(answer, Err(Failure::Changed(..))), "the late call was carried out");
+        let seen = rig.calls.attachments.get("vm").await.unwrap();
+        let intent = Intent::new(seen.meant_to_migrate(), Caller::new(|| true));
+        assert_eq!(rig.calls.migrations.begin(&late, &intent).await.unwrap().state, State::Open);
     }
 }

@@ -77,7 +77,7 @@ impl Attachments {
             }
             Some(old) => return Err(Failure::Exists("attachment", old.name)),
         };
-        self.disks.settle(transaction, attachment).await.map(shown)
+        self.disks.settle(transaction, attachment).await.map(|it| self.shown(it))
     }
 
     pub async fn detach(&self, name: &str, intent: &Intent) -> Result<()> {
@@ -116,7 +116,7 @@ impl Attachments {
                 .record_joining(&mut transaction, &mut attachment, &[volume.to_owned()])
                 .await?;
         }
-        self.disks.settle(transaction, attachment).await.map(shown)
+        self.disks.settle(transaction, attachment).await.map(|it| self.shown(it))
     }
 
     pub async fn remove_disk(
@@ -155,15 +155,15 @@ impl Attachments {
         }
         let (attachment, _) =
             self.disks.let_go(transaction, attachment, Subject::Attachment).await?;
-        fence.await.map(|()| shown(attachment))
+        fence.await.map(|()| self.shown(attachment))
     }
 
     pub async fn get(&self, name: &str) -> Result<api::Attachment> {
         let attachment: Attachment = self.catalog.known("attachment", name).await?;
-        let Some(migration) = &attachment.migration else { return Ok(shown(attachment)) };
+        let Some(migration) = &attachment.migration else { return Ok(self.shown(attachment)) };
         // The destination's first write may have switched it, and told nobody.
         self.migrations.get(migration).await?;
-        self.catalog.known("attachment", name).await.map(shown)
+        self.catalog.known("attachment", name).await.map(|it| self.shown(it))
     }
 
     /// One whose migration can't be looked into just now goes by its lead volume, or says that it can't.
@@ -174,7 +174,7 @@ impl Attachments {
                 Some(self.migrations.glance_at(self.catalog.get(id).await.ok()??).await)
             };
             let (looked, glanced) = tokio::join!(repeat(|| self.get(&attachment.name)), glance);
-            looked.unwrap_or_else(|_| match (shown(attachment), glanced) {
+            looked.unwrap_or_else(|_| match (self.shown(attachment), glanced) {
                 (
                     shown,
                     Some(api::Migration {
@@ -184,7 +184,13 @@ impl Attachments {
                         exports,
                         ..
                     }),
-                ) => api::Attachment { host: to, generation, exports, ..shown },
+                ) => api::Attachment {
+                    host: to,
+                    generation,
+                    revision: shown.revision.and(Some(generation)),
+                    exports,
+                    ..shown
+                },
                 (shown, glanced) => {
                     let unconfirmed =
                         glanced.map_or(shown.migration.is_some(), |it| it.unconfirmed);
@@ -194,36 +200,38 @@ impl Attachments {
         })
         .await
     }
+
+    fn shown(&self, attachment: Attachment) -> api::Attachment {
+        let revision = self.migrations.revision(&attachment);
+        let exports = uris(&attachment.disks, |disk| match &disk.stage {
+            DiskStage::Exported { socket } => Some(socket),
+            _ => None,
+        });
+        let Generation(generation) = attachment.generation();
+        let Attachment { name, host, disks, migration, connections, .. } = attachment;
+        let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
+        let serials =
+            disks.iter().filter_map(|it| Some((it.name.clone(), it.serial.0.clone()?))).collect();
+        let volumes = disks.into_iter().map(|disk| disk.name).collect();
+        api::Attachment {
+            name,
+            generation,
+            revision,
+            host,
+            volumes,
+            slots,
+            serials,
+            exports,
+            migration,
+            connections,
+            unconfirmed: false,
+        }
+    }
 }
 
 fn check_not_connected(attachment: &Attachment) -> Result<()> {
     match attachment.connections.is_empty() {
         true => Ok(()),
         false => Err(Failure::Connected(attachment.name.clone())),
-    }
-}
-
-fn shown(attachment: Attachment) -> api::Attachment {
-    let exports = uris(&attachment.disks, |disk| match &disk.stage {
-        DiskStage::Exported { socket } => Some(socket),
-        _ => None,
-    });
-    let Generation(generation) = attachment.generation();
-    let Attachment { name, host, disks, migration, connections, .. } = attachment;
-    let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
-    let serials =
-        disks.iter().filter_map(|it| Some((it.name.clone(), it.serial.0.clone()?))).collect();
-    let volumes = disks.into_iter().map(|disk| disk.name).collect();
-    api::Attachment {
-        name,
-        generation,
-        host,
-        volumes,
-        slots,
-        serials,
-        exports,
-        migration,
-        connections,
-        unconfirmed: false,
     }
 }

@@ -400,6 +400,9 @@ pub struct Attachment {
     /// A rebuild of version 18 may have missed some of its disks. An export replaces a host's whole
     /// list, so none is sent. Nor can it migrate, since those disks would stay behind.
     pub is_partial: bool,
+    /// Of its latest migration that was aborted.
+    #[serde(default)]
+    pub last_aborted: baton_proto::Since<20, Generation>,
 }
 
 impl Attachment {
@@ -410,6 +413,11 @@ impl Attachment {
     /// The latest of its disks', which no other attachment has had, and which a rebuild recovers.
     pub fn generation(&self) -> Generation {
         self.disks.iter().map(|disk| disk.generation).max().unwrap_or_default()
+    }
+
+    /// Unlike its generation, it changes with an abort. A rebuild recovers it too.
+    pub fn revision(&self) -> u64 {
+        self.generation().max(self.last_aborted.0).0
     }
 
     /// It has no disks yet.
@@ -423,6 +431,7 @@ impl Attachment {
             migration: None,
             connections: Vec::new(),
             is_partial: false,
+            last_aborted: Default::default(),
         }
     }
 }

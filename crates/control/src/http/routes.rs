@@ -468,7 +468,7 @@ async fn begin_migration(
     intent: Intent,
     Body(body): Body<NewMigration>,
 ) -> Result<Json<Migration>> {
-    let intent = intent.taking(&["if_generation"])?;
+    let intent = intent.taking(&["if_generation", "if_revision"])?;
     repeat(|| control.migrations.begin(&body, &intent)).await.map(Json)
 }
 

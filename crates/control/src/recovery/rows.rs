@@ -195,7 +195,10 @@ impl Tables {
             holds_writes: it.is_held_by_export,
             is_hold_logged: baton_proto::Since(it.is_held),
         }));
-        for EndedMigration { grant, has_switched } in found.earlier_migrations(&contents.volumes) {
+        let earlier = found.earlier_migrations(&contents.volumes);
+        let last_aborted =
+            earlier.iter().rfind(|it| !it.has_switched).map(|it| it.grant.generation);
+        for EndedMigration { grant, has_switched } in earlier {
             let Some(label) = &grant.migration else { continue };
             self.migrations.push(Migration {
                 id: label.id.clone(),
@@ -226,6 +229,7 @@ impl Tables {
             migration: under_way.map(|it| it.id.clone()),
             connections,
             is_partial: false,
+            last_aborted: baton_proto::Since(last_aborted.unwrap_or_default()),
         });
     }
 
