@@ -15,6 +15,7 @@ The other disks take a host's claim only with [a key that the lead's claim gives
 ## Tests
 
 `an_abort_leaves_the_source_a_disk_that_the_destination_claimed_out_of_turn`, and `an_agent_that_restarts_between_its_claims_gets_the_leads_key_again`. The simulator's migrations are locked too.
+`an_abort_leaves_the_source_its_disks_in_version_19_too` shows what remains until finalising, and is expected to fail.
 
 ## Cost
 

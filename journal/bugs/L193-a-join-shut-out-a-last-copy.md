@@ -27,4 +27,4 @@ Replacing a dead machine needs the flag wherever revoking it would. No stored fo
 
 ## What a tester of the fix found
 
-A join that would stop a volume is refused, but so is its undoing (H246).
+A join that would stop a volume is refused, but so is its undoing (H246). The check is not repeated when the machine connects ([H303](H303-a-machine-starts-long-after-its-join.md)).

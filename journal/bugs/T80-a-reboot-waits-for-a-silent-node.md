@@ -18,6 +18,7 @@ If neither can hear a move's destination, the wait guards a write ([T115](T115-a
 ## Tests
 
 `a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third`, and `an_old_disk_waits_for_the_members_that_neither_it_nor_the_controller_can_hear`.
+`a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_18_too`, and its like for 19, are expected to fail.
 
 ## Cost
 

@@ -189,6 +189,25 @@ fn a_machine_does_not_take_its_name_back_unasked_from_one_that_has_a_last_copy()
     join_as_the_old_machine(&cluster).failed(4, "last copy of data in db");
 }
 
+#[test]
+fn a_machine_that_starts_long_after_its_join_shuts_out_no_last_copy() {
+    baton_known_bug::known_bug!("H303" fails with "the empty machine has the name");
+    let cluster = TestCluster::start();
+    let new = Successor::join(&cluster, "n1");
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    cluster.api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    write(uri, 7);
+    let address = || cluster.api.get("nodes/n1").ok::<Node>().address;
+    let old = address();
+    kill(&cluster, &["n1"]);
+    let _running = new.start();
+    wait_until("it was let in, or turned away", || {
+        address() != old || cluster.baton("status").stdout.contains("join under another name")
+    });
+    assert_eq!(address(), old, "the empty machine has the name");
+}
+
 fn join_as_the_old_machine(cluster: &TestCluster) -> Ran {
     let (node, root) = (cluster.process("n1").entry(), cluster.dir().join("root"));
     for folder in ["etc/baton", "var/lib/baton/credentials"] {

@@ -176,7 +176,23 @@ fn a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost() 
 /// T80.
 #[test]
 fn a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third() {
-    tell(|world| {
+    reboot_beside_an_emptied_node_and_an_unheard_one(Version::NEWEST);
+}
+
+#[test]
+fn a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_18_too() {
+    baton_known_bug::known_bug!("T80" fails with "the doubt ends");
+    reboot_beside_an_emptied_node_and_an_unheard_one(Version(18));
+}
+
+#[test]
+fn a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_19_too() {
+    baton_known_bug::known_bug!("T80" fails with "the doubt ends");
+    reboot_beside_an_emptied_node_and_an_unheard_one(Version(19));
+}
+
+fn reboot_beside_an_emptied_node_and_an_unheard_one(version: Version) {
+    tell_at(version, &shape(), |world| {
         rest(world)?;
         world.partition(&[CONTROLLER], &[1], FOREVER);
         world.inflict(Fault::PowerOff(0), ms(100));
