@@ -16,6 +16,7 @@ The metric may be wrong for the second before that. Each round asks about at mos
 ## Tests
 
 `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either`.
+On real processes, a volume with two dead nodes is still reported. A node that returned after a move did not show the bug, in 0.2.0 either.
 
 ## Cost
 
