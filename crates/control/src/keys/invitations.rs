@@ -35,7 +35,7 @@ pub struct Invitations {
     signer: Arc<Signer>,
     catalog: Catalog,
     config: Config,
-    /// When this process first saw each open invitation, by its name and the time of its making.
+    /// When this process first saw each open invitation, by its name and its `made_s`.
     seen: Mutex<HashMap<(String, u64), Instant>>,
 }
 
@@ -74,7 +74,7 @@ impl Invitations {
         transaction.get::<Invitation>(&new.name).await?;
         transaction.put(&invitation);
         transaction.commit().await?;
-        self.age(&invitation);
+        self.first_seen(&invitation);
         let token = JoinToken {
             name: invitation.name,
             roles: invitation.keys.into_keys().collect(),
@@ -99,7 +99,7 @@ impl Invitations {
         Ok(())
     }
 
-    /// Ends the invitations whose time is up, for ever.
+    /// Ends the invitations whose time is up, for ever, and saves how old the others are.
     pub async fn keep_sweeping(&self) {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
@@ -111,13 +111,27 @@ impl Invitations {
     async fn sweep(&self, now_s: u64) -> Result<()> {
         let mut open = self.catalog.all::<Invitation>("").await?;
         open.retain(|invitation| invitation.expires_s > 0);
-        for Invitation { name, .. } in open.iter().filter(|it| self.has_expired(it, now_s)) {
+        for Invitation { name, .. } in &open {
             let mut transaction = self.catalog.transaction();
-            if let Some(over) =
-                transaction.get(name).await?.filter(|it| self.has_expired(it, now_s))
-            {
-                self.end(transaction, over).await?;
+            match transaction.get(name).await? {
+                Some(over) if self.has_expired(&over, now_s) => self.end(transaction, over).await?,
+                Some(invitation) => self.save_age(transaction, invitation).await?,
+                None => {}
             }
+        }
+        Ok(())
+    }
+
+    /// Moves `made_s` on by the time that has passed, so that no restart gives that back.
+    async fn save_age(&self, mut transaction: Transaction, mut row: Invitation) -> Result<()> {
+        let seen = self.first_seen(&row);
+        self.seen.lock().retain(|(name, made_s), _| *name != row.name || *made_s >= row.made_s);
+        let age_s = seen.elapsed().as_secs().min(row.expires_s - row.made_s);
+        if age_s > 0 {
+            row.made_s += age_s;
+            transaction.put(&row);
+            transaction.commit().await?;
+            self.seen.lock().insert((row.name, row.made_s), seen + Duration::from_secs(age_s));
         }
         Ok(())
     }
@@ -135,13 +149,12 @@ impl Invitations {
     /// By the calendar, or by a clock that can't be set back.
     fn has_expired(&self, invitation: &Invitation, now_s: u64) -> bool {
         let &Invitation { made_s, expires_s, .. } = invitation;
-        expires_s <= now_s || self.age(invitation).as_secs() >= expires_s - made_s
+        expires_s <= now_s || self.first_seen(invitation).elapsed().as_secs() >= expires_s - made_s
     }
 
-    /// At least.
-    fn age(&self, invitation: &Invitation) -> Duration {
+    fn first_seen(&self, invitation: &Invitation) -> Instant {
         let key = (invitation.name.clone(), invitation.made_s);
-        self.seen.lock().entry(key).or_insert_with(Instant::now).elapsed()
+        *self.seen.lock().entry(key).or_insert_with(Instant::now)
     }
 
     /// Anyone may call this. Until the secret has matched, it says nothing and does little.
@@ -383,5 +396,21 @@ mod tests {
         assert!(invitations.join_at(join, yes(), now_s - 3600).await.is_err());
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(invitations.join_at(join, yes(), now_s).await.is_err());
+    }
+
+    /// K43.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_restart_with_the_clock_set_back_gives_an_invitation_no_time_back() {
+        let (now_s, Invited { invitations, join, .. }) = (unix_s(), &invite(200).await);
+        let pass = |s| {
+            invitations.seen.lock().values_mut().for_each(|it| *it -= Duration::from_secs(s));
+        };
+        pass(100);
+        invitations.sweep(now_s + 100).await.unwrap();
+        invitations.seen.lock().clear();
+        assert!(invitations.join_at(join, yes(), now_s).await.is_ok());
+        pass(100);
+        let refusal = invitations.join_at(join, yes(), now_s + 100).await.err();
+        assert_eq!(refusal, Some(Failure::Uninvited("has expired")));
     }
 }
