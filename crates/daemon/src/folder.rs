@@ -2,10 +2,12 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
+use std::time::UNIX_EPOCH;
 use std::time::{Duration, Instant};
 
 use baton_proto::{UnknownVersion, Version};
@@ -236,6 +238,13 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 /// Whether a process has ever run on this data folder.
 pub fn is_labelled(folder: &Path) -> bool {
     folder.join(LABEL_FILE).exists()
+}
+
+/// Differs between a file and any copy of it, even one that has taken its place.
+pub fn file_id(file: &File) -> io::Result<String> {
+    let metadata = file.metadata()?;
+    let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{} {}", metadata.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 #[cfg(test)]

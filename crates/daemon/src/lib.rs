@@ -6,7 +6,8 @@ mod monitor;
 mod version;
 
 pub use folder::{
-    DataFolder, FolderError, Problem, create_folder, is_labelled, write_atomically, write_secret,
+    DataFolder, FolderError, Problem, create_folder, file_id, is_labelled, write_atomically,
+    write_secret,
 };
 pub use monitor::{Monitor, Response};
 pub use version::{ClusterVersion, Labelled, Labelling};

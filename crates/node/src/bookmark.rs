@@ -2,6 +2,8 @@
 //!
 //! It is never flushed. Its folder should be one that a reboot empties, but the file names its boot
 //! all the same: a stale bookmark would clear a disk that has gone back.
+//!
+//! So would one that is restored with the disk. A seal therefore names the file, which each start replaces.
 
 mod tail;
 
@@ -11,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use baton_core::shard::Bookmark;
-use baton_daemon::BOOT_ID;
+use baton_daemon::{BOOT_ID, file_id};
 use baton_net::RosterBookmark;
 use baton_proto::{BootId, DiskId, Mark, Position};
 
@@ -19,6 +21,8 @@ use self::tail::Tail;
 use crate::Error;
 
 const WORDS: usize = 6;
+/// Less than a word, which earlier releases overlook. Their own files have none.
+type Seal = [u8; 7];
 
 pub struct BookmarkFile {
     path: PathBuf,
@@ -39,7 +43,7 @@ impl BookmarkFile {
         path.parent().into_iter().try_for_each(fs::create_dir_all)?;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let kept = decode(&fs::read(path)?, machine_boot);
+        let kept = decode(&fs::read(path)?, machine_boot, seal(&file)?);
         Ok(Self { path: path.to_owned(), file, tail: None, machine_boot, kept })
     }
 
@@ -59,8 +63,9 @@ impl BookmarkFile {
                 tail.store([position, sum])
             }
             _ => {
-                // One write within a page, which the death of a process can't tear.
-                (self.file.write_all_at(words.as_flattened(), 0))
+                // A full folder must not stop a restart.
+                (replace(&self.path, words).map(|new| self.file = new))
+                    .or_else(|_| write(&self.file, words))
                     .map_err(|error| Error::File { path: self.path.clone(), error })?;
                 self.tail = Tail::map(&self.file);
             }
@@ -79,6 +84,24 @@ fn machine_boot() -> Result<u64, Error> {
     Ok(crc_fast::crc64_nvme(&id))
 }
 
+fn seal(file: &File) -> io::Result<Seal> {
+    let [seal @ .., _] = crc_fast::crc64_nvme(file_id(file)?.as_bytes()).to_le_bytes();
+    Ok(seal)
+}
+
+/// One write within a page, which the death of a process can't tear.
+fn write(file: &File, words: [[u8; 8]; WORDS]) -> io::Result<()> {
+    file.write_all_at(&[words.as_flattened(), &seal(file)?].concat(), 0)
+}
+
+/// Voids all copies so far, even one that is later written over the file.
+fn replace(path: &Path, words: [[u8; 8]; WORDS]) -> io::Result<File> {
+    let draft = path.with_extension("new");
+    let file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+    write(&file, words)?;
+    fs::rename(draft, path).map(|()| file)
+}
+
 fn encode(Bookmark { disk, mark }: Bookmark, machine_boot: u64) -> [[u8; 8]; WORDS] {
     let mut words =
         [machine_boot, disk.0, mark.run, mark.boot.0, mark.position.0, 0].map(u64::to_le_bytes);
@@ -86,8 +109,12 @@ fn encode(Bookmark { disk, mark }: Bookmark, machine_boot: u64) -> [[u8; 8]; WOR
     words
 }
 
-fn decode(bytes: &[u8], machine_boot: u64) -> Option<Bookmark> {
-    let words: [[u8; 8]; WORDS] = bytes.as_chunks().0.try_into().ok()?;
+fn decode(bytes: &[u8], machine_boot: u64, seal: Seal) -> Option<Bookmark> {
+    let (words, rest) = bytes.as_chunks();
+    if !rest.is_empty() && rest != seal {
+        return None;
+    }
+    let words: [[u8; 8]; WORDS] = words.try_into().ok()?;
     let [_, disk, run, boot, position, _] = words.map(u64::from_le_bytes);
     let mark = Mark { run, boot: BootId(boot), position: Position(position) };
     let bookmark = Bookmark { disk: DiskId(disk), mark };
@@ -127,5 +154,46 @@ mod tests {
             file.keep(bookmark).unwrap();
             assert_eq!(open().kept(), Some(bookmark));
         }
+    }
+
+    const SOME: Bookmark =
+        Bookmark { disk: DiskId(5), mark: Mark { run: 2, boot: BootId(3), position: Position(4) } };
+    const LATER: Bookmark = Bookmark { mark: Mark { run: 3, ..SOME.mark }, ..SOME };
+
+    /// L220.
+    #[test]
+    fn a_restored_bookmark_is_void() {
+        for is_in_place in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let [path, copy] = ["shard-0", "copy"].map(|it| folder.path().join(it));
+            let open = || BookmarkFile::open_in_boot(&path, 1).unwrap();
+            open().keep(SOME).unwrap();
+            fs::copy(&path, &copy).unwrap();
+            if is_in_place {
+                open().keep(LATER).unwrap();
+                fs::copy(&copy, &path).unwrap();
+            } else {
+                fs::rename(&copy, &path).unwrap();
+            }
+            assert_eq!([open().kept(), open().kept()], [None; 2]);
+        }
+    }
+
+    #[test]
+    fn a_bookmark_outlasts_an_upgrade_restarts_and_a_rollback() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("shard-0");
+        let found = || BookmarkFile::open_in_boot(&path, 1).unwrap().kept();
+        fs::write(&path, encode(SOME, 1).as_flattened()).unwrap();
+        assert_eq!(found(), Some(SOME));
+        BookmarkFile::open_in_boot(&path, 1).unwrap().keep(LATER).unwrap();
+        assert_eq!(found(), Some(LATER));
+
+        // As release 0.2.0 reads and writes it.
+        assert_eq!(fs::read(&path).unwrap().as_chunks::<8>().0, encode(LATER, 1));
+        let later = Bookmark { disk: DiskId(6), ..SOME };
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(encode(later, 1).as_flattened(), 0).unwrap();
+        assert_eq!(found(), Some(later));
     }
 }

@@ -6,9 +6,9 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use baton_proto::admin::CatalogMark;
 use parking_lot::Mutex;
@@ -74,9 +74,7 @@ impl Guard {
 
     pub fn open_bookmark(&mut self, path: &Path) -> io::Result<()> {
         let (file, boot) = (open(path)?, fs::read_to_string(baton_daemon::BOOT_ID)?);
-        let metadata = file.metadata()?;
-        let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        let ids = format!("{boot}{} {}", metadata.ino(), born.unwrap_or_default().as_nanos());
+        let ids = boot + &baton_daemon::file_id(&file)?;
         if fs::read(path)?.get(MARK_BYTES..) != Some(ids.as_bytes()) {
             file.set_len(0)?;
             file.write_all_at(ids.as_bytes(), MARK_BYTES as u64)?;

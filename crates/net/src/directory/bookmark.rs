@@ -4,9 +4,11 @@
 //! Without that note it is unsure, until it has accepted a roster from a controller whose catalog is
 //! proven to be current.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::PathBuf;
 
+use baton_daemon::file_id;
 use baton_proto::roster::{Ballot, Register};
 
 /// A roster's era and number.
@@ -24,17 +26,28 @@ pub(super) fn height(register: &Register) -> Option<Height> {
 
 impl RosterBookmark {
     pub(super) fn clears(&self, register: &Register) -> bool {
-        let noted =
-            postcard::from_bytes::<(u64, Height)>(&fs::read(&self.path).unwrap_or_default());
-        noted
-            .is_ok_and(|(boot, noted)| boot == self.machine_boot && height(register) >= Some(noted))
+        self.read().is_some_and(|noted| height(register) >= Some(noted))
+    }
+
+    /// A note names its file, since a copy may be as old as the disk.
+    fn read(&self) -> Option<Height> {
+        let own = file_id(&File::open(&self.path).ok()?).ok()?;
+        let (boot, height, file): (u64, Height, String) =
+            postcard::from_bytes(&fs::read(&self.path).ok()?).ok()?;
+        (boot == self.machine_boot && file == own).then_some(height)
+    }
+
+    fn write(&self, height: Height) -> io::Result<()> {
+        let draft = self.path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        let note = (self.machine_boot, height, file_id(&file)?);
+        file.write_all(&postcard::to_stdvec(&note).expect("it is plain data"))?;
+        fs::rename(&draft, &self.path)
     }
 
     /// If it fails, the last note goes too: that would clear a roster which had gone back to it.
     pub(super) fn keep(&self, height: Height) {
-        let bytes = postcard::to_stdvec(&(self.machine_boot, height)).expect("it is plain data");
-        let draft = self.path.with_extension("new");
-        if fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, &self.path)).is_err() {
+        if self.write(height).is_err() {
             drop(fs::remove_file(&self.path));
         }
     }
@@ -71,8 +84,12 @@ mod tests {
         assert!(is_sure(2));
 
         fs::copy(&file, &old).unwrap();
+        let old_note = note.with_extension("old");
+        fs::copy(&note, &old_note).unwrap();
         accept(2, 2);
         fs::copy(&old, &file).unwrap();
         assert!(!is_sure(2));
+        fs::rename(&old_note, &note).unwrap();
+        assert!(!is_sure(2), "a restored note has cleared it");
     }
 }
