@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix is possible while a majority can confirm a change.
+Open. A fix is known, and has not been tried.
 
 ## How it showed
 
@@ -14,7 +14,11 @@ n1 and n2 confirm a revocation that the second catalog never gets.
 ## Cause
 
 n1 has forgotten its promise to the new era. The first controller, n1 and n2 are as they would be had n3 died and n1 merely rebooted.
-That majority must be able to confirm a change, or a dead node could not be revoked after a power cut.
+
+## The fix to try
+
+Confirm a change only once `plan::roster::is_proven` also holds of the nodes that have saved it, so that a rebooted node makes no bare majority.
+A dead node could then not be revoked after a power cut, and no member could join. So the fix needs an operator's word too, as a rebuild has.
 
 ## Tests
 
