@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. [L171](L171-an-expelled-voter-clears-the-survivor.md) is left.
+Fixed, as is [L171](L171-an-expelled-voter-clears-the-survivor.md).
 
 ## How it showed
 

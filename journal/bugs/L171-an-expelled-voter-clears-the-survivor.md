@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix is possible while a reboot needs no controller.
+Fixed, in every version of the cluster.
 
 ## How it showed
 
@@ -13,11 +13,23 @@ It meets the expelled node, and no controller or other node, any of which would 
 
 ## Cause
 
-The two are in every byte as they would be had nobody been expelled, and the survivor merely rebooted. They must then go on with no controller, and without the demoted member ([demotion](../demotion.md)).
+The two are in every byte as they would be had nobody been expelled, and the survivor merely rebooted. They then went on with no controller, and without the demoted member ([demotion](../demotion.md)).
 No message from before can tell them apart: the expelled node was cut off, and the survivor has forgotten it.
 
-Asking for a controller's word, as for [L85](L85-an-old-disk-that-nobody-remembers.md), would end it. Every reboot beside an absent node would then hold its I/O until a controller runs.
+## Fix
+
+One of only two voters that is in doubt, and does not hear the demoted member, waits until a controller has vouched for its disk. Only then does it begin its second round of questions.
+A controller tells a node of all revocations as it connects, so an expelled voter can't answer that round.
+
+It does not ask how far the volume has come, as for [L85](L85-an-old-disk-that-nobody-remembers.md). That answer would have it wait for the demoted member itself.
+We first rejected this fix for its cost, and a reviewer objected.
 
 ## Tests
 
-`an_expelled_voter_does_not_clear_the_survivor_that_has_forgotten_the_expulsion`.
+`an_expelled_voter_does_not_clear_the_survivor_that_has_forgotten_the_expulsion`, and `a_survivor_needs_no_controller_for_a_restart…`.
+Four tests had such a reboot with no controller, and [were changed](../replaced-tests.md).
+
+## Cost
+
+A reboot beside a node that has been away for 30 s holds their shared volumes until a controller answers, or that node returns. It needs no operator, unless the controllers do.
+A restart of the process costs no wait.

@@ -66,13 +66,14 @@ fn a_node_that_stays_away_holds_up_no_reboot_and_inherits_the_vote_of_one_that_i
     let cluster = TestCluster::start();
     let uri = attach(&cluster);
     demote_n3(&cluster, &uri);
+    cluster.revive("c1");
+    wait_until("n2 had reported", || cluster.api.get("nodes/n2").body["up"] == true);
     for nodes in [&["n1"][..], &["n1", "n2"]] {
         reboot(&cluster, nodes);
         assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)), "after {nodes:?}");
     }
 
     write(&uri, 5);
-    cluster.revive("c1");
     wait_until("n2 had reported", || cluster.api.get("nodes/n2").body["up"] == true);
     cluster.baton("node expel n2").failed(4, "is up");
     kill(&cluster, &["n2"]);

@@ -52,6 +52,7 @@ pub struct Doubt {
     witnessed: BTreeMap<Vec<ShardId>, Index>,
     /// The target's epoch, and where its log ended when it first answered in that.
     target_began_at: Option<Stamp>,
+    has_waited_for_catalog: bool,
     ask_at: Time,
     tries: u32,
 }
@@ -70,6 +71,11 @@ struct Survey<'a> {
 impl Survey<'_> {
     fn voters(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().chain(&self.pending).filter(|it| it.is_voter())
+    }
+
+    fn is_one_of_two_voters(&self, me: ReplicaId) -> bool {
+        let voters = || self.members.iter().filter(|it| it.is_voter());
+        voters().count() == 2 && voters().any(|it| it.id == me)
     }
 
     fn is_target_in_all(&self) -> bool {
@@ -150,6 +156,12 @@ impl Doubt {
         self.hurry(cx, group);
     }
 
+    pub fn handle_voucher(&mut self, cx: &mut Context, group: &mut Group) {
+        if self.has_waited_for_catalog {
+            self.hurry(cx, group);
+        }
+    }
+
     /// Whether it waits for a controller to say how far the volume has come.
     pub fn needs_witness(&self, cx: &Context, group: &Group) -> bool {
         let own = group.remembered(cx);
@@ -198,6 +210,12 @@ impl Doubt {
                     .all(|it| voter.members.contains(it))
             };
             if !voters().all(knows) {
+                return;
+            }
+            // We may have forgotten that it has inherited the vote of the only other voter. A controller
+            // has us shut out an expelled node, which then can't answer in the second round.
+            if survey.is_one_of_two_voters(group.me) && !cx.identity.is_vouched_for_by_catalog() {
+                self.has_waited_for_catalog = true;
                 return;
             }
             let (highest, lowest) = (survey.epoch, voters().map(|it| it.epoch).min());

@@ -261,6 +261,9 @@ impl Replica {
 
     /// Another witness has vouched for the disk.
     pub fn handle_voucher(&mut self, cx: &mut Context) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.handle_voucher(cx, &mut self.group);
+        }
         if !self.vouched_for {
             self.check_vouchers(cx, None);
         }

@@ -108,9 +108,11 @@ fn survivors_reboot_with_no_operator_and_the_absent_one_may_return_with_any_disk
             let backup = world.back_up(ABSENT).expect("it has reported");
             world.run_for(ms(500))?;
             demote(world, FOREVER)?;
-            world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+            // By then the controller is back.
+            world.run_for(ms(2000))?;
             rebooted.iter().for_each(|&it| world.inflict(Fault::PowerOff(it), ms(500)));
             ask(world, Verb::Read, ms(3000))?;
+            world.inflict(Fault::Kill(CONTROLLER), FOREVER);
             match disk {
                 "old" => world.go_back(&backup, true, ms(1)),
                 "empty" => world.wipe(ABSENT, ms(1)),
@@ -313,7 +315,8 @@ fn a_demotion_in_one_step_is_caught() {
 fn forget_the_demoted_members_return(world: &mut World) -> Verdict {
     demote(world, ms(37_000))?;
     world.run_for(ms(3500))?;
-    world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+    // It returns with the old disk, and has no mark by which to tell that.
+    world.inflict(Fault::Kill(CONTROLLER), ms(5010));
     world.inflict(Fault::Kill(SURVIVOR), ms(5100));
     let backup = world.back_up(TARGET).expect("it has reported");
     world.request(Verb::Write, LEAD, BLOCK);
@@ -334,7 +337,7 @@ fn a_survivor_that_returns_can_still_vouch_for_the_other() {
 }
 
 #[test]
-#[should_panic = "OneTarget"]
+#[should_panic = "can't spare a node or rack"]
 fn a_vote_that_is_given_back_while_a_survivor_may_return_is_caught() {
     Bug::plant_in_thread(Some(Bug::VoteReturnsUnasked));
     tell_of_one(forget_the_demoted_members_return);
@@ -384,9 +387,9 @@ fn an_expelled_target_does_not_clear_an_heir_that_has_forgotten_its_vote() {
     });
 }
 
+/// L171.
 #[test]
 fn an_expelled_voter_does_not_clear_the_survivor_that_has_forgotten_the_expulsion() {
-    baton_known_bug::known_bug!("L171" fails with "they serve old data");
     tell_of_one(|world| {
         demote(world, FOREVER)?;
         world.run_for(ms(3000))?;
@@ -395,9 +398,32 @@ fn an_expelled_voter_does_not_clear_the_survivor_that_has_forgotten_the_expulsio
         let backup = world.back_up(SURVIVOR).expect("it has reported");
         expel_the_cut_off_target(world)?;
         ask(world, Verb::Write, ms(10_000))?;
+        // Or the old disk would leave one good copy, which needs a salvage.
+        world.place(LEAD, [SPARE, SURVIVOR, ABSENT]);
+        wait(world, ms(20_000), "it has moved", |it| it.has_voter_on(LEAD, SPARE))?;
+        world.run_for(ms(2000))?;
         forget_the_expulsion(world, &backup)?;
         world.run_for(ms(2500))?;
         assert!(world.shard(SURVIVOR).expect("it runs").has_doubts(), "they serve old data");
-        Ok(())
+        world.run_for(ms(3000))?;
+        ask(world, Verb::Read, ms(15_000))
     });
+}
+
+#[test]
+fn a_survivor_needs_no_controller_for_a_restart_and_after_a_reboot_goes_on_as_one_returns() {
+    for survivor in [TARGET, SURVIVOR] {
+        tell_of_one(|world| {
+            demote(world, FOREVER)?;
+            world.run_for(ms(3000))?;
+            world.inflict(Fault::Kill(CONTROLLER), ms(24_000));
+            world.inflict(Fault::Kill(survivor), ms(500));
+            world.request(Verb::Read, LEAD, BLOCK);
+            world.run_for(ms(3000))?;
+            assert_eq!(world.waiting_since(), None);
+            world.inflict(Fault::PowerOff(survivor), ms(500));
+            world.run_for(ms(21_000))?;
+            ask(world, Verb::Read, ms(3000))
+        });
+    }
 }
