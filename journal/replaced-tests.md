@@ -1287,3 +1287,14 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. With H86's guard off for the new member, the judge of room still fails the first. | Not yet reviewed. |
+
+## A reboot beside a demoted member
+
+Each of these had such a reboot go on with no controller, which is [L171](bugs/L171-an-expelled-voter-clears-the-survivor.md).
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `survivors_reboot_with_no_operator…`, `a_node_that_stays_away_holds_up_no_reboot…` | The controller runs during the reboots. The demotion still has none, and the limits are the same. | Not yet reviewed. |
+| `a_survivor_that_returns_can_still_vouch_for_the_other` | The controller returns with the old disk, and has no mark by which to tell it. | Not yet reviewed. |
+| `a_vote_that_is_given_back_while_a_survivor_may_return_is_caught` | The same story. The planted bug is now caught by the judge of dropped voters, at the wrong step itself, and no longer as `OneTarget`. We did not find out why. | Not yet reviewed. |
+| `an_expelled_voter_does_not_clear…` | The volume first gains a third voter, as in L170's test, and a read is added. With one good copy left, and no revocation in the simulator, the story's end stalled. | Not yet reviewed. |

@@ -40,5 +40,5 @@ A conclusion rests on something that a witness has, or on a witness that can sho
 ## What went wrong
 
 - The first rule for [L170](bugs/L170-an-expelled-target-cleared-an-old-disk.md) needed a controller where none may be needed.
-- A disk that goes back also forgets who was expelled. If that node still runs, the two can pass for a majority ([K30](bugs/K30-a-replaced-catalog-and-an-old-disk.md), [L171](bugs/L171-an-expelled-voter-clears-the-survivor.md)).
+- A disk that goes back also forgets who was expelled. If that node still runs, the two can pass for a majority ([K30](bugs/K30-a-replaced-catalog-and-an-old-disk.md)). A volume asks a controller first ([L171](bugs/L171-an-expelled-voter-clears-the-survivor.md)).
 - The simulator still lets an old disk keep its identity if only the lost catalog had a later mark (`note_catalog_lost`). Nothing is left that differs from a reboot. That excuses no lost write or wrong answer.
