@@ -858,6 +858,7 @@ pub struct Invitation {
     /// Whether the name may be in use already.
     pub again: bool,
     pub authority: u32,
+    /// Moves on as it ages, so the time from here to its end is the most that it has left.
     pub made_s: u64,
     /// Zero once it has been withdrawn, or found to have expired, so that no clock brings it back.
     pub expires_s: u64,
