@@ -22,4 +22,4 @@ A volume stays `extending` through an outage of the controllers.
 
 ## What a tester of the fix found
 
-It was only read. A final error such as a 401, after an unanswered call, would still call the extension failed.
+It was only read. A final error such as a 401, after an unanswered call, would still call the extension failed. That is [W346](W346-a-refusal-after-an-unanswered-extension.md).

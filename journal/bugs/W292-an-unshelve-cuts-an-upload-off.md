@@ -22,4 +22,4 @@ Such an unshelve fails, and must be repeated after the upload.
 
 ## What a tester of the fix found
 
-It was only read. An upload on the very host that the server returns to would still lose its connection.
+It was only read. An upload on the very host that the server returns to would still lose its connection. That is [W347](W347-an-unshelve-on-an-uploads-host.md).

@@ -30,14 +30,16 @@ class Client:
     def call(self, method, path, body=None, is_patient=True):
         """Returns the answer's JSON, or None if it has no body. `path` follows /v1/."""
         deadline = time.monotonic() + (self._patience_s if is_patient else 0)
-        index = self._preferred
+        index, is_final = self._preferred, True
         while True:
             is_success, answer = self._attempt(method, f"{self._urls[index]}/v1/{path}", body)
             if is_success:
                 self._preferred = index
                 return answer
+            # A refusal says nothing of an earlier attempt that had no answer.
+            is_final = is_final and not answer.get("retryable")
             if not answer.get("retryable") or time.monotonic() >= deadline:
-                raise BatonError(answer.get("code"), answer.get("message"), not answer.get("retryable"))
+                raise BatonError(answer.get("code"), answer.get("message"), is_final)
             index = (index + 1) % len(self._urls)
             time.sleep(PAUSE_S)
 

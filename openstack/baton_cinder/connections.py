@@ -50,6 +50,10 @@ class Connections:
 
         # Always under a new name, since a call to delete an older one may still be on its way.
         _, existing = self._of(volume)
+        # The server's return would end the state that alone shows the loan. Only Nova gives a mount point.
+        if "mountpoint" in connector and any(map(_is_shelved, records)):
+            if loan := next(filter(_is_on_loan, existing), None):
+                raise _still_read(loan)
         prefix = f"{volume.status}-" if volume.status in LOANS else ""
         new = {"name": prefix + uuid.uuid4().hex, "volume": volume.name}
         body = {"name": new["name"], "attachment": vm, "host": host, "device": self._wants_devices}
@@ -194,7 +198,7 @@ class Connections:
     def _delete_leftover(self, connection: Json, for_host: str | None) -> None:
         if _is_on_loan(connection) and for_host != connection["host"]:
             if for_host:
-                raise BatonError("attached", "Cinder is still reading {volume} on {host}".format(**connection))
+                raise _still_read(connection)
             return
         LOG.warning("Deleting a connection that Cinder has no record of: %s", connection)
         self._delete(connection)
@@ -222,6 +226,10 @@ def _is_on_loan(connection: Json) -> bool:
     state = connection["name"].rpartition("-")[0]
     volumes = objects.VolumeList.get_all(_admin(), filters={"status": state}) if state in LOANS else []
     return any(it.name == connection["volume"] for it in volumes)
+
+
+def _still_read(connection: Json) -> BatonError:
+    return BatonError("attached", "Cinder is still reading {volume} on {host}".format(**connection))
 
 
 def _as_given(connector: Json) -> Json:

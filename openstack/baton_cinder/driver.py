@@ -14,6 +14,9 @@ from baton_cinder.connections import Connections, Json, identify_old_records
 LOG = log.getLogger(__name__)
 REPLICAS = 3
 
+# Every copy of a growth meets these refusals, however late it arrives.
+LASTING_REFUSALS = ("malformed", "not_found", "changed", "conflict")
+
 OPTIONS = [
     cfg.ListOpt("baton_api", default=[], help="The URL of each controller's API."),
     cfg.StrOpt("baton_token", secret=True, help="One of the controllers' admin tokens."),
@@ -113,11 +116,13 @@ class BatonDriver(driver.VolumeDriver):
     def extend_volume(self, volume: "objects.Volume", new_size: int) -> None:
         """Nobody waits for this call. So the volume stays `extending` for as long as the outcome is unknown."""
         id = self._client.call("GET", f"volumes/{volume.name}")["id"]
+        is_in_doubt = False
         while True:
             try:
                 return self._grow(volume, id, new_size)
             except BatonError as error:
-                if error.is_final:
+                is_in_doubt = is_in_doubt or not error.is_final
+                if not is_in_doubt or error.reason in LASTING_REFUSALS:
                     raise
                 LOG.warning("The extension of %s has no answer yet: %s", volume.name, error)
             time.sleep(PAUSE_S)
@@ -126,9 +131,12 @@ class BatonDriver(driver.VolumeDriver):
         path, size_bytes = f"volumes/{volume.name}", size_gib * units.Gi
         try:
             self._client.call("PATCH", f"{path}?if_id={id}", {"size_bytes": size_bytes})
-        except BatonError:
+        except BatonError as error:
             # A growth that Baton has accepted is completed when its nodes and its host are back.
-            found = self._client.call("GET", path)
+            try:
+                found = self._client.call("GET", path)
+            except BatonError:
+                raise error from None
             if (found["id"], found["growing_to_bytes"] or found["size_bytes"]) != (id, size_bytes):
                 raise
 

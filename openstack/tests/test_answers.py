@@ -12,10 +12,14 @@ from oslo_config import cfg
 
 objects.register_all()
 
+from baton_cinder.client import BatonError  # noqa: E402
 from baton_cinder.driver import OPTIONS, BatonDriver  # noqa: E402
 
 GIB = 1 << 30
 UNAVAILABLE = 503, {"code": "unavailable", "message": "no answer", "retryable": True}
+DENIED = 401, {"code": "unauthorized", "message": "no such token", "retryable": False}
+GONE = 404, {"code": "not_found", "message": "no such volume", "retryable": False}
+NO_ROOM = 507, {"code": "no_room", "message": "the nodes are full", "retryable": False}
 
 
 class Answers(unittest.TestCase):
@@ -46,6 +50,21 @@ class Answers(unittest.TestCase):
             answers = [small, UNAVAILABLE, second_look, grown]
             self.driver(answers, patience_s=0).extend_volume(SimpleNamespace(name="disk"), 2)
             self.assertEqual(answers, [])
+
+    def test_a_refusal_settles_nothing_about_an_earlier_unanswered_extension(self) -> None:
+        """W346"""
+        small, grown = ((200, {"id": 1, "size_bytes": it * GIB, "growing_to_bytes": None}) for it in (1, 2))
+        for patience_s, between in (600, [DENIED, DENIED]), (0, [DENIED] * 3), (0, [small, NO_ROOM, small]):
+            with self.subTest(between):
+                answers = [small, UNAVAILABLE, *between, grown]
+                self.driver(answers, patience_s).extend_volume(SimpleNamespace(name="disk"), 2)
+                self.assertEqual(answers, [])
+
+    def test_an_extension_fails_once_it_cannot_happen(self) -> None:
+        small = 200, {"id": 1, "size_bytes": GIB, "growing_to_bytes": None}
+        for rest in [DENIED, DENIED], [NO_ROOM, small], [UNAVAILABLE, GONE, GONE]:
+            driver = self.driver([small, *rest], patience_s=600)
+            self.assertRaises(BatonError, driver.extend_volume, SimpleNamespace(name="disk"), 2)
 
     def test_capacity_is_not_taken_from_a_controller_that_waits_for_reports(self) -> None:
         """W293"""
