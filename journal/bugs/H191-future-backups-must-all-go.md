@@ -15,3 +15,7 @@ Dating the new backup just after the last would have needed no marker. But every
 **Tests:** `a_backup_is_made_while_the_only_other_is_from_the_future`, and `backups_are_listed_and_pruned_as_they_were_made_whatever_the_clock_said`.
 
 **Cost:** One more listing for each backup. Release 0.2.0 ignores the markers, and orders by date as it always did.
+
+## What a tester of the fix found
+
+Over 13 backups, with a controller's clock moved both ways, restores and a standby followed the true order. But the fix missed `backup create --snapshot`: [L275](L275-backups-of-given-snapshots.md).

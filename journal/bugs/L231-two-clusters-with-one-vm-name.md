@@ -23,3 +23,11 @@ Until the first cluster's next backup, the second's can't be told from a failove
 ## Cost
 
 A standby on a third cluster must be deleted and followed afresh after a failover. So must one whose cluster has both replaced its authority and lost the snapshot of the last backup.
+
+## What a tester of the fix found
+
+Two clusters were told apart with up to 15 backups between their turns, and a standby survived a plain replacement of the authority.
+
+- With 16 or more between, they were not: [W345](W345-namesakes-at-two-paces.md).
+- The fix caused [H390](H390-a-standby-calls-its-own-cluster-foreign.md). Its cure also removes the second cost above.
+- By reading, a standby with read-only keys was not protected: [L276](L276-a-standby-without-a-hold.md).

@@ -25,6 +25,9 @@ pub struct BackupId {
 pub struct Manifest {
     pub id: BackupId,
     pub origin: Origin,
+    /// The id that its cluster was given when it was founded. Release 0.2.0 recorded none.
+    #[serde(default)]
+    pub cluster: Option<String>,
     /// In the VM's order.
     pub disks: Vec<Disk>,
     /// What was read from the snapshot.

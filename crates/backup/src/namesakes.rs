@@ -3,19 +3,20 @@
 //! A VM may move to another cluster, by a restore or a standby, and be backed up from there. So another
 //! cluster's backup shows nothing by itself. Two VMs have the name if the first then goes on.
 
-use std::collections::BTreeSet;
-
 use crate::read::damage_apart;
 use crate::{BackupId, Error, Manifest, Result, Vm};
 
 impl Manifest {
     /// False if either is too old to tell.
     pub fn is_of_other_cluster_than(&self, other: &Self) -> bool {
-        let [own, others] = [self, other].map(|backup| {
-            let identities = backup.disks.iter().filter_map(|it| it.identity.as_ref());
-            BTreeSet::from_iter(identities.filter_map(|it| Some(it.split_once('-')?.0)))
-        });
-        !own.is_empty() && !others.is_empty() && own.is_disjoint(&others)
+        let clusters = self.cluster.as_ref().zip(other.cluster.as_ref());
+        clusters.is_some_and(|(own, others)| own != others) && !self.shares_a_volume_with(other)
+    }
+
+    /// False if either is too old to tell.
+    pub fn shares_a_volume_with(&self, other: &Self) -> bool {
+        let mut identities = self.disks.iter().map(|it| &it.identity).filter(|it| it.is_some());
+        identities.any(|identity| other.disks.iter().any(|it| it.identity == *identity))
     }
 }
 
@@ -35,13 +36,35 @@ impl Vm {
         Ok(())
     }
 
+    /// Whether `next` may be from another cluster than a backup that has been pruned.
+    ///
+    /// Pruning leaves a later backup of the same volumes. So if all the later ones are from one
+    /// cluster, the pruned one was too.
+    pub async fn may_be_foreign_to(&self, pruned: BackupId, next: &Manifest) -> Result<bool> {
+        let roots = self.roots().await?;
+        let mut later = roots.in_order();
+        // If a wrong clock has dated it after `next`, any of them may be later.
+        if roots.place(pruned) < roots.place(next.id) {
+            later.retain(|&id| roots.place(pruned) < roots.place(id));
+        }
+        Ok(self.last_foreign(next, &later).await?.is_some())
+    }
+
     /// See [`Manifest::has_namesake`].
     pub(crate) async fn finds_namesake(&self, new: &Manifest, listed: &[BackupId]) -> Result<bool> {
-        let last = new.disks.iter().find_map(|it| it.follows);
-        let Some(rank) = listed.iter().position(|it| Some(*it) == last) else { return Ok(false) };
-        let had_one = self.readable(listed[rank]).await?.is_some_and(|it| it.has_namesake);
-        let others = if had_one { listed } else { &listed[rank + 1..] };
-        Ok(self.last_foreign(new, others).await?.is_some())
+        let mut is_foreign_between = false;
+        for &id in listed.iter().rev() {
+            let backup = self.readable(id).await?;
+            if new.disks.iter().any(|it| it.follows == Some(id))
+                || backup.as_ref().is_some_and(|it| it.shares_a_volume_with(new))
+            {
+                let had_one = backup.is_some_and(|it| it.has_namesake);
+                return Ok(is_foreign_between
+                    || had_one && self.last_foreign(new, listed).await?.is_some());
+            }
+            is_foreign_between |= backup.is_some_and(|it| it.is_of_other_cluster_than(new));
+        }
+        Ok(false)
     }
 
     async fn last_foreign(&self, own: &Manifest, ids: &[BackupId]) -> Result<Option<BackupId>> {
@@ -53,7 +76,8 @@ impl Vm {
         Ok(None)
     }
 
-    async fn readable(&self, id: BackupId) -> Result<Option<Manifest>> {
+    /// `None` if the backup is gone or damaged.
+    pub async fn readable(&self, id: BackupId) -> Result<Option<Manifest>> {
         match damage_apart(self.manifest(id).await) {
             Err(Error::NotFound(_)) => Ok(None),
             read => read.map(Result::ok),

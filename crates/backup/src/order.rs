@@ -5,7 +5,7 @@
 //! marker, `ID_MILLISECOND_RANK.misdated`, by which it sorts just before that snapshot.
 
 use crate::repository::Roots;
-use crate::{BackupId, Origin, Result, Vm};
+use crate::{BackupId, Manifest, Origin, Result, Vm};
 
 const MISDATED: &str = ".misdated";
 
@@ -53,6 +53,29 @@ impl Vm {
             self.put_empty_root(&marker(id, (time, rank))).await?;
         }
         Ok(misdated)
+    }
+
+    /// Sees that a backup of an old snapshot sorts before those of its volumes' later snapshots.
+    pub async fn put_before_later(&self, new: &Manifest) -> Result<()> {
+        let (roots, mut first_later) = (self.roots().await?, None);
+        for id in roots.in_order().into_iter().rev().skip_while(|id| *id != new.id).skip(1) {
+            match self.readable(id).await?.filter(|it| it.shares_a_volume_with(new)) {
+                Some(backup) if backup.origin.id > new.origin.id => first_later = Some(id),
+                Some(backup) if backup.origin.id < new.origin.id => break,
+                _ => {}
+            }
+        }
+        let place = match first_later.map(|id| roots.place(id).0) {
+            Some((time, 0)) => (time - 1, usize::MAX),
+            Some((time, rank)) => (time, rank - 1),
+            None => return Ok(()),
+        };
+        self.put_empty_root(&marker(new.id, place)).await
+    }
+
+    pub async fn dated_after(&self, snapshot: &Origin) -> Result<Vec<BackupId>> {
+        let instant = BackupId::new(&snapshot.created)?.instant();
+        Ok(self.backups().await?.into_iter().filter(|it| it.instant() > instant).collect())
     }
 
     pub async fn is_before(&self, one: BackupId, other: BackupId) -> Result<bool> {

@@ -65,6 +65,7 @@ impl Model {
         self.changed.clear();
         NewBackup {
             origin: Origin { snapshot: "s".into(), id: self.snapshots, created },
+            cluster: "a".into(),
             parent: parent.cloned(),
             left_out: Vec::new(),
             disks: vec![NewDisk {

@@ -23,6 +23,8 @@ const HOLDER: &str = "backup";
 
 pub struct NewBackup {
     pub origin: Origin,
+    /// See [`Manifest::cluster`].
+    pub cluster: String,
     /// The backup of the snapshot since which the sources tell their changes.
     pub parent: Option<Manifest>,
     pub disks: Vec<NewDisk>,
@@ -61,7 +63,7 @@ impl Vm {
     pub async fn back_up(&self, new: NewBackup, progress: Arc<dyn Progress>) -> Result<Manifest> {
         const OVERTAKEN: Error =
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
-        let NewBackup { origin, mut parent, disks, left_out } = new;
+        let NewBackup { origin, cluster, mut parent, disks, left_out } = new;
         let id = BackupId::new(&origin.created)?;
         self.make_private().await?;
         let (hold, run, is_resumed, unfinished) = loop {
@@ -104,6 +106,7 @@ impl Vm {
             disks,
             id: id.after(&listed),
             origin,
+            cluster: Some(cluster),
             read_bytes: writer.read_bytes.load(Relaxed),
             sent_bytes: writer.sent_bytes.load(Relaxed),
             left_out,

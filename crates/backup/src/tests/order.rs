@@ -31,6 +31,7 @@ async fn a_name_is_in_doubt_from_when_two_clusters_take_turns_until_ones_backups
     let (mut disk, mut last) = (Model::default(), BTreeMap::new());
     let mut back_up = async |cluster: &'static str, is_in_doubt| {
         let mut new = disk.snapshot(None);
+        new.cluster = cluster.into();
         new.disks[0].identity = Some(format!("{cluster}-1"));
         new.disks[0].follows = last.get(cluster).copied();
         let made = vm.back_up(new, Arc::new(())).await.unwrap();
@@ -44,4 +45,39 @@ async fn a_name_is_in_doubt_from_when_two_clusters_take_turns_until_ones_backups
     let newest = back_up("a", true).await;
     vm.delete(other.id).await.unwrap();
     vm.check_only_vm(&newest).await.unwrap();
+}
+
+/// Backs up each volume, given as `CLUSTER-ID`, with no earlier snapshot to go by.
+async fn back_up_each(volumes: &[&str]) -> (Vm, Vec<Manifest>) {
+    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+    let (mut disk, mut made) = (Model::default(), Vec::new());
+    for &volume in volumes {
+        let mut new = disk.snapshot(None);
+        new.cluster = volume.split_once('-').unwrap().0.into();
+        new.disks[0].identity = Some(volume.into());
+        made.push(vm.back_up(new, Arc::new(())).await.unwrap());
+    }
+    (vm, made)
+}
+
+/// W345.
+#[tokio::test]
+async fn a_name_is_in_doubt_however_long_the_other_clusters_turn_was() {
+    // In the second case the VM has failed over and come back.
+    for (last, is_in_doubt) in [("a-1", true), ("a-2", false)] {
+        let (vm, made) = back_up_each(&[&["a-1"][..], &["b-1"; 24], &[last]].concat()).await;
+        assert_eq!(vm.check_only_vm(&made[25]).await.is_err(), is_in_doubt);
+    }
+}
+
+/// L276.
+#[tokio::test]
+async fn a_pruned_backups_cluster_is_told_by_the_later_backups_alone() {
+    for (volumes, is_in_doubt) in
+        [(["a-1", "b-1", "b-1", "b-1"], false), (["b-1", "b-1", "b-1", "c-1"], true)]
+    {
+        let (vm, made) = back_up_each(&volumes).await;
+        vm.delete(made[1].id).await.unwrap();
+        assert_eq!(vm.may_be_foreign_to(made[1].id, &made[3]).await.unwrap(), is_in_doubt);
+    }
 }

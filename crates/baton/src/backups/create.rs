@@ -6,7 +6,8 @@ use baton_api::{
     BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, backup_snapshots,
     is_scaffolding,
 };
-use baton_backup::{Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm};
+use baton_backup::{BackupId, Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm};
+use baton_net::Trust;
 
 use super::{Bar, Listed, snapshots};
 use crate::backup::turn_at_snapshot;
@@ -73,7 +74,11 @@ impl Create {
             let waiting = || progress.waits("for another backup of this snapshot");
             let turn = turn_at_snapshot(api, name, &self.host, waiting);
             let (snapshot, _turn) = interruptions.cut_short(turn).await?;
-            return self.copy(api, vm, &snapshot, base, progress, interruptions).await;
+            let earlier = interruptions.cut_short(of_earlier_snapshots(api, vm, &snapshot)).await?;
+            interruptions.cut_short(put_before(vm, &earlier, &snapshot)).await?;
+            let made = self.copy(api, vm, &snapshot, base, progress, interruptions).await?;
+            interruptions.cut_short(async { Ok(vm.put_before_later(&made).await?) }).await?;
+            return Ok(made);
         }
 
         let volumes = interruptions.cut_short(volumes).await?;
@@ -81,14 +86,7 @@ impl Create {
         let (snapshot, earlier) =
             snapshots::take(api, &names, base.as_ref().map(|it| &it.0), &volumes).await?;
         let made = async {
-            let ordered = async { Ok(vm.put_before(&listed, &Origin::from(&snapshot)).await?) };
-            if let Some(id) = interruptions.cut_short(ordered).await?.pop() {
-                eprintln!(
-                    "warning: backup {id} is from the future, by a controller's clock, which says \
-                     {}. It counts as older than this one",
-                    snapshot.created
-                );
-            }
+            interruptions.cut_short(put_before(vm, &listed, &snapshot)).await?;
             self.copy(api, vm, &snapshot, base, progress, interruptions).await
         };
         let made = made.await;
@@ -159,7 +157,7 @@ impl Create {
         let place = BackupPlace { repository: vm.location().to_string(), vm: vm.name().into() };
         // A controller of release 0.2.0 has no such call.
         if_found(api.note_backup_place(&place).await)?;
-        let authority = api.authority().await?.pem;
+        let cluster = cluster_id(api).await?;
         let (mut since, parent) = base.clone().filter(|_| !self.full).unzip();
         let export = loop {
             match api
@@ -182,10 +180,10 @@ impl Create {
             }
             let (parent, disks) = (
                 parent.filter(|_| since.is_some()),
-                disks(snapshot, &export, base.as_ref(), &authority)?,
+                disks(snapshot, &export, base.as_ref(), &cluster)?,
             );
             let (origin, left_out) = (snapshot.into(), self.left_out(api, vm, snapshot).await?);
-            Ok(vm.back_up(NewBackup { origin, parent, disks, left_out }, progress).await?)
+            Ok(vm.back_up(NewBackup { origin, cluster, parent, disks, left_out }, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;
         // An export that was there before is somebody else's.
@@ -199,25 +197,73 @@ impl Create {
     }
 }
 
+/// It outlasts a replacement of the authority.
+async fn cluster_id(api: &Client) -> Result<String, Error> {
+    Ok(Trust::parse(&api.authority().await?.pem)?.cluster().to_string())
+}
+
+/// Every cluster numbers its volumes from 1.
+fn identity(cluster: &str, volume_id: Option<u64>) -> Option<String> {
+    volume_id.map(|id| format!("{cluster:.16}-{id}"))
+}
+
+async fn put_before(vm: &Vm, earlier: &[BackupId], snapshot: &Snapshot) -> Result<(), Error> {
+    if let Some(id) = vm.put_before(earlier, &snapshot.into()).await?.pop() {
+        eprintln!(
+            "warning: backup {id} is from the future, by a controller's clock, which says {}. It \
+             counts as older than this one",
+            snapshot.created
+        );
+    }
+    Ok(())
+}
+
+/// The backups that are dated after this snapshot, though they are of earlier ones of its volumes.
+async fn of_earlier_snapshots(
+    api: &Client,
+    vm: &Vm,
+    snapshot: &Snapshot,
+) -> Result<Vec<BackupId>, Error> {
+    let (cluster, mut earlier) = (cluster_id(api).await?, Vec::new());
+    let identities = |snapshot: &Snapshot| {
+        Vec::from_iter(snapshot.disks.iter().filter_map(|it| identity(&cluster, it.volume_id)))
+    };
+    let own = identities(snapshot);
+    for id in vm.dated_after(&snapshot.into()).await? {
+        // One volume's snapshots are numbered in order.
+        if let Some(backup) = vm.readable(id).await?.filter(|it| it.origin.id < snapshot.id) {
+            let its = match snapshot_of(api, &backup).await? {
+                Some(snapshot) => identities(&snapshot),
+                None => backup.disks.into_iter().filter_map(|it| it.identity).collect(),
+            };
+            earlier.extend(its.iter().any(|it| own.contains(it)).then_some(id));
+        }
+    }
+    Ok(earlier)
+}
+
+async fn snapshot_of(api: &Client, backup: &Manifest) -> Result<Option<Snapshot>, Error> {
+    let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
+    Ok(snapshot.filter(|it| Origin::from(it) == backup.origin))
+}
+
 fn disks(
     snapshot: &Snapshot,
     export: &SnapshotExport,
     base: Option<&(Snapshot, Manifest)>,
-    authority: &str,
+    cluster: &str,
 ) -> Result<Vec<NewDisk>, Error> {
-    // Every cluster numbers its volumes from 1, but each has an authority of its own.
-    let cluster = blake3::hash(authority.as_bytes()).to_hex();
     let disk = |SnapshotDisk { volume, volume_id, size_bytes, .. }: &SnapshotDisk| {
         let is_same = |it: &SnapshotDisk| {
             volume_id.is_some() && (&it.volume, &it.volume_id) == (volume, volume_id)
         };
         let earlier =
             base.filter(|(snapshot, _)| snapshot.disks.iter().any(is_same)).map(|it| &it.1);
-        // So it outlasts a replacement of the authority.
+        // A volume keeps the identity that its first backup gave it.
         let inherited = earlier.and_then(|it| it.disk(volume)?.identity.clone());
         Ok(NewDisk {
             volume: volume.clone(),
-            identity: inherited.or(volume_id.map(|id| format!("{cluster:.16}-{id}"))),
+            identity: inherited.or(identity(cluster, *volume_id)),
             follows: earlier.map(|it| it.id),
             size_bytes: *size_bytes,
             source: open_export(&export.exports[volume], &export.host, export.since.as_deref())?,
@@ -229,8 +275,7 @@ fn disks(
 /// The newest backup whose snapshot this cluster still has.
 async fn find_base(api: &Client, vm: &Vm) -> Result<Option<(Snapshot, Manifest)>, Error> {
     find_newest(vm, async |manifest| {
-        let snapshot = if_found(api.snapshot(&manifest.origin.snapshot).await)?;
-        Ok(snapshot.filter(|it| Origin::from(it) == manifest.origin).map(|it| (it, manifest)))
+        Ok(snapshot_of(api, &manifest).await?.map(|it| (it, manifest)))
     })
     .await
 }

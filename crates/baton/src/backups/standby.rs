@@ -217,7 +217,7 @@ impl Follow {
             Some(id) => vm.find_held(id, &holder).await?,
             None => None,
         };
-        check_same_vm(vm, before.as_ref(), &vm.manifest(newest).await?).await?;
+        check_same_vm(vm, applied, before.as_ref(), &vm.manifest(newest).await?).await?;
         let (manifest, hold) = vm.hold(newest, &holder).await?;
         match (Turn { api, record }).apply(vm, &manifest, before.as_ref(), &self.host, out).await {
             Ok(written_bytes) => {
@@ -236,17 +236,24 @@ impl Follow {
 }
 
 /// Another cluster's backup may be of a namesake, which must not take this VM's place.
-async fn check_same_vm(vm: &Vm, applied: Option<&Manifest>, next: &Manifest) -> Result<(), Error> {
-    match applied {
-        None => Ok(vm.check_only_vm(next).await?),
-        Some(applied) if applied.is_of_other_cluster_than(next) => Err(Error::Conflict(format!(
-            "backup {} is from another cluster than standby {1} has followed. If it is the same VM, \
-             run `baton standby delete {1}` and follow it afresh",
-            next.id,
-            vm.name()
-        ))),
-        Some(_) => Ok(()),
-    }
+async fn check_same_vm(
+    vm: &Vm,
+    applied: Option<BackupId>,
+    held: Option<&Manifest>,
+    next: &Manifest,
+) -> Result<(), Error> {
+    let verdict = match (held, applied) {
+        (Some(held), _) if held.is_of_other_cluster_than(next) => "is",
+        (Some(_), _) => return Ok(()),
+        (None, Some(pruned)) if vm.may_be_foreign_to(pruned, next).await? => "may be",
+        (None, _) => return Ok(vm.check_only_vm(next).await?),
+    };
+    Err(Error::Conflict(format!(
+        "backup {} {verdict} from another cluster than standby {1} has followed. If it is the same \
+         VM, run `baton standby delete {1}` and follow it afresh",
+        next.id,
+        vm.name()
+    )))
 }
 
 /// Whether a backup is newer than the applied one, to which a wrong clock may have given a later date.
@@ -256,8 +263,7 @@ async fn is_later(api: &Client, vm: &Vm, record: &Standby, id: BackupId) -> Resu
     };
     if let Some(held) = vm.find_held(applied, &record.id).await? {
         let other = vm.manifest(id).await?;
-        let mut identities = held.disks.iter().map(|it| &it.identity).filter(|it| it.is_some());
-        if identities.any(|identity| other.disks.iter().any(|it| it.identity == *identity)) {
+        if held.shares_a_volume_with(&other) {
             // Both are from one cluster, which numbers its snapshots in order.
             return Ok(other.origin.id > held.origin.id);
         }

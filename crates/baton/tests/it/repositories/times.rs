@@ -93,6 +93,93 @@ fn neither_a_standby_nor_a_restore_takes_another_clusters_vm_for_its_own() {
     pair.boot(2, 3);
 }
 
+/// The standby is as one with read-only keys, whose backup `remove` is given to take away.
+fn a_standby_with_no_hold_refuses_another_cluster(remove: impl FnOnce(&Pair, &str)) {
+    let (pair, other) = (Pair::new(), TestCluster::start());
+    pair.update(1);
+    for file in pair.folder.path().join("repository/vms/vm/backups").read_dir().unwrap() {
+        let path = file.unwrap().path();
+        if path.extension().is_some_and(|it| it == "hold") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    remove(&pair, pair.items("standbys")[0]["applied"]["backup"].as_str().unwrap());
+    other.api.vm("vm", "h1", &["disk"], 16 * MIB);
+    Ran::from(&mut pair.command(&other, "backup create vm --host h1")).ok();
+    let code = pair.command(&pair.second, FOLLOW).output().unwrap().status.code();
+    assert_ne!(code, Some(0), "another cluster's backup was applied");
+    assert_eq!(code, Some(4));
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
+}
+
+/// L276.
+#[test]
+fn a_standby_whose_backup_was_pruned_refuses_another_clusters() {
+    a_standby_with_no_hold_refuses_another_cluster(|pair, _| {
+        pair.back_up(2);
+        pair.run("backup prune --keep-last 1").ok();
+    });
+}
+
+#[test]
+fn a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters() {
+    baton_known_bug::known_bug!("L277" fails with "another cluster's backup was applied");
+    a_standby_with_no_hold_refuses_another_cluster(|pair, id| {
+        pair.run(&format!("backup delete vm {id}")).ok();
+    });
+}
+
+fn on_first(pair: &Pair, words: &str) {
+    Ran::from(&mut pair.command(&pair.first, words)).ok();
+}
+
+/// H390.
+#[test]
+fn a_standby_follows_a_restore_in_place_after_the_authority_was_replaced() {
+    let pair = Pair::new();
+    pair.update(1);
+    on_first(&pair, "cert replace-authority");
+    pair.back_up(2);
+    on_first(&pair, "attachment delete vm");
+    on_first(&pair, "volume delete disk");
+    on_first(&pair, "backup restore vm --host h1");
+    on_first(&pair, "attachment create vm --host h1 disk");
+    on_first(&pair, "backup create vm --host h1");
+    pair.run(FOLLOW).ok();
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 3);
+}
+
+/// Backs up snapshots 1 and 2 in this order, and prunes. The first was taken while the clock was ahead.
+fn the_later_snapshot_is_kept(order: [u8; 2]) {
+    let pair = Pair::new();
+    for byte in [1, 2] {
+        Client::connect(&pair.live).unwrap().write(0, &[byte; 4096]).unwrap();
+        on_first(&pair, &format!("snapshot create s{byte} disk"));
+    }
+    for number in order {
+        let url = if number == 1 { ahead(&pair.first) } else { pair.first.api().to_string() };
+        let words = format!("backup create vm --host h2 --snapshot s{number}");
+        Ran::from(pair.command(&pair.first, &words).env("BATON_API", url)).ok();
+    }
+    pair.run("backup prune --keep-last 1").ok();
+    pair.run("backup restore vm --host h1").ok();
+    pair.boot(2, 3);
+}
+
+/// L275.
+#[test]
+fn a_backup_of_a_given_snapshot_is_newer_than_an_earlier_ones_from_the_future() {
+    the_later_snapshot_is_kept([1, 2]);
+}
+
+/// L278.
+#[test]
+fn a_late_backup_of_a_snapshot_from_the_future_is_older_than_a_later_snapshots() {
+    the_later_snapshot_is_kept([2, 1]);
+}
+
 fn let_the_job_rest(cluster: &TestCluster) {
     wait_until("it was covered", || count(cluster, "backup-jobs") == 1);
     cluster.baton("attachment delete db").ok();
