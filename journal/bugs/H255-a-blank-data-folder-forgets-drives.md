@@ -22,3 +22,7 @@ The catalog could have kept the list instead. A start would then need a controll
 ## Cost
 
 A small file in the credentials' folder, which earlier releases ignore. A drive that is not mounted at that first start is still left off the list, untouched.
+
+## What a tester of the fix found
+
+The data folder was lost beside a stale list that named another node's drive, a written-off drive that came back, a late mount and a replaced authority. Nothing was lost or served stale. Once, a flipped bit in `drives.toml` stopped a node's start, with a clear error.

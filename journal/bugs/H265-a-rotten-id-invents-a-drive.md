@@ -23,3 +23,7 @@ A checksum would have needed a new version, and could only have taken the whole 
 ## Cost
 
 None. Earlier releases take no notice of repeated lines, so it works before finalising. The first start after an upgrade is not yet protected.
+
+## What a tester of the fix found
+
+The file passed to and from both releases, with a drive removed in between. No bits were flipped.

@@ -19,3 +19,7 @@ A start that finds a member late also reads the rosters that its first five node
 ## Cost
 
 None. A cluster at version 18 has no roster, and still waits.
+
+## What a tester of the fix found
+
+With a host and a node both replaced, `baton up` came back in 2 s with its data.

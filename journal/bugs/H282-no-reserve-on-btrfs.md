@@ -22,3 +22,7 @@ Btrfs neither compresses nor sums those files. Baton has its own sums.
 
 Btrfs takes the flag only for an empty file, so a drive that an earlier release made must be drained, emptied and added again.
 Nothing helps after a snapshot of the file system, or on ZFS, since each write there needs room that no program can reserve.
+
+## What a tester of the fix found
+
+On three full Btrfs drives, writes got ENOSPC at once. 3,000 trims, a restart and a read-back all worked.

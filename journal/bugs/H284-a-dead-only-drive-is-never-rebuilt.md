@@ -21,3 +21,7 @@ The first try passed its unit test and changed nothing on real nodes, since a ta
 ## Cost
 
 A drive that recovers later has cost a rebuild, as a node that returns late has.
+
+## What a tester of the fix found
+
+One, two and all three of a volume's nodes were hung past the grace time under writes, together and in turn. All healed with their data. It found that such a node still counted as room (W355). Neither the simulator nor the planner's model hangs a node in this way.

@@ -20,3 +20,7 @@ A base also looks again whenever one of its gaps is filled.
 ## Cost
 
 One comparison of bitmaps for each extent that a base fills.
+
+## What a tester of the fix found
+
+It was only read, and nothing was found.

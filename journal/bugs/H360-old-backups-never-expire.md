@@ -21,3 +21,7 @@ New manifests could have inherited the link instead. But a backup that 0.2.0 mak
 ## Cost
 
 A VM keeps that backup beyond its rules, until the last of 0.2.0 has expired. Backups of 0.2.0 that nothing ties to a later one still stay, with a warning.
+
+## What a tester of the fix found
+
+A disk was replaced at three points of an upgrade under `--keep-last 1`. The old disk's last backup always stayed, and was whole.

@@ -23,3 +23,7 @@ On three nodes it is all three, or two that are sure. A mere majority would not 
 
 A new field in `Save`, from version 20. Until its catalog is proven, a controller sends the roster to each node in reach four times a second.
 On three nodes with one dead, `--expel` needs the flag if another has rebooted and the controller has restarted.
+
+## What a tester of the fix found
+
+The first case passes, also with a volume and with the nodes started first.

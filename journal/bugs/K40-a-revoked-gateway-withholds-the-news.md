@@ -21,3 +21,7 @@ Such a proof still shuts nobody out. It makes the member visit the other control
 ## Cost
 
 A forged proof makes members visit each controller every few seconds, until the authority is replaced. No format changes. Version 18 has no such proof.
+
+## What a tester of the fix found
+
+One of three controllers was revoked while some members were down or cut off. Its members had left it within 7 s, but not by the new path, which was not reached.

@@ -25,3 +25,7 @@ No format has changed. An operator who won't give `--accept-data-loss` waits unt
 No expulsion reaches a volume in those first 5 s, even with the flag. They were 10 s at first, which a scenario with slow reads caught.
 
 A block can still rot after it has been read. Write-offs and revocations beside volumes that don't wait read nothing first, and go by the scrub.
+
+## What a tester of the fix found
+
+It found [L281](L281-an-expulsion-in-the-quiet-seconds.md). After the first seconds, an expulsion was refused and a write-off was held back.

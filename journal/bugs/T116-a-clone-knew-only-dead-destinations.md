@@ -21,3 +21,7 @@ The clone's creation gets 503 until one of those shards has a voter.
 ## Cost
 
 The call waits where the guest did: a moment as a rule, and `grace_s` if all three are dead.
+
+## What a tester of the fix found
+
+With all three destinations dead, the clone got 503, also when one of them had caught up. It then succeeded, with the right data, once they returned.

@@ -23,3 +23,7 @@ If neither can hear a move's destination, the wait guards a write ([T115](T115-a
 ## Cost
 
 A new field in `Witness`, from version 20. Until that is finalised, the wait remains.
+
+## What a tester of the fix found
+
+The first case passes.

@@ -22,3 +22,7 @@ The volume is still reported as unreadable after 30 s. The wait ends when the dr
 
 No format has changed. Such a read waits for an operator if the drives never return. So does the read of a bad sector, while another drive of the target's node has failed.
 What is left is [W271](W271-eio-for-a-sector-that-recovers.md).
+
+## What a tester of the fix found
+
+With all three nodes' file systems shut down for 50 s, a read waited, and was right afterwards. By reading, the read of a bad sector now also waits while any other member is stuck, even one that is only full.

@@ -21,3 +21,7 @@ A copy has the field `quarantined`. The list and a salvage's plan say that it is
 ## Cost
 
 One field in the API.
+
+## What a tester of the fix found
+
+A restored disk is called old, both in `volume copies` and in a salvage's plan.

@@ -21,3 +21,7 @@ The other creations were read for the same mistake. An attachment, a connection,
 ## Cost
 
 One more read for each creation, and one more key written for each deletion.
+
+## What a tester of the fix found
+
+With a creation's commit held in a proxy before etcd, the deleted volume no longer comes back. Eight clients made 240 creations and deletions at once, and none was refused.

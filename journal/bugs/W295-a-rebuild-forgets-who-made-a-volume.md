@@ -19,3 +19,7 @@ The volume's label has it, and a rebuild takes it from there.
 ## Cost
 
 It needs version 20: a field of the label.
+
+## What a tester of the fix found
+
+After finalising and a rebuild, the creator can repeat its creation, and another gets 409.

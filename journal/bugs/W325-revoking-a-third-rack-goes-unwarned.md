@@ -19,3 +19,7 @@ Both ask `Roster::is_staying`. So does the check of a removal, for which a revok
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Only the first case was run again. It passes.

@@ -21,3 +21,7 @@ The roster has no addresses of controllers. So a member that joins before that c
 ## Cost
 
 A controller that has joined and never run, or is gone for good, must be started or revoked before finalising. Until then `status` warns.
+
+## What a tester of the fix found
+
+Coming from either release, an absent controller blocks finalising until it is revoked. The warning returned within 20 s of a rebuild, and ended when the controller started.

@@ -23,3 +23,7 @@ It answers from the row that it has acted on. Other calls had the same mistake:
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+No refused revert took effect in 80 races, and 150 four-way races of growths all ended at the largest size. Salvages were not run.

@@ -19,3 +19,7 @@ Nodes that are down or revoked are lost in every question, and their own rebuild
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+The first case passes. Hung nodes were still counted (W355).

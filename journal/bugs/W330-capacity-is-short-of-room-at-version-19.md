@@ -19,3 +19,7 @@ Before the report says that room is short in a cluster with clones, it asks the 
 ## Cost
 
 Until version 20 is finalised, each such report lists every replica.
+
+## What a tester of the fix found
+
+At version 19 with clones, on old and on new nodes, `capacity` said `repairable`, and the rebuild ended.

@@ -157,6 +157,15 @@ impl Others {
         Some((*shard, &latest.detail.0.as_ref()?.voters))
     }
 
+    /// Whether the node has one of only two voters, and a member in reach would inherit its vote.
+    pub fn has_heir_for(&self, node: NodeId) -> bool {
+        self.sure_voter().is_some_and(|(_, voters)| {
+            voters.len() == 2
+                && voters.iter().any(|(_, on)| *on == node)
+                && members(self.found()).any(|it| voters.iter().all(|(id, _)| *id != it.id))
+        })
+    }
+
     fn found(&self) -> &[Found] {
         self.lineage.first().map_or(&[], Vec::as_slice)
     }

@@ -374,3 +374,22 @@ fn a_controller_that_keeps_restarting_puts_off_no_rebuild() {
         cluster.api.volume("disk").replicas.iter().filter(|it| it.node != absent).count() == 3
     });
 }
+
+/// L281.
+#[test]
+fn a_voter_is_not_revoked_unasked_before_the_other_has_said_that_it_reads_its_copy() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    fill(&uri);
+    demote_n3(&cluster, &uri);
+    kill(&cluster, &["n1", "n2"]);
+    cluster.revive("c1");
+    cluster.revive("n1");
+    crate::failure_domains::delay_disk(&cluster, "n1", 400);
+    cluster.revive("n3");
+    wait_until("the wait was reported", || {
+        cluster.baton("cert revoke node n2").failed(4, "disk");
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.message.contains("wait for node n2"))
+    });
+}

@@ -8,8 +8,9 @@ use std::time::Duration;
 use baton_api as api;
 use baton_plan::release::is_replaceable;
 use baton_proto::VolumeId;
-use baton_proto::limits::SILENCE;
+use baton_proto::limits::{REPORT_INTERVAL, SILENCE};
 use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
@@ -51,6 +52,18 @@ impl Losses {
             }
         }
         awaited
+    }
+
+    /// Whether the volume's only other voter says by then that it has read all of its copy, and found it
+    /// whole. It says nothing for the first seconds of that reading.
+    async fn is_reread(&self, node: &Node, volume: VolumeId, until: Instant) -> bool {
+        loop {
+            let Awaited { waiting, at_risk } = self.awaited(node);
+            if waiting.contains(&volume) || Instant::now() >= until {
+                return waiting.contains(&volume) && !at_risk.contains(&volume);
+            }
+            sleep(REPORT_INTERVAL / 2).await;
+        }
     }
 
     /// The volumes whose voter on the node is still the one on a disk of its `former` machine. The present
@@ -102,6 +115,8 @@ impl Losses {
         let mut stakes = self.stakes.of(node).await?;
         stakes.retain(|it| !exempt.contains(&it.id));
         let sound = self.approvals.sound_beside(node).await;
+        let is_down = !node.running_shards().all(|shard| self.fleet.is_up(shard));
+        let until = Instant::now() + 3 * REPORT_INTERVAL;
         let can_do_without = async |stake: &Stake| -> Result<bool> {
             let (copy, others) =
                 self.approvals.copies(stake, node.id(), None, &sound, SILENCE).await;
@@ -111,7 +126,10 @@ impl Losses {
             let is_elsewhere = is_replaceable(copy, &others).err().is_none_or(|wait| {
                 is_vouched_for(wait, stake, &others, node.id(), &waiting, &sound)
             });
+            let needs_rereading =
+                is_down && !waiting.contains(&stake.id) && others.has_heir_for(node.id());
             Ok(is_elsewhere
+                && (!needs_rereading || self.is_reread(node, stake.id, until).await)
                 && (others.can_go_on()
                     || !self.deletions.would_end_without(&volume, node.id()).await))
         };
