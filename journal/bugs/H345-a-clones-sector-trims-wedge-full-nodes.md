@@ -20,3 +20,7 @@ An edge in an inherited block needs room, as one under a snapshot does (`target/
 ## Cost
 
 No format or message has changed. On full nodes, such a trim gets ENOSPC ([W315](W315-a-trim-of-sectors-needs-room.md)).
+
+## What a tester of the fix found
+
+Six clones on full nodes made 3,840 trims of sectors. All got ENOSPC within 0.4 s, the data was intact, and nothing wedged.

@@ -26,3 +26,7 @@ For the next 10 s it refuses that volume's edges, unless a majority has room for
 ## Cost
 
 No format or message has changed. Such a trim waits for up to about 5 s, and gets ENOSPC ([W315](W315-a-trim-of-sectors-needs-room.md)).
+
+## What a tester of the fix found
+
+Four volumes trimmed sectors at once, beside a full follower and a dead one. All were answered, the slowest in 6.8 s, and the data was right.

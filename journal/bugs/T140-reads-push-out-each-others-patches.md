@@ -19,3 +19,7 @@ Patches that have served a read go first.
 ## Cost
 
 When that memory is full, a second read of the same extent may fetch its patches again. Reads whose patches exceed it by themselves still take turns.
+
+## What a tester of the fix found
+
+It was only read.

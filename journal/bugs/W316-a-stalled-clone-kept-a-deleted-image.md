@@ -19,3 +19,7 @@ From version 20, a fill skips each extent that the clone has replaced, in its ol
 ## Cost
 
 It needs version 20. A clone that still needs a part of its image keeps all of the image, and all that it has copied, until it has that part.
+
+## What a tester of the fix found
+
+Clones were trimmed while they filled, with a snapshot, a sibling, clones of the clone, a deleted image, two removals and a wiped node. Both runs read right.

@@ -19,3 +19,7 @@ If a disk is stuck and two of its nodes report no room at all, it names those.
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Its case was not run. Beside one dead node and one full one, `baton why` names only the dead one.

@@ -76,6 +76,11 @@ impl Sighting {
         Load { up: self.up, requests_per_s, ..Load::reported(&self.report) }
     }
 
+    /// It can take no new copy, whatever room it has.
+    pub fn is_hung(&self) -> bool {
+        self.has_hung_for(Duration::ZERO)
+    }
+
     /// Whether its drives have let it commit nothing for so long. A node's only drive is never written
     /// off, so such a shard is as good as down.
     fn has_hung_for(&self, span: Duration) -> bool {
@@ -467,8 +472,9 @@ impl Inner {
     }
 
     fn update_placer(&mut self, shard: ShardId) {
-        let mut load = self.sightings[&shard].load();
-        load.up &= self.roster.is_active(shard);
+        let sighting = &self.sightings[&shard];
+        let mut load = sighting.load();
+        load.up &= self.roster.is_active(shard) && !sighting.is_hung();
         self.placer.set_load(shard, load);
     }
 }

@@ -43,9 +43,12 @@ impl Room {
     async fn racks(&self, volumes: Vec<loss::Volume>) -> Result<Vec<RackCapacity>> {
         let roster = self.fleet.roster();
         let surveyed = |node: &Node| {
+            let works = |shard| {
+                self.fleet.is_up(shard)
+                    && !self.fleet.sighting(shard).is_some_and(|it| it.is_hung())
+            };
             // One that is down for maintenance is expected back.
-            let is_there = node.mode == NodeMode::Draining
-                || node.running_shards().all(|shard| self.fleet.is_up(shard));
+            let is_there = node.mode == NodeMode::Draining || node.running_shards().all(works);
             let planned = loss::Node {
                 rack: RackId::named(&node.rack),
                 shards: node.cores(),
