@@ -1249,7 +1249,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | --- | --- | --- |
 | `world/mod.rs` and `judge_deletions`, in H96's fix | The world keeps each deletion's holders. | Model-reviewed: `mod.rs` only gained the field, and is as strict. The judge **was looser:** a member that was merely down counted as a lost holder, and nothing demanded the spare's tombstone. Both are mended. |
 | `world/demotions.rs`, in H196's fix | A wait for one of two voters is excused beside a learner only if that has its replica. | Model-reviewed: stricter than H131 had left it, which excused any learner. It is wider than 0.2.0's, but a learner has no vote, so the same proof holds, and progress is still demanded after the expulsion. The stores must now also show that no majority is left. |
-| The simulator's judges of waits, failure domains, deletions and old disks | Each excuses less. No seed, limit or workload has changed. | Not yet reviewed. |
+| The simulator's judges of waits, failure domains, deletions and old disks | Each excuses less. No seed, limit or workload has changed. | Model-reviewed: stricter, but for one new and sound excuse: an expelled member counts as lost. |
 | `rack-lost-when-full.toml` | It has its first capacity and working sets again. | Not yet reviewed, nor run again. |
 
 ## A reversed expectation
@@ -1260,33 +1260,33 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_clone_that_does_not_fit_is_read_after_each…` | Between its faults it waited for an entry that a node at 94% is not sent ([H320](bugs/H320-a-test-waited-for-a-spared-replica.md)). | That wait passes over such a node. Its faults and demands are the same. | Not yet reviewed. |
+| `a_clone_that_does_not_fit_is_read_after_each…` | Between its faults it waited for an entry that a node at 94% is not sent ([H320](bugs/H320-a-test-waited-for-a-spared-replica.md)). | That wait passes over one such node. Its faults and demands are the same. | Model-reviewed: looser in that wait, with cause. It excused any number of nodes, and now excuses one. |
 
 ## Restored controllers and returning machines
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_machine_takes_its_name_back_unasked…` | It stopped the empty machine first. That left one node of three, which can confirm no join. | The machine runs until the join is over, as in [H246](bugs/H246-undoing-a-join-is-refused.md). | Not yet reviewed. |
-| Those that use `copy_machine` | A controller now has a mark in its memory too, which would tell before any node did. | That mark is restored too, so the nodes and the logs must still find the catalog out. W5's test reboots the controller instead. | Not yet reviewed. |
+| `a_machine_takes_its_name_back_unasked…` | It stopped the empty machine first. That left one node of three, which can confirm no join. | The machine runs until the join is over, as in [H246](bugs/H246-undoing-a-join-is-refused.md). | Model-reviewed: the same demands, on an easier case. Nothing now undoes a join once the empty machine has stopped. |
+| Those that use `copy_machine` | A controller now has a mark in its memory too, which would tell before any node did. | That mark is restored too, so the nodes and the logs must still find the catalog out. W5's test reboots the controller instead. | Model-reviewed: as strict, but W5's own test was narrower, which hid W350. |
 
 ## Excuses for rot
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The store's wide model, on merges | After any harm it repaired while it waited, and so missed a row that waited needlessly. | It first demands, with no repair, the merge of every row but one with a bad page, or a bad block to copy. `MergeWaitsForAnyRepair` is caught. | Not yet reviewed. |
-| The simulator's judge of refusals | A remnant could refuse any block of an extent that had a flaw. | The read must have a damaged block, or its extent a gap. `RemnantRefusesWholeExtent` is caught. | Not yet reviewed. |
+| The store's wide model, on merges | After any harm it repaired while it waited, and so missed a row that waited needlessly. | It first demands, with no repair, the merge of every row but one with a bad page, or a bad block to copy. `MergeWaitsForAnyRepair` is caught. | Model-reviewed: stricter. |
+| The simulator's judge of refusals | A remnant could refuse any block of an extent that had a flaw. | The read must have a damaged block, or its extent a gap. `RemnantRefusesWholeExtent` is caught. | Model-reviewed: stricter. |
 
 ## A write within a zeroing
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| `a_long_zeroing_holds_up_only_the_writes_that_overlap_it` | It required a write at the zeroing's end to be unanswered still, which was [H217](bugs/H217-writes-behind-a-zeroing-stall-the-disk.md). | It requires both to succeed, and as before, the write to land after the zeros. | Not yet reviewed. |
+| `a_long_zeroing_holds_up_only_the_writes_that_overlap_it` | It required a write at the zeroing's end to be unanswered still, which was [H217](bugs/H217-writes-behind-a-zeroing-stall-the-disk.md). | It requires both to succeed, and as before, the write to land after the zeros. | Model-reviewed: as strict. |
 
 ## A replica that is built anew
 
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
-| The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. With H86's guard off for the new member, the judge of room still fails the first. | Not yet reviewed. |
+| The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. With H86's guard off for the new member, the judge of room still fails the first. | Model-reviewed: the same demands, with a narrower set-up. |
 
 ## A reboot beside a demoted member
 
@@ -1298,3 +1298,11 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `a_survivor_that_returns_can_still_vouch_for_the_other` | The controller returns with the old disk, and has no mark by which to tell it. | Not yet reviewed. |
 | `a_vote_that_is_given_back_while_a_survivor_may_return_is_caught` | The same story. The planted bug is now caught by the judge of dropped voters, at the wrong step itself, and no longer as `OneTarget`. We did not find out why. | Not yet reviewed. |
 | `an_expelled_voter_does_not_clear…` | The volume first gains a third voter, as in L170's test, and a read is added. With one good copy left, and no revocation in the simulator, the story's end stalled. | Not yet reviewed. |
+
+## Marks that became tests, and a host's mock
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_devices_write_from_a_failed_attempt…` | It tells the agent that it has devices, and also demands EPERM on both disks, and that a good write lands. | Not yet reviewed. |
+| `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` | Reports alone can't tell, so the test now plays the target's answer. | Not yet reviewed. |
+| `a_host_that_floods_a_controller…` | Its host declines the two questions that every host is asked, where it took them for wrong commands. Its limits are the same. | Not yet reviewed. |

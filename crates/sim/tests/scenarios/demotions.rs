@@ -427,3 +427,15 @@ fn a_survivor_needs_no_controller_for_a_restart_and_after_a_reboot_goes_on_as_on
         });
     }
 }
+
+#[test]
+fn a_reboot_beside_a_demoted_member_needs_no_controller() {
+    baton_known_bug::known_bug!("T150" fails with "still unanswered after 10s");
+    tell_of_one(|world| {
+        demote(world, FOREVER)?;
+        world.run_for(ms(3000))?;
+        world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+        world.inflict(Fault::PowerOff(SURVIVOR), ms(500));
+        ask(world, Verb::Read, ms(10_000))
+    });
+}
