@@ -23,3 +23,7 @@ Deleting the destination's attachments first works, as does `baton migration fin
 ## Tests
 
 `test_a_source_that_has_died_in_a_migration_is_detached`, which is expected to fail.
+
+## What a reviewer found
+
+The argument leaves out the commonest case, which the marked test stages: the source dies in pre-copy, and the destination has no guest. If its libvirt has no such domain, and its agent no client or held write, no stale copy exists. `check_finish` could ask that. That fix has not been tried.

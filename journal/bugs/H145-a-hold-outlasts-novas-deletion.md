@@ -16,3 +16,7 @@ A finish loses an acknowledged write in one, and an abort stops the only guest i
 ## Tests
 
 `test_a_source_is_detached_though_its_libvirt_cannot_say_that_the_guest_has_left`, which is expected to fail.
+
+## What a reviewer found
+
+The event is not the only evidence. libvirt writes the reason for a shutdown to the domain's log, which outlasts both restarts. Only root reads that, so a `release` hook would have to pass it on. That fix has not been tried.

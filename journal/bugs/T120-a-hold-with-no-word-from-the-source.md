@@ -19,3 +19,7 @@ A caller that keeps the destination paused says `hold_writes: false`, and waits 
 ## Tests
 
 `a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt`, which is expected to fail.
+
+## What a reviewer found
+
+The argument holds for a source that has written. For a dead one that has not, it needs several disks: with one, the volume's own log could take the claim if nothing has been written since the beginning. That fix has not been tried.

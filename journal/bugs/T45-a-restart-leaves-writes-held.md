@@ -22,3 +22,7 @@ and would overwrite acknowledged ones ([L33](L33-a-guest-runs-twice.md)). So the
 ## What a tester of the fix found
 
 An agent that restarted after the guest had left learnt that from real libvirt.
+
+## What a reviewer found
+
+The event is not the only evidence. libvirt writes the reason for a shutdown to the domain's log, which outlasts both restarts. Only root reads that, so a `release` hook would have to pass it on. That fix has not been tried.
