@@ -47,6 +47,7 @@ A voter is no longer dropped for being stale, unless its store is exhausted. Gue
 
 ## What went wrong
 
+- To ask for changes was taken to be harmless, but it turns a whole copy into one with gaps ([L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md)).
 - Trims alone did not free a clone's base, which gives up only whole extents. The tester's case showed that, after the simulator's had passed.
 - Two copies with more than 256 flaws between which a repair would succeed still wait, and so does an unfinalised cluster in all the new cases.
 - H28's cure needs the other two replicas whole, so that bug stays listed for when they are not.

@@ -1287,6 +1287,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. With H86's guard off for the new member, the judge of room still fails the first. | Model-reviewed: the same demands, with a narrower set-up. |
+| `a_full_replica_takes_the_missed_writes_that_let_its_base_go` | It passed only through the request that was [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md). | It is expected to fail, as [H402](bugs/H402-a-full-replica-never-hears-of-trims.md). A twin with a reboot makes the same demand, and passes. | Not yet reviewed. |
 
 ## A reboot beside a demoted member
 

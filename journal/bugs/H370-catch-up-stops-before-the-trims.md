@@ -18,11 +18,13 @@ Repair went by offset, and ended at the first patch that lacked room. And a clon
 
 ## What is left
 
+A replica that was already full may never hear of the trims, which is [H402](H402-a-full-replica-never-hears-of-trims.md). The simulator shows that, though the tester's case passed in both forms. A patch that frees less than twice its room is [H401](H401-a-clone-that-frees-under-half.md).
+
 Two clones of one base that have both missed such a write to the same extent still wait for room, since neither patch frees anything alone. This is from reading, and is listed with [H372](H372-an-exhausted-store-frees-nothing-in-place.md).
 
 ## Tests
 
-Each failed without its fix: `a_replica_that_fills_up_with_missed_writes_still_comes_to_the_trims_behind_them` and `a_full_replica_takes_the_missed_writes_that_let_its_base_go`. The tester's case passes in all its forms.
+`a_replica_that_fills_up_with_missed_writes_still_comes_to_the_trims_behind_them` failed without the fix. `a_rebooted_full_replica_takes_the_missed_writes_that_let_its_base_go` covers the base.
 
 ## Cost
 

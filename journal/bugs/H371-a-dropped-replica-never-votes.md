@@ -10,7 +10,7 @@ To drop it was [H63](H63-a-full-node-misses-trims.md)'s cure. It asked whether t
 
 ## Fix
 
-The replica [frees the stale data in place](../letting-a-copy-go.md#freeing-in-place), and keeps its vote. If it is larger than the target's copy, or is a clone, it asks which extents have changed. Repair then [takes their trims](H370-catch-up-stops-before-the-trims.md).
+The replica [frees the stale data in place](../letting-a-copy-go.md#freeing-in-place), and keeps its vote. Where it used to be dropped, it asks which extents have changed. At first it asked more widely, which was [L285](L285-a-full-replica-gives-up-a-whole-copy.md). Repair then [takes their trims](H370-catch-up-stops-before-the-trims.md).
 A voter is now dropped only if its store is exhausted ([H372](H372-an-exhausted-store-frees-nothing-in-place.md)) or commits nothing ([H28](H28-trims-outgrow-the-leap.md)).
 
 ## Tests

@@ -21,6 +21,7 @@ A tester then hung a volume on real processes with a write of 4 KiB, since trims
 ## What is left
 
 If those writes need more than that, the volume waits until the old target returns or the follower gets room. To count a follower that has not stored them would leave a write that may never have been acknowledged with one copy.
+A tester of room showed that short writes on many volumes are enough. With 4 KiB in flight on each, 5 of 12 volumes hung. From reading, each takes a new unit, so the first few use what the store keeps for its homes.
 [H215](H215-reboot-beside-full-followers.md) and [H216](H216-restart-beside-a-full-and-a-dead-follower.md) wait for the same reason.
 To keep room for all that can be in flight was considered, and not built. Nothing bounds that over all of a node's volumes, so each target would need credit from a follower that it sends no writes.
 

@@ -1,12 +1,13 @@
 //! A replica that is full and behind frees the data that the volume no longer has.
 //!
 //! It is spared the log, so it doesn't know of trims that came while it was away. While the other two
-//! voters are whole, the target tells it the size of a whole copy. If that suggests trims, it asks which
-//! extents have changed, and `repair` takes their trims.
+//! voters are whole, the target tells it the size of a whole copy. If it would gain room, and its shard
+//! could then hold all that it should, it asks which extents have changed, and `repair` takes their trims.
+//! Otherwise it keeps its old copy, since a salvage can read that, but can't read gaps.
 //!
 //! A store that is exhausted can't take even those. Its replica is dropped, and built anew in the same
-//! place, if it would gain room and its shard could then hold all that it should. That is a voter's last
-//! resort: guests may take the room first, and it then has no vote for reads and trims.
+//! place, on the same terms. That is a voter's last resort: guests may take the room first, and it then
+//! has no vote for reads and trims.
 //!
 //! ```text
 //!  Voter ── it agrees ──▶ demoted, jointly ──▶ removed, and erased ──▶ added anew, as demoted
@@ -25,7 +26,7 @@ use super::reconfiguration::{Change, Configuration};
 use crate::context::Context;
 use crate::tuning::STUCK_AFTER;
 
-/// A copy is dropped once this share of it is data that the volume no longer has. So what is copied
+/// A copy is given up once this share of it is data that the volume no longer has. So what is copied
 /// again is at most three times the room that is gained.
 const STALE_SHARE: u64 = 4;
 
@@ -106,12 +107,11 @@ pub fn consider(cx: &mut Context, group: &Group, target: ReplicaId, whole_bytes:
     let would_fit = cx.outlook.would_fit(cx.now, group.volume, growth, free_bytes);
     let can_take_trims = cx.health().space < Space::Exhausted;
     let keeps_vote = can_take_trims && group.member(group.me).is_some_and(Member::is_voter);
-    // A clone's size counts all of its base, however much of that has been freed.
-    let may_lack_trims = own_bytes > whole_bytes || group.state(cx).base().is_some();
-    if (is_stale && would_fit && !keeps_vote && !group.seeks_trims) || is_choked {
+    let may_give_up_copy = is_stale && would_fit;
+    if (may_give_up_copy && !keeps_vote && !group.seeks_trims) || is_choked {
         tracing::warn!(volume = %group.volume, "this copy is full and behind, and is to be built anew");
         group.tell(cx, target, Body::Renew);
-    } else if may_lack_trims
+    } else if may_give_up_copy
         && cx.outlook.may_ask_for_changes(
             cx.now,
             group.volume,

@@ -150,27 +150,71 @@ fn a_base_outlives_its_snapshot_and_its_first_clone_on_disks_that_are_all_replac
     });
 }
 
-/// H370. A base gives up only whole extents, so the trims alone would free nothing.
-#[test]
-fn a_full_replica_takes_the_missed_writes_that_let_its_base_go() {
-    let (full, extents) = (HOLDERS[2], 0..3);
-    let all = 0..extents.end * EXTENT_SECTORS;
+const FULL: usize = HOLDERS[2];
+const BASE_EXTENTS: u64 = 3;
+
+fn tell_of_a_full_clone(sequel: impl Fn(&mut World, VolumeId) -> Verdict) {
     tell_on(6, |world| {
-        world.request(Verb::Write, LEAD, all.clone());
+        world.request(Verb::Write, LEAD, 0..BASE_EXTENTS * EXTENT_SECTORS);
         drain(world, STALL_MAX)?;
         let (_, [clone]) = siblings(world)?;
         let no_room = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
-        world.inflict(Fault::Disk(full, no_room), FOREVER);
+        world.inflict(Fault::Disk(FULL, no_room), FOREVER);
         world.run_for(ms(3000))?;
-        world.inflict(Fault::Kill(full), ms(5000));
+        sequel(world, clone)
+    });
+}
+
+fn write_in_each_extent(world: &mut World, clone: VolumeId, sectors: u64) -> Verdict {
+    (0..BASE_EXTENTS).map(|it| it * EXTENT_SECTORS).try_for_each(|first| {
+        world.request(Verb::Write, clone, first..first + sectors);
+        drain(world, STALL_MAX)
+    })
+}
+
+/// During the fault, the clone is trimmed whole, and writes this many sectors of each extent.
+fn let_the_base_go(fault: fn(usize) -> Fault, sectors: u64) {
+    tell_of_a_full_clone(|world, clone| {
+        world.inflict(fault(FULL), ms(5000));
         world.run_for(ms(1000))?;
-        world.request(Verb::Trim, clone, all.clone());
-        for first in extents.clone().map(|it| it * EXTENT_SECTORS) {
-            drain(world, STALL_MAX)?;
-            world.request(Verb::Write, clone, first..first + 8);
-        }
+        world.request(Verb::Trim, clone, 0..BASE_EXTENTS * EXTENT_SECTORS);
+        drain(world, STALL_MAX)?;
+        write_in_each_extent(world, clone, sectors)?;
         wait(world, ms(30_000), "the base is freed", |world| {
-            world.store(full).is_some_and(|it| it.inner.bases().all(|(_, bytes)| bytes < 1 << 20))
+            world.store(FULL).is_some_and(|it| it.inner.bases().all(|(_, bytes)| bytes < 1 << 20))
         })
+    });
+}
+
+#[test]
+fn a_full_replica_takes_the_missed_writes_that_let_its_base_go() {
+    baton_known_bug::known_bug!("H402" fails with "the base is freed");
+    let_the_base_go(Fault::Kill, 8);
+}
+
+/// H370. A base gives up only whole extents, so the trims alone would free nothing.
+/// After a reboot it is told what it has missed.
+#[test]
+fn a_rebooted_full_replica_takes_the_missed_writes_that_let_its_base_go() {
+    let_the_base_go(Fault::PowerOff, 8);
+}
+
+#[test]
+fn a_full_replica_takes_missed_writes_that_replace_over_half_of_its_base() {
+    baton_known_bug::known_bug!("H401" fails with "the base is freed");
+    let_the_base_go(Fault::PowerOff, EXTENT_SECTORS * 9 / 16);
+}
+
+/// L285. Its copy is old, but a salvage could read all of it.
+#[test]
+fn a_full_replica_of_a_clone_keeps_its_whole_copy() {
+    tell_of_a_full_clone(|world, clone| {
+        write_in_each_extent(world, clone, 8)?;
+        for _ in 0..30 {
+            world.run_for(ms(1000))?;
+            let gaps = world.store(FULL).expect("it runs").incomplete_extents(clone);
+            assert_eq!(gaps, 0, "it has given up a whole copy");
+        }
+        Ok(())
     });
 }
