@@ -330,9 +330,14 @@ impl Ownership {
         }
     }
 
-    /// Whether the host is the owner, or may make itself the owner.
+    /// Whether the host is the owner, or may make itself the owner. A destination that waits for a
+    /// hold may not, here or at the lead volume, which has this one's key.
     pub fn is_open_to(&self, host: HostId) -> bool {
-        self.owner.iter().chain(&self.offered).any(|holder| holder.grant.host == host)
+        let is_barred = self.hold().is_some_and(|hold| {
+            hold.bars_claim || self.lock_on(hold.offer).is_some_and(|lock| !lock.is_lead)
+        });
+        let offered = self.offered.iter().filter(|_| !is_barred);
+        self.owner.iter().chain(offered).any(|holder| holder.grant.host == host)
     }
 
     /// The hosts that may be waiting to hear of a new target.

@@ -76,6 +76,28 @@ fn a_host_that_has_lost_a_volume_or_never_had_it_cannot_stop_it_by_lying() {
     });
 }
 
+/// K55.
+#[test]
+fn a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying() {
+    tell(|world| {
+        let disks = [LEAD, VolumeId(2)];
+        let offer = |world: &World, it| Some(world.state(it)?.ownership.offered.as_ref()?.grant);
+        world.begin(0, DESTINATION, Plan::Held(None));
+        wait(world, ms(2000), "both are offered", |world| {
+            disks.iter().all(|&it| offer(world, it).is_some())
+        })?;
+        for volume in disks {
+            let lie = Stamp { index: u64::MAX, ..world.state(volume).expect("it runs").applied };
+            let request = question(1, offer(world, volume).expect("it is offered"), lie);
+            world.forge(DESTINATION, TARGET, Request { volume, ..request })?;
+        }
+        world.run_for(ms(1000))?;
+        assert_eq!(halts(world), 0);
+        assert_stall(world, ms(100));
+        Ok(())
+    });
+}
+
 /// There are four of them, since a shard runs four fetches at once.
 #[test]
 fn targets_that_have_stopped_leave_their_shard_free_to_repair_other_volumes() {
