@@ -5,23 +5,21 @@
 //! A leaving volume may have no majority. Its disk is then set aside in an attachment of its own, and
 //! only the calls that promise its fence wait for that.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_api::{Change, Meant};
 use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::{
-    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, VolumeId,
-    checksum,
+    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, checksum,
 };
 use futures_util::future::{join_all, try_join_all};
-use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
-use crate::attachments::writes::is_written_within;
+use crate::attachments::last_writes::LastWrites;
 use crate::backups::guard::StandbyGuard;
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
@@ -37,12 +35,6 @@ use crate::part::part;
 
 /// How long a fence may take before its disk is set aside. The call may have waited for a frozen host too.
 const FENCE_PATIENCE: Duration = Duration::from_millis(1500);
-/// A host that has no writes left answers within this time, and no log need be asked.
-const USUAL_ANSWER: Duration = Duration::from_millis(50);
-/// A detach gives up on a host that gets no write through for this long: it may be cut off for good.
-const STANDSTILL: Duration = Duration::from_secs(1);
-/// So that no host can put its fence off by writing on.
-const FINISHING_MAX: Duration = Duration::from_secs(20);
 
 /// What a call that lets disks go speaks of.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,7 +55,7 @@ part! {
         standby_guard: Arc<StandbyGuard>,
     }
     owns {
-        finishing_since: Mutex<HashMap<(VolumeId, Generation), Instant>>,
+        last_writes: LastWrites,
     }
 }
 
@@ -218,24 +210,10 @@ impl Disks {
         Ok((attachment, joined))
     }
 
-    /// Waits for the writes that the disks' clients have left behind, for as long as they keep landing.
-    /// That may take several of a call's tries.
+    /// Waits for the writes that the disks' clients have left behind, while their host answers.
     async fn finish_writes(&self, host: &str, disks: &[Disk]) {
-        let Some(key) = disks.first().map(|it| (it.id, it.generation)) else { return };
-        let since = *self.finishing_since.lock().entry(key).or_insert_with(Instant::now);
-        let standstill = async {
-            sleep(USUAL_ANSWER).await;
-            let volumes = volumes_of(&mut self.catalog.transaction(), disks).await;
-            let volumes = volumes.unwrap_or_default();
-            let write =
-                || timeout(STANDSTILL, is_written_within(&self.targets, &volumes, STANDSTILL));
-            while since.elapsed() < FINISHING_MAX && write().await == Ok(Ok(true)) {}
-        };
-        tokio::select! {
-            () = self.hosts.finish_writes(host, disks) => {}
-            () = standstill => {}
-        }
-        self.finishing_since.lock().remove(&key);
+        let leaving = Vec::from_iter(disks.iter().map(|it| (it.id, it.generation)));
+        self.last_writes.wait(&leaving, self.hosts.finish_writes(host, disks)).await;
     }
 
     /// `shrinking` has the generations that are losing disks.
@@ -378,6 +356,7 @@ impl Disks {
                 }
                 continue;
             }
+            self.last_writes.forget(disk.id);
             record_owner(
                 transaction,
                 &mut disk,
