@@ -32,4 +32,4 @@ At first that last look missed a client that had only shut its sending side, beh
 Nothing can order two connections that both wrote and both closed while the agent was stopped. The earlier connection goes first. Neither had an acknowledgement.
 
 A detach right after such a disconnect cut an 8 MiB write short in 18 runs of 20 (W99). A controller now asks a live host to finish them before it fences.
-It waits only while writes keep landing ([L230](bugs/L230-a-detach-cuts-off-the-last-writes.md)), since a detach must also work on a host that is stuck. Sending `Unexport` first would have needed no new command, but a disk that leaves a running VM gets none.
+It waits at most 20 s ([L230](bugs/L230-a-detach-cuts-off-the-last-writes.md), [L270](bugs/L270-a-detach-ends-at-a-short-stall.md)), since a detach must also work on a host that is stuck. Sending `Unexport` first would have needed no new command, but a disk that leaves a running VM gets none.

@@ -12,7 +12,7 @@ The controller waited for the host for one second, whatever that was doing, and 
 
 The host lifts the limits of a disk that is being detached with such writes left. The controller waits for as long as the volume's log shows writes landing, up to 20 s, over several tries of the call if need be.
 
-A host that gets no write through for a second is still fenced. It can't be told from one that is cut off for good, which must not hold its VM's disks. Any other bound would leave the same case.
+A host that gets no write through for a second was still fenced. This fix's tester also found that one disk with no majority ended the wait for all. [L270](L270-a-detach-ends-at-a-short-stall.md) ends both.
 
 ## Tests
 

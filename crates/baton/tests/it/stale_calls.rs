@@ -184,6 +184,24 @@ fn a_discard_or_a_salvage_that_was_asked_for_before_a_salvage_is_refused_after_i
     assert!(remnants(api) > 0);
 }
 
+#[test]
+fn a_late_deletion_spares_a_later_connection_of_that_name() {
+    baton_known_bug::known_bug!("L271" fails with "the later connection is gone");
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    let connection = json!({ "name": "c", "attachment": "vm", "host": "h1" });
+    let connect = || api.post("volumes/disk/connections", connection.clone()).ok::<Value>();
+    connect();
+    let id = api.get("attachments/vm").body["connections"][0]["id"].as_u64().unwrap_or(0);
+    let late = format!("volumes/disk/connections/c?if_id={id}");
+    assert_eq!(api.delete(&late).status, 204);
+    connect();
+    let answer = api.delete(&late);
+    assert_eq!(api.get("attachments/vm").status, 200, "the later connection is gone");
+    assert_changed(answer);
+}
+
 /// W256. The command line sends `of`, and repeats its call after a 503.
 #[test]
 fn a_salvage_that_names_its_own_volume_can_be_repeated() {
