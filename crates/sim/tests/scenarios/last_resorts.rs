@@ -1,7 +1,7 @@
 //! Beyond the promises: an old disk that no witness can tell, and volumes with no majority left.
 
 use baton_core::store::prelude::*;
-use baton_sim::{Fault, Plan, Verb};
+use baton_sim::{End, Fault, Plan, Verb};
 
 use super::*;
 
@@ -82,7 +82,7 @@ fn a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying() {
     tell(|world| {
         let disks = [LEAD, VolumeId(2)];
         let offer = |world: &World, it| Some(world.state(it)?.ownership.offered.as_ref()?.grant);
-        world.begin(0, DESTINATION, Plan::Held(None));
+        assert!(world.begin_held(0, DESTINATION));
         wait(world, ms(2000), "both are offered", |world| {
             disks.iter().all(|&it| offer(world, it).is_some())
         })?;
@@ -91,9 +91,16 @@ fn a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying() {
             let request = question(1, offer(world, volume).expect("it is offered"), lie);
             world.forge(DESTINATION, TARGET, Request { volume, ..request })?;
         }
+        // The destination's own writes wait for the hold, so only the source's are looked at.
+        world.run_for(ms(10))?;
+        let ownership = |world: &World, it| world.state(it).expect("it runs").ownership.clone();
+        let before = disks.map(|it| (it, ownership(world, it)));
+        wait(world, ms(100), "the source writes to both", |world| {
+            before.iter().all(|(it, then)| ownership(world, *it).has_written_since(then))
+        })?;
         world.run_for(ms(1000))?;
         assert_eq!(halts(world), 0);
-        assert_stall(world, ms(100));
+        world.end_held(End::Abort);
         Ok(())
     });
 }
