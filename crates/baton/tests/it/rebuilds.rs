@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use baton_api::{CatalogState, Migration, MigrationState, Node, NodeMode, Rebuild};
-use baton_local::Shape;
+use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
@@ -228,6 +228,41 @@ fn a_rebooted_controller_goes_on_beside_one_node_at_the_operators_word() {
     assert!(status(&cluster.api).problems.iter().any(|it| it.advice.contains("catalog trust")));
     cluster.baton("catalog trust").ok();
     assert_eq!(cluster.api.send("GET", "revocations", "").status, 200);
+}
+
+/// W351.
+#[test]
+fn an_operators_word_that_was_refused_has_no_later_effect() {
+    let cluster = TestCluster::start();
+    kill(&cluster, &["c1", "n1", "n2", "n3"]);
+    reboot_controller(&cluster);
+    cluster.revive("c1");
+    assert_eq!(cluster.api.send("POST", "catalog/trust", "").status, 503);
+    cluster.process("n3").start().unwrap();
+    let answers = || cluster.api.send("GET", "revocations", "").status == 200;
+    assert!(!comes_true(answers), "the refused call has taken effect");
+    cluster.baton("catalog trust").ok();
+}
+
+/// H395.
+#[test]
+fn a_rebooted_controller_goes_on_beside_one_node_if_a_peer_uses_the_catalog() {
+    let etcd = Etcd::start();
+    let (cluster, _) = cluster_on(&etcd);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let wait_until_current = |name| {
+        let url = cluster.process(name).entry().api.unwrap();
+        let api = baton_api::Client::new(&[url], cluster.token());
+        wait_until(&format!("{name} used the catalog"), || {
+            runtime.block_on(api.status()).is_ok_and(|it| it.catalog == CatalogState::Current)
+        });
+    };
+    ["c1", "c2", "c3"].into_iter().for_each(wait_until_current);
+    cluster.with_role(Role::Node).skip(1).for_each(|it| it.kill().unwrap());
+    kill(&cluster, &["c1"]);
+    reboot_controller(&cluster);
+    cluster.revive("c1");
+    wait_until_current("c1");
 }
 
 /// A node saves the catalog's mark once a minute, so a power cut can take it back to before a backup.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::catalog::rows::{Era, Node, Rebuilt};
+use crate::catalog::rows::{Era, Leader, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::failure::Result;
 use crate::members::{Links, Machine, Registrar};
@@ -36,6 +36,26 @@ pub struct Continuity {
     is_vouched_for: AtomicBool,
     /// See [`Poll::may_be_restored`].
     may_be_restored: AtomicBool,
+    /// Each call to [`Self::trust`] holds a clone while it lasts.
+    operators_word: Arc<()>,
+    leaders_pulse: Mutex<Pulse>,
+}
+
+/// The leader's heartbeat, which only a controller whose guard is open can raise.
+#[derive(Default)]
+struct Pulse {
+    last: Option<u64>,
+    has_risen: bool,
+}
+
+impl Pulse {
+    /// Whether it has just risen again. A single rise may be the restore of a later backup.
+    fn beats(&mut self, heartbeat: u64) -> bool {
+        let Some(last) = self.last.replace(heartbeat).filter(|last| *last != heartbeat) else {
+            return false;
+        };
+        std::mem::replace(&mut self.has_risen, heartbeat > last) && self.has_risen
+    }
 }
 
 /// A node is given a new mark only once its last has been checked, or that evidence would be lost.
@@ -57,6 +77,8 @@ impl Continuity {
             closed_at: Mutex::new(Instant::now()),
             is_vouched_for: AtomicBool::new(false),
             may_be_restored: catalog.guard().may_be_restored().into(),
+            operators_word: Arc::default(),
+            leaders_pulse: Mutex::default(),
         }
     }
 
@@ -146,7 +168,8 @@ impl Continuity {
             // A rebuild has asked every node that there is to ask.
             let is_rebuilt = matches!(self.check(), Err(CatalogError::Old(_)))
                 && self.guard.mark().map_or(0, |mark| mark.era) < era;
-            if !is_rebuilt && !poll.confirms(self.age()) {
+            let may_be_restored = poll.may_be_restored && !self.is_trusted().await?;
+            if !is_rebuilt && !(Poll { may_be_restored, ..poll }).confirms(self.age()) {
                 self.guard.close(CatalogError::Unconfirmed);
                 return Ok(());
             }
@@ -164,10 +187,18 @@ impl Continuity {
         self.may_be_restored.load(Relaxed)
     }
 
-    /// Takes an operator's word that this machine was not restored from a backup.
+    /// Takes an operator's word that this machine was not restored from a backup. The word lapses
+    /// if the call fails.
     pub(super) async fn trust(&self) -> Result<(), CatalogError> {
-        self.may_be_restored.store(false, Relaxed);
+        let _word = self.operators_word.clone();
         self.confirmed().await
+    }
+
+    /// Whether an operator vouches for the catalog just now, or a peer does by using it.
+    async fn is_trusted(&self) -> Result<bool> {
+        let leader = self.catalog.get::<Leader>("").await?;
+        let is_in_use = leader.is_some_and(|it| self.leaders_pulse.lock().beats(it.heartbeat));
+        Ok(is_in_use || Arc::strong_count(&self.operators_word) > 1)
     }
 
     /// For how long the catalog has been out of use.
