@@ -96,8 +96,13 @@ impl Certificates {
 
     /// The first volumes that can't do without a node, unless it is the one whose data is `kept`.
     async fn needing(&self, node: &str, kept: Option<IpAddr>) -> Result<Vec<String>> {
+        // An address that other disks have had does not tell whose data it is.
+        let is_kept = |node: &Node| {
+            Some(node.address.ip()) == kept
+                && node.former_disks.0.iter().all(|(address, _)| Some(*address) != kept)
+        };
         match self.catalog.get::<Node>(node).await? {
-            Some(node) if node.mode != NodeMode::Removed && Some(node.address.ip()) != kept => {
+            Some(node) if node.mode != NodeMode::Removed && !is_kept(&node) => {
                 let roster = self.registrar.refresh().await?;
                 let exempt = match kept {
                     Some(former) => self.losses.left_with(&node, former).await?,

@@ -1,5 +1,6 @@
 //! A name that joins again on another machine, while the old machine still has its key.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -13,7 +14,7 @@ use baton_proto::admin::Done;
 use baton_proto::roster::RosterCommand;
 use serde_json::{Value, json};
 
-use crate::control_edges::{kill, revive};
+use crate::control_edges::{kill, revive, write};
 use crate::etcd::{Etcd, cluster_on};
 use crate::half_done::{lose_catalog, rebuild_with};
 use crate::harness::{BATON, Background, GIB, Load, Ran, TestCluster, baton, fetch, wait_until};
@@ -27,7 +28,11 @@ pub struct Successor {
 
 impl Successor {
     pub fn join(cluster: &TestCluster, name: &str) -> Self {
-        let (old, root) = (cluster.process(name), cluster.dir().join(format!("new-{name}")));
+        Self::join_in(cluster, name, &format!("new-{name}"))
+    }
+
+    fn join_in(cluster: &TestCluster, name: &str, folder: &str) -> Self {
+        let (old, root) = (cluster.process(name), cluster.dir().join(folder));
         let [a, b, c, d] = old.entry().address.octets();
         let new = Self { root, role: old.role(), address: format!("{a}.{b}.{c}.{}", 150 + d) };
         join_again(cluster, name, &new.root, &new.address);
@@ -427,4 +432,54 @@ fn a_local_cluster_comes_up_again_without_a_member_that_has_been_replaced() {
     ["c1", "n1", "n2", "n3", "h2"].iter().for_each(|it| cluster.process(it).kill().unwrap());
     cluster.launch().unwrap();
     assert_eq!(cluster.api.get("hosts/h2").ok::<Value>()["up"], true);
+}
+
+/// L280.
+#[test]
+fn a_machine_does_not_take_a_last_copys_name_back_unasked_though_it_had_the_same_address() {
+    join_after_a_successor_at_the_same_address(|_| ()).failed(4, "last copy of data in db");
+}
+
+#[test]
+fn a_rebuilt_catalog_tells_a_former_machine_from_its_successor_at_the_same_address() {
+    baton_known_bug::known_bug!("W352" fails with "the join asked for nothing");
+    let join = join_after_a_successor_at_the_same_address(|cluster| {
+        lose_catalog(cluster);
+        rebuild(cluster);
+    });
+    assert_ne!(join.code, Some(0), "the join asked for nothing");
+}
+
+fn join_after_a_successor_at_the_same_address(meanwhile: fn(&TestCluster)) -> Ran {
+    let cluster = TestCluster::start();
+    let start = |machine: &Successor| {
+        let disks = || {
+            let log = log(&cluster, "c1");
+            let disks = log.split("node=\"n1\" shard=0 disk=").skip(1);
+            BTreeSet::from_iter(disks.filter_map(|it| it.lines().next())).len()
+        };
+        let (before, running) = (disks(), machine.start());
+        wait_until("the catalog had its disk", || disks() > before);
+        running
+    };
+    let first = Successor::join(&cluster, "n1");
+    kill(&cluster, &["n1"]);
+    drop(start(&first));
+    let running = start(&Successor::join_in(&cluster, "n1", "second"));
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    cluster.api.wait_healthy("db");
+    meanwhile(&cluster);
+    cluster.api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    write(uri, 7);
+
+    let invited = cluster.baton("invite n1 --as node --again").ok();
+    let words = format!(
+        "{} --address {}",
+        &invited["baton ".len()..],
+        cluster.process("n1").entry().address
+    );
+    let join = Ran::from(baton(&words).arg("--root").arg(&first.root));
+    drop(running);
+    join
 }

@@ -173,8 +173,13 @@ impl NodeJoins {
         let has_lost_disk =
             known.is_some_and(|it| it.has_lost_disk.0) || reports.iter().any(is_replaced);
         let mut former_disks = known.map(|it| it.former_disks.0.clone()).unwrap_or_default();
-        if let Some(moved) = known.filter(|it| it.address.ip() != self.address.ip()) {
-            former_disks.extend(moved.shards.values().map(|it| (moved.address.ip(), it.disk)));
+        if let Some(address) = known.map(|it| it.address.ip()) {
+            let is_former = |index| {
+                address != self.address.ip()
+                    || reports.iter().any(|it| it.0.index == index && is_replaced(it))
+            };
+            let former = shards.iter().filter(|(index, _)| is_former(**index));
+            former_disks.extend(former.map(|(_, it)| (address, it.disk)));
         }
         former_disks.retain(|(_, disk)| reports.iter().all(|(_, it)| it.disk != *disk));
         shards.extend(reports.iter().map(|(shard, it)| (shard.index, Shard { disk: it.disk })));
