@@ -1267,7 +1267,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | `a_machine_takes_its_name_back_unasked…` | It stopped the empty machine first. That left one node of three, which can confirm no join. | The machine runs until the join is over, as in [H246](bugs/H246-undoing-a-join-is-refused.md). | Model-reviewed: the same demands, on an easier case. Nothing now undoes a join once the empty machine has stopped. |
-| Those that use `copy_machine` | A controller now has a mark in its memory too, which would tell before any node did. | That mark is restored too, so the nodes and the logs must still find the catalog out. W5's test reboots the controller instead. | Model-reviewed: as strict, but W5's own test was narrower, which hid W350. |
+| Those that use `copy_machine` | A controller now has a mark in its memory too, which would tell before any node did. | That mark is restored too, so the nodes and the logs must still find the catalog out. So is its seal. W5's test keeps its first steps, and a second test adds a reboot. | Model-reviewed: as strict, but W5's own test was narrower, which hid W350. |
 
 ## Excuses for rot
 

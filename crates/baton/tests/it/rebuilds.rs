@@ -1,6 +1,7 @@
 //! A catalog is rebuilt whole, or not at all, and brings back nothing whose deletion was confirmed.
 
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -53,6 +54,19 @@ fn assert_refused_without(api: &Api, nodes: &[String]) {
 
 /// The controller's whole machine: its catalog, and its own marks of that, even the one in its memory.
 pub fn copy_machine(cluster: &TestCluster, is_restoring: bool) {
+    copy_all_files(cluster, is_restoring);
+    if is_restoring {
+        // In a machine's image, the bookmark's time of change is the one that follows the mark.
+        let (it, [_, mark]) = (fs::metadata(bookmark(cluster)).unwrap(), on_disk(cluster));
+        let seal = [it.ctime(), it.ctime_nsec()].map(i64::to_le_bytes);
+        let mark = fs::File::options().write(true).open(mark).unwrap();
+        mark.write_all_at(seal.as_flattened(), MARK_BYTES).unwrap();
+    }
+}
+
+const MARK_BYTES: u64 = 24;
+
+fn copy_all_files(cluster: &TestCluster, is_restoring: bool) {
     copy_files(cluster, on_disk(cluster).into_iter().chain([bookmark(cluster)]), is_restoring);
 }
 
@@ -189,10 +203,30 @@ fn an_old_catalog_that_one_stale_node_vouches_for_closes_no_running_vms_disk() {
 /// W5.
 #[test]
 fn an_old_catalog_that_one_stale_node_vouches_for_answers_no_call() {
-    let cluster = restore_beside_a_stale_node(|cluster| {
+    assert_answers_no_call(|cluster| copy_all_files(cluster, true));
+}
+
+#[test]
+fn an_old_catalog_answers_no_call_after_a_reboot() {
+    assert_answers_no_call(|cluster| {
         copy_machine(cluster, true);
         reboot_controller(cluster);
     });
+}
+
+#[test]
+fn an_old_catalog_from_a_release_that_kept_no_bookmark_answers_no_call() {
+    baton_known_bug::known_bug!("W353" fails with "the old catalog has answered");
+    assert_answers_no_call(|cluster| {
+        copy_all_files(cluster, true);
+        fs::remove_file(bookmark(cluster)).unwrap();
+        let [_, mark] = on_disk(cluster);
+        fs::File::options().write(true).open(mark).unwrap().set_len(MARK_BYTES).unwrap();
+    });
+}
+
+fn assert_answers_no_call(restore: fn(&TestCluster)) {
+    let cluster = restore_beside_a_stale_node(restore);
     let lacks_it = || cluster.api.send("GET", "revocations", "").body["items"] == json!([]);
     assert!(!comes_true(lacks_it), "the old catalog has answered");
 }

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -32,6 +32,9 @@ pub struct Guard {
 
 /// Of a mark in a file. In the bookmark, the ids of the machine's boot and of the file follow.
 const MARK_BYTES: usize = 24;
+
+/// When the bookmark last changed, which no copy can keep, even in place. It follows the other mark.
+type Seal = [[u8; 8]; 2];
 
 fn open(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(path)
@@ -83,11 +86,19 @@ impl Guard {
         Ok(())
     }
 
-    /// Whether the mark may have gone back with the catalog. Release 0.2.0 kept no bookmark, and an
-    /// upgrade from it is no reboot.
+    /// Whether the mark may have gone back with the catalog, before this process started. Release
+    /// 0.2.0 kept no bookmark, and an upgrade from it is no reboot.
     pub fn may_be_restored(&self) -> bool {
+        let mut kept = Seal::default();
+        let is_sealed = self.file.read_exact_at(kept.as_flattened_mut(), MARK_BYTES as u64).is_ok()
+            && self.seal() == Some(kept);
         let is_upgrade = self.file.metadata().is_ok_and(|it| it.len() == MARK_BYTES as u64);
-        self.remembered.is_none() && !is_upgrade
+        !is_upgrade && (self.remembered.is_none() || !is_sealed)
+    }
+
+    fn seal(&self) -> Option<Seal> {
+        let metadata = self.bookmark.as_ref()?.metadata().ok()?;
+        Some([metadata.ctime(), metadata.ctime_nsec()].map(i64::to_le_bytes))
     }
 
     /// The last mark of an earlier process, unless the machine has rebooted since.
@@ -115,8 +126,6 @@ impl Guard {
     /// The pass is for a run whose first commit `mark` counts.
     pub(super) fn open(&self, pass: Pass, mark: CatalogMark) {
         self.save(&mut self.mark.lock(), mark);
-        // The extra byte says that a bookmark has been kept.
-        self.file.set_len(MARK_BYTES as u64 + 1).ok();
         self.file.sync_data().ok();
         self.state.send_replace(Ok(pass)).ok();
     }
@@ -158,8 +167,10 @@ impl Guard {
     fn save(&self, kept: &mut Option<CatalogMark>, mark: CatalogMark) {
         *kept = Some(mark);
         let words = [mark.era, mark.run, mark.commits].map(u64::to_le_bytes);
-        for file in self.bookmark.iter().chain([&self.file]) {
-            file.write_all_at(words.as_flattened(), 0).ok();
+        if let Some(bookmark) = &self.bookmark {
+            bookmark.write_all_at(words.as_flattened(), 0).ok();
         }
+        let sealed = [&words[..], &self.seal().unwrap_or_default()].concat();
+        self.file.write_all_at(sealed.as_flattened(), 0).ok();
     }
 }
