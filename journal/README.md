@@ -215,7 +215,13 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L160](bugs/L160-a-removed-disk-passes-for-scratch.md), [L161](bugs/L161-a-revocation-trusted-an-empty-disk.md), [L170](bugs/L170-an-expelled-target-cleared-an-old-disk.md),
   [L171](bugs/L171-an-expelled-voter-clears-the-survivor.md), [L180](bugs/L180-a-revocation-raced-a-write-off.md), [L190](bugs/L190-a-rebuild-forgets-a-migrated-vm.md),
   [L191](bugs/L191-going-back-did-nothing.md), [L192](bugs/L192-a-new-authority-voided-the-deposits.md), [L193](bugs/L193-a-join-shut-out-a-last-copy.md),
-  [L181](bugs/L181-a-copy-in-quarantine-clears-the-survivor.md), [L200](bugs/L200-place-and-size-are-a-guess.md).
+  [L181](bugs/L181-a-copy-in-quarantine-clears-the-survivor.md), [L200](bugs/L200-place-and-size-are-a-guess.md),
+  [L210](bugs/L210-an-expulsion-beside-unfound-rot.md), [L220](bugs/L220-a-restored-runtime-clears-an-old-disk.md), [L230](bugs/L230-a-detach-cuts-off-the-last-writes.md),
+  [L231](bugs/L231-two-clusters-with-one-vm-name.md), [L232](bugs/L232-a-sum-vouched-for-spoiled-data.md), [L233](bugs/L233-a-backup-builds-on-unread-rot.md),
+  [L234](bugs/L234-a-device-keeps-a-dead-guests-write.md), [L235](bugs/L235-a-dead-guests-write-that-looks-new.md), [L250](bugs/L250-an-overlay-on-a-volume-is-not-copied.md),
+  [L270](bugs/L270-a-detach-ends-at-a-short-stall.md), [L271](bugs/L271-late-deletions-of-namesakes.md), [L275](bugs/L275-backups-of-given-snapshots.md),
+  [L276](bugs/L276-a-standby-without-a-hold.md), [L277](bugs/L277-a-standby-whose-backups-are-deleted.md), [L278](bugs/L278-a-late-backup-from-the-future.md),
+  [L280](bugs/L280-a-former-machine-at-the-same-address.md), [L281](bugs/L281-an-expulsion-in-the-quiet-seconds.md), [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -262,7 +268,18 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W247](bugs/W247-an-idle-schedule-was-not-checked.md), [W250](bugs/W250-a-deleted-image-is-never-freed.md), [W255](bugs/W255-a-repeated-detach-skips-its-fence.md),
   [W256](bugs/W256-a-salvages-repeat-was-refused.md),
   [W226](bugs/W226-a-zeroing-gets-anothers-enospc.md), [W232](bugs/W232-a-drain-strands-a-filling-clone.md), [W243](bugs/W243-a-call-refuses-its-own-snapshot.md),
-  [W257](bugs/W257-a-rebuild-gives-a-left-disk-back.md).
+  [W257](bugs/W257-a-rebuild-gives-a-left-disk-back.md),
+  [W270](bugs/W270-eio-in-a-long-outage-of-drives.md), [W271](bugs/W271-eio-for-a-sector-that-recovers.md), [W280](bugs/W280-an-old-catalog-that-most-nodes-vouch-for.md),
+  [W281](bugs/W281-a-copy-in-quarantine-was-listed-as-whole.md), [W290](bugs/W290-a-held-up-creation-lands-late.md), [W291](bugs/W291-a-failed-extension-happens-later.md),
+  [W292](bugs/W292-an-unshelve-cuts-an-upload-off.md), [W293](bugs/W293-cinder-believes-a-first-status.md), [W294](bugs/W294-a-late-beginning-after-an-abort.md),
+  [W295](bugs/W295-a-rebuild-forgets-who-made-a-volume.md), [W296](bugs/W296-no-majority-before-finalising.md), [W305](bugs/W305-a-second-rescue-fences-nothing.md),
+  [W310](bugs/W310-a-move-swaps-a-salvaged-volume.md), [W315](bugs/W315-a-trim-of-sectors-needs-room.md), [W316](bugs/W316-a-stalled-clone-kept-a-deleted-image.md),
+  [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), [W318](bugs/W318-why-blamed-the-network-on-full-nodes.md), [W319](bugs/W319-enospc-while-a-replica-is-away.md),
+  [W325](bugs/W325-revoking-a-third-rack-goes-unwarned.md), [W326](bugs/W326-finalising-forgets-a-controller.md), [W327](bugs/W327-a-refused-revert-takes-effect.md),
+  [W328](bugs/W328-capacity-counts-dead-replicas.md), [W329](bugs/W329-a-rollback-fills-nodes.md), [W330](bugs/W330-capacity-is-short-of-room-at-version-19.md),
+  [W340](bugs/W340-a-wrong-block-passes-by-chance.md), [W345](bugs/W345-namesakes-at-two-paces.md), [W346](bugs/W346-a-refusal-after-an-unanswered-extension.md),
+  [W347](bugs/W347-an-unshelve-on-an-uploads-host.md), [W350](bugs/W350-a-restore-that-the-bookmark-missed.md), [W351](bugs/W351-a-refused-trust-took-effect.md),
+  [W352](bugs/W352-former-disks-are-forgotten.md), [W353](bugs/W353-a-backup-from-before-the-upgrade.md), [W355](bugs/W355-a-hung-node-counted-as-room.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
@@ -274,7 +291,9 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [K30](bugs/K30-a-replaced-catalog-and-an-old-disk.md), [K32](bugs/K32-block-status-takes-an-agents-memory.md), [K33](bugs/K33-a-buckets-error-had-its-secrets.md),
   [K34](bugs/K34-a-typo-logged-a-token.md), [K35](bugs/K35-a-reader-wrote-into-status.md), [K36](bugs/K36-a-rebuild-forgot-who-holds-what.md),
   [K37](bugs/K37-a-read-token-that-is-an-admins.md),
-  [K31](bugs/K31-an-old-controller-makes-an-old-disk-sure.md).
+  [K31](bugs/K31-an-old-controller-makes-an-old-disk-sure.md),
+  [K40](bugs/K40-a-revoked-gateway-withholds-the-news.md), [K41](bugs/K41-a-revoked-controller-returns-under-another-name.md), [K42](bugs/K42-a-revoked-controller-plants-an-authority.md),
+  [K43](bugs/K43-a-restart-renews-a-join-token.md), [K50](bugs/K50-metrics-need-no-token.md), [K55](bugs/K55-a-held-destination-halts-a-volume.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
@@ -330,7 +349,21 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H215](bugs/H215-reboot-beside-full-followers.md), [H216](bugs/H216-restart-beside-a-full-and-a-dead-follower.md), [H217](bugs/H217-writes-behind-a-zeroing-stall-the-disk.md),
   [H220](bugs/H220-a-rack-drain-with-a-window-never-ends.md), [H242](bugs/H242-a-fenced-source-pins-its-vm.md), [H259](bugs/H259-a-shrunken-clone-waits-for-room.md),
   [H263](bugs/H263-a-growth-ends-between-two-looks.md), [H265](bugs/H265-a-rotten-id-invents-a-drive.md),
-  [H246](bugs/H246-undoing-a-join-is-refused.md).
+  [H246](bugs/H246-undoing-a-join-is-refused.md),
+  [H280](bugs/H280-too-many-flaws-to-compare.md), [H281](bugs/H281-up-after-a-replacement.md), [H282](bugs/H282-no-reserve-on-btrfs.md),
+  [H283](bugs/H283-a-write-off-behind-a-flood.md), [H284](bugs/H284-a-dead-only-drive-is-never-rebuilt.md), [H285](bugs/H285-a-base-keeps-room-for-no-copy.md),
+  [H286](bugs/H286-drains-stick-in-the-stores-model.md), [H300](bugs/H300-damage-stops-pruning.md), [H301](bugs/H301-a-renamed-scratch-disk-is-never-pruned.md),
+  [H302](bugs/H302-an-agents-restart-pauses-guests.md), [H303](bugs/H303-a-machine-starts-long-after-its-join.md), [H320](bugs/H320-a-test-waited-for-a-spared-replica.md),
+  [H321](bugs/H321-a-forgotten-device-never-fails.md), [H330](bugs/H330-a-growth-kills-a-guest-that-arrived-paused.md), [H331](bugs/H331-a-second-move-kills-a-paused-guest.md),
+  [H332](bugs/H332-a-move-overtakes-a-growth.md), [H333](bugs/H333-a-guest-arrives-to-closed-connections.md), [H334](bugs/H334-an-encrypted-disk-that-copies-on-read-does-not-grow.md),
+  [H335](bugs/H335-a-plugged-in-disk-pins-a-guest.md), [H336](bugs/H336-a-restored-guest-is-called-stale.md), [H339](bugs/H339-a-lost-guest-is-said-to-need-both-ends.md),
+  [H340](bugs/H340-an-interrupted-move-leaves-a-definition.md), [H341](bugs/H341-a-growth-misses-a-renamed-volume.md), [H342](bugs/H342-a-hung-source-keeps-a-guest-paused.md),
+  [H345](bugs/H345-a-clones-sector-trims-wedge-full-nodes.md), [H346](bugs/H346-sector-trims-wedge-a-full-follower.md), [H347](bugs/H347-held-writes-use-up-a-devices-tags.md),
+  [H360](bugs/H360-old-backups-never-expire.md), [H370](bugs/H370-catch-up-stops-before-the-trims.md), [H371](bugs/H371-a-dropped-replica-never-votes.md),
+  [H372](bugs/H372-an-exhausted-store-frees-nothing-in-place.md), [H373](bugs/H373-missed-writes-pass-for-a-copy.md), [H380](bugs/H380-one-volume-keeps-a-node-down.md),
+  [H381](bugs/H381-a-hung-drive-stops-a-start.md), [H382](bugs/H382-old-files-on-a-full-btrfs.md), [H390](bugs/H390-a-standby-calls-its-own-cluster-foreign.md),
+  [H395](bugs/H395-a-waiting-controller-keeps-its-members.md), [H400](bugs/H400-a-read-waits-for-an-expelled-node.md), [H401](bugs/H401-a-clone-that-frees-under-half.md),
+  [H402](bugs/H402-a-full-replica-never-hears-of-trims.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -350,4 +383,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T95](bugs/T95-clients-take-the-nodes-descriptors.md), [T96](bugs/T96-a-long-zeroing-holds-later-writes.md),
   [T100](bugs/T100-an-inherited-write-and-a-full-follower.md), [T103](bugs/T103-a-switch-did-not-tell-the-destination.md),
   [T87](bugs/T87-a-starved-node-is-waited-for.md), [T88](bugs/T88-a-harsh-shortage-still-moves-targets.md),
-  [T80](bugs/T80-a-reboot-waits-for-a-silent-node.md).
+  [T80](bugs/T80-a-reboot-waits-for-a-silent-node.md),
+  [T115](bugs/T115-a-reboot-waits-for-a-dead-destination.md), [T116](bugs/T116-a-clone-knew-only-dead-destinations.md), [T120](bugs/T120-a-hold-with-no-word-from-the-source.md),
+  [T126](bugs/T126-the-longest-log-cannot-flush.md), [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), [T128](bugs/T128-a-demotion-that-nobody-seconded.md),
+  [T140](bugs/T140-reads-push-out-each-others-patches.md), [T150](bugs/T150-a-reboot-needs-a-controller.md).
