@@ -127,7 +127,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | judge 5 | The test of demotions was cut to 5,000 | Fixed | [T46](bugs/T46-demotions-fall-behind.md). The test that was cut, `the_changes_for_a_whole_rack_are_spread_over_less_than_two_seconds`, has 12,000 again, in 2 s and not 28. |
 | judge 6 | `rack-lost-when-full.toml` got twice the room | Fixed | It has its first sizes again. It [passed at those](room.md) when it was written, has not been run since, and is no part of `make test`. |
 | judge 7 | The store's wide model repairs while it waits | Fixed | Only a row with a bad page, or a bad block that it must copy, may wait for repair. `a_merge_that_waits_for_a_repair_that_it_does_not_need_is_caught` |
-| judge 8 | Any earlier absence excuses a demotion | Fixed | The absence must be the present one, and a lost disk must be lost when the removal is proposed. `a_demotion_for_an_absence_that_is_over_is_caught`. That found [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), which is open, and has a named excuse; and [T128](bugs/T128-a-demotion-that-nobody-seconded.md), which is open too. |
+| judge 8 | Any earlier absence excuses a demotion | Fixed | The absence must be the present one, and a lost disk must be lost when the removal is proposed. `a_demotion_for_an_absence_that_is_over_is_caught`. That found [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), which is open, and has a named excuse; and [T128](bugs/T128-a-demotion-that-nobody-seconded.md), which is fixed. |
 | judge 9 | An old disk need not be found out after a catalog's loss | Fixed | That holds only if neither a peer nor the rebuilt catalog has a later mark, and then nothing can tell it. `an_old_disk_that_its_peers_let_pass_is_caught_though_the_catalog_is_lost`. |
 | judge 10 | A remnant may refuse reads by extent | Fixed | The read must have a damaged block, or its extent a gap, which may hide a later version of any block. `a_remnant_that_refuses_a_rotten_blocks_neighbours_is_caught` |
 | judge 11 | Bounds on a lost drive's cost, and on the page's size | No promise | No promise bounds either. The tests still demand that every block comes back. `an_emptied_drive_with_a_log_costs_…` allows no more than the drive held, and one element for each volume still fails the page's test. |

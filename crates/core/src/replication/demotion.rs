@@ -62,10 +62,11 @@ impl Demoter {
     /// Whether to demote this voter now. The other survivor must miss it too, or one broken link
     /// would cost the volume a voter.
     pub fn may_demote(&mut self, cx: &mut Context, group: &mut Group, absent: &Member) -> bool {
+        // The inputs of one turn share a time, so a return at that of the question may have followed it.
         let is_seconded = self.question.take_if(|it| it.is_seconded).is_some_and(|it| {
             it.absent == absent.id
                 && cx.now - it.asked_at < RECENT
-                && cx.peers.get(absent.shard).is_some_and(|peer| peer.found_at() <= it.asked_at)
+                && cx.peers.get(absent.shard).is_some_and(|peer| peer.found_at() < it.asked_at)
         });
         if !is_overdue(cx, absent) {
             return false;

@@ -87,6 +87,32 @@ fn an_agreement_that_the_members_return_overtook_does_not_count_in_its_next_abse
     });
 }
 
+/// T128. The member's backlog arrives all at once. In some of these runs the target asks on reading its
+/// first message, and a heartbeat behind that ends the absence.
+#[test]
+fn an_agreement_that_was_asked_for_as_the_member_returned_does_not_count_in_its_next_absence() {
+    for (phase, span) in [0, 25].into_iter().flat_map(|it| [(it, 130), (it, 260)]) {
+        tell_of_one(|world| {
+            rest(world)?;
+            world.demote_after(Some(Duration::ZERO));
+            world.run_for(ms(phase))?;
+            world.cut(&[ABSENT], &[SURVIVOR], ms(1500));
+            world.run_for(ms(600))?;
+            world.cut(&[ABSENT], &[TARGET], ms(span));
+            for _ in 0..2 {
+                world.request(Verb::Write, LEAD, BLOCK);
+                world.run_for(ms(20))?;
+            }
+            world.run_for(ms(3000))?;
+            world.take_traffic();
+            world.partition(&[TARGET], &[ABSENT], ms(2000));
+            world.run_for(ms(2000))?;
+            assert_eq!(world.take_traffic().messages(Kind::Members), 0);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_volume_with_a_demoted_member_is_as_quiet_as_any() {
     tell_of_one(|world| {
