@@ -1,6 +1,6 @@
 # The limits that 0.2.0 admitted
 
-**Status:** 61 claims are fixed, in whole or in part, and 12 are gone. 18 have no fix, 26 break no promise, 34 are open, and 2 rows are not settled.
+**Status:** 61 claims are fixed, in whole or in part, and 12 are gone. 17 have no fix, 25 break no promise, 35 are open, and 3 rows are not settled.
 
 ## Problem
 
@@ -10,7 +10,7 @@ A review of 0.2.0 listed what its guides and journal admitted outside the known 
 
 Each claim is *fixed*, or *gone* since an earlier change, or has *no fix*, or breaks *no promise*, or is *open* with an id. The verdicts are model-labelled.
 
-A reviewer who had written none of the arguments attacked all 60, by reading, and refuted 19. Most had called a fix impossible when it was only costly. Those are now fixed or open. The rows that this added (loss 7c and 7d, security 5d) were not reviewed again.
+A reviewer who had written none of the arguments attacked all 60, by reading, and refuted 19. Most had called a fix impossible when it was only costly. Those are now fixed or open. A second reviewer read the four arguments that this added, and refuted two.
 
 ## Verdicts
 
@@ -26,8 +26,8 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | loss 6b | That fork can go unnoticed | No fix | Rebooted disks wait for every other voter and pass its epoch, and any peer or catalog with a later mark condemns them on meeting. By reading, the fork goes unnoticed only if no machine that is left has saved such a mark. The disks then look as they would after a reboot, which must not stop a volume (N6). |
 | loss 7a | A node is reverted with its `runtime` | Fixed | [L220](bugs/L220-a-restored-runtime-clears-an-old-disk.md); `a_restored_bookmark_is_void`. |
 | loss 7b | A disk whose copy ran elsewhere | Gone, in part | [L35](bugs/L35-a-stale-bookmark.md); `a_bookmark_clears_no_disk_whose_copy_has_since_run_elsewhere`, `a_new_member_can_tell_a_disk_whose_copy_has_run_elsewhere`. The rest is loss 7d. |
-| loss 7c | A node is reverted with its memory, or with the very files of its `runtime` | No fix | With its memory it is in every byte a node that was paused. With a copy from its last run written over the same files it is one that crashed, and with an earlier release's files one that is being upgraded. Beside a laggard, those must go on without the third node (B7, N6). Any peer or catalog with a later mark still condemns it. LIMITS.md says so. |
-| loss 7d | The same, if an operator let the copy go on without a voter | No fix | The original and that voter have seen nothing of the copy, so they are in every byte two nodes whose processes were stopped. Those must go on without the third, and with no controller (B7, C9, N6). The third node or the catalog condemns the original once it is in reach. LIMITS.md says to remove `runtime` first. |
+| loss 7c | A node is reverted with its memory, or with the very files of its `runtime` | No fix | With its memory it is in every byte a node that was paused. With a copy from its last run written over the same files it is one that crashed, and with an earlier release's files one that is being upgraded. Beside a laggard, those must go on without the third node (B7, N6). Any peer or catalog with a later mark still condemns it. LIMITS.md says so. For an earlier release's files that is a choice: an upgraded node could doubt once. |
+| loss 7d | A disk whose copy ran elsewhere, if an operator let the copy go on without a voter | No fix | The original and that voter have seen nothing of the copy, so they are in every byte two nodes whose processes were stopped. Those must go on without the third, and with no controller (B7, C9, N6). The third node or the catalog condemns the original once it is in reach. LIMITS.md says to remove `runtime` first. |
 | loss 8 | `trust-disks` or `trust_flushes` on a disk that lost writes | No promise | N7 and D13 cover honest disks only. The write, or the change of owner, is then only on the absent node, so nothing in reach can restore it. By default the volume waits; the command states the risk and needs `--accept-data-loss`. The absent copy is kept if it returns: `a_replica_with_entries_that_were_given_up_is_set_aside_and_rebuilt`. |
 | loss 9 | `node remove` does not ask a node that is down | Fixed | [L83](bugs/L83-a-down-node-is-not-asked.md); `a_node_that_is_down_is_not_removed_expelled_or_revoked_with_what_a_salvage_lacks`. |
 | loss 10 | `cert revoke node` gives up a last copy unchecked | Fixed | [L82](bugs/L82-a-revocation-gives-up-last-copies.md), [L161](bugs/L161-a-revocation-trusted-an-empty-disk.md); `the_second_of_a_writes_two_copies_is_not_revoked_unasked`. |
@@ -82,7 +82,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | security 5a | An unknown key with a higher serial is let in and reported | Open | [K41](bugs/K41-a-revoked-controller-returns-under-another-name.md); `a_revoked_controller_does_not_get_back_in_under_another_name`. |
 | security 5b | Members accept expired certificates | No promise | X6 and C8 promise just that. A member that has never joined is barred: `expiry_bars_a_member_that_has_never_joined`. |
 | security 5c | A join token can last twice its life | Fixed | [K43](bugs/K43-a-restart-renews-a-join-token.md); `a_restart_with_the_clock_set_back_gives_an_invitation_no_time_back`. |
-| security 5d | It gains the time for which no controller ran, if the clock is set back by as much | No fix | Nothing then shows that the time since the last sweep has passed. |
+| security 5d | It gains the time for which no controller ran, if the clock is set back by as much | Open | [K44](bugs/K44-a-token-gains-an-outage.md), which has no test |
 | security 6a | A node that reports 2^47 has later numbers ignored | No promise | Only a hostile node reports that, and nodes are trusted until revoked: it could as well forge data. A revoked one is not followed ([K5](bugs/K5-revoked-node-and-a-starting-controller.md)). |
 | security 6b | No member can be revoked while the catalog is old | No promise | O6 promises 503 for calls meanwhile, so no revocation is confirmed and then ignored. No host can hold the rebuild up ([K10](bugs/K10-unbounded-answers-of-hosts.md)), and `catalog rebuild --expel` shuts a node out. |
 | security 7a | Any guest's QEMU opens any export of its host | No promise | X7 gives the exports to `socket_group` as a whole. A guest reaches only its disks (X1), unless it first takes over QEMU, which is then one of that group's users. |
@@ -125,9 +125,9 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | judge 3 | No old disk beside an expulsion | Fixed | Every seed combines them, since [K23](bugs/K23-a-rebuild-undoes-a-revocation.md). `no_confirmed_change_is_lost_to_an_old_disk_and_an_expulsion`, `a_rebuild_that_expels_a_node_beside_an_old_roster_is_caught`. With a replaced catalog that runs on, it found [K30](bugs/K30-a-replaced-catalog-and-an-old-disk.md). |
 | judge 4 | The check excused a held destination's wait until `switch` | Fixed | It now excuses only writes, and reads behind 2 MiB of them. It does so only if the record shows the source writing since `begin`, and only until the call is sent and has a controller, as [T120](bugs/T120-a-hold-with-no-word-from-the-source.md) requires. Doctored records: `test_a_held_write_may_wait_only_for_its_call`, `test_a_slow_call_excuses_a_held_write_only_while_it_has_no_controller`, `test_a_hold_excuses_no_write_if_the_source_has_not_written`, `test_a_hold_excuses_only_those_reads_that_lie_behind_a_backlog`. |
 | judge 5 | The test of demotions was cut to 5,000 | Fixed | [T46](bugs/T46-demotions-fall-behind.md). The test that was cut, `the_changes_for_a_whole_rack_are_spread_over_less_than_two_seconds`, has 12,000 again, in 2 s and not 28. |
-| judge 6 | `rack-lost-when-full.toml` got twice the room | Fixed | It has its first sizes again. It [passed at those](room.md) when it was written, has not been run since, and is no part of `make test`. |
+| judge 6 | `rack-lost-when-full.toml` got twice the room | Fixed | It has its first sizes again. It passed one run at those, and is no part of `make test`. |
 | judge 7 | The store's wide model repairs while it waits | Fixed | Only a row with a bad page, or a bad block that it must copy, may wait for repair. `a_merge_that_waits_for_a_repair_that_it_does_not_need_is_caught` |
-| judge 8 | Any earlier absence excuses a demotion | Fixed | The absence must be the present one, and a lost disk must be lost when the removal is proposed. `a_demotion_for_an_absence_that_is_over_is_caught`. That found [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), which is open, and has a named excuse; and [T128](bugs/T128-a-demotion-that-nobody-seconded.md), which is fixed. |
+| judge 8 | Any earlier absence excuses a demotion | Fixed | The absence must be the present one, and a lost disk must be lost when the removal is proposed. `a_demotion_for_an_absence_that_is_over_is_caught`. That found [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), which is open, and has a named excuse; and [T128](bugs/T128-a-demotion-that-nobody-seconded.md), which is open too. |
 | judge 9 | An old disk need not be found out after a catalog's loss | Fixed | That holds only if neither a peer nor the rebuilt catalog has a later mark, and then nothing can tell it. `an_old_disk_that_its_peers_let_pass_is_caught_though_the_catalog_is_lost`. |
 | judge 10 | A remnant may refuse reads by extent | Fixed | The read must have a damaged block, or its extent a gap, which may hide a later version of any block. `a_remnant_that_refuses_a_rotten_blocks_neighbours_is_caught` |
 | judge 11 | Bounds on a lost drive's cost, and on the page's size | No promise | No promise bounds either. The tests still demand that every block comes back. `an_emptied_drive_with_a_log_costs_…` allows no more than the drive held, and one element for each volume still fails the page's test. |
@@ -144,7 +144,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | document 8 | The limits sent the reader to a file that is not kept up | Fixed | A reviewer read that file for ways to lose data. The six that no guide stated are now in the guides. |
 | document 9 | Three entries called mended bugs open | Fixed | Each says what became of its bug. |
 | weaker 1, 2; contradiction 2 | A first write may wait for a call, and so for a controller | Open | [T120](bugs/T120-a-hold-with-no-word-from-the-source.md), T45 and [H260](bugs/H260-a-fence-with-no-verdict.md). The stronger statement and P9 can't both hold. |
-| weaker 3 | A volume needs both of the others until a demoted replica has caught up | No promise | B7 needs two replicas with their data, and that one lacks writes. It is among the known issues all the same. This argument was not reviewed. |
+| weaker 3 | A volume needs both of the others until a demoted replica has caught up | Not settled | B7 needs two replicas with their data, and that one lacks writes. But C10 says that I/O goes on when one returns. It is among the known issues, with no id. |
 | weaker 4, 6, 7, 15 | A rebuild needs every node; a salvaged volume can't be reverted to older snapshots; deletions and revocations need a majority; an upgrade may have to pass through an earlier release | Not settled | Nobody examined these. |
 | weaker 5 | A rebuild recovers less | Fixed in part | Schedules and standbys: loss 21. Disks' marks: loss 5. Nodes' modes were not examined. |
 | weaker 8 | 120 ms of silence replace a target, where it was 250 | No promise | Neither figure promised that a shorter pause is waited out: see stall 14a. The shorter time does not make a glitch move targets: `a_long_calm_does_not_let_a_short_glitch_of_everything_change_a_target` and `cutting_off_all_hosts_for_three_seconds_changes_no_target`. |

@@ -1250,7 +1250,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | `world/mod.rs` and `judge_deletions`, in H96's fix | The world keeps each deletion's holders. | Model-reviewed: `mod.rs` only gained the field, and is as strict. The judge **was looser:** a member that was merely down counted as a lost holder, and nothing demanded the spare's tombstone. Both are mended. |
 | `world/demotions.rs`, in H196's fix | A wait for one of two voters is excused beside a learner only if that has its replica. | Model-reviewed: stricter than H131 had left it, which excused any learner. It is wider than 0.2.0's, but a learner has no vote, so the same proof holds, and progress is still demanded after the expulsion. The stores must now also show that no majority is left. |
 | The simulator's judges of waits, failure domains, deletions and old disks | Each excuses less. No seed, limit or workload has changed. | Model-reviewed: stricter, but for one new and sound excuse: an expelled member counts as lost. |
-| `rack-lost-when-full.toml` | It has its first capacity and working sets again. | Not yet reviewed, nor run again. |
+| `rack-lost-when-full.toml` | It has its first capacity and working sets again. | Model-reviewed: stricter. It passed one run, nor run again. |
 
 ## A reversed expectation
 
@@ -1295,15 +1295,15 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `survivors_reboot_with_no_operator…`, `a_node_that_stays_away_holds_up_no_reboot…` | The controller runs during the reboots. The demotion still has none, and the limits are the same. | Not yet reviewed. |
-| `a_survivor_that_returns_can_still_vouch_for_the_other` | The controller returns with the old disk, and has no mark by which to tell it. | Not yet reviewed. |
-| `a_vote_that_is_given_back_while_a_survivor_may_return_is_caught` | The same story. The planted bug is now caught by the judge of dropped voters, at the wrong step itself, and no longer as `OneTarget`. We did not find out why. | Not yet reviewed. |
-| `an_expelled_voter_does_not_clear…` | The volume first gains a third voter, as in L170's test, and a read is added. With one good copy left, and no revocation in the simulator, the story's end stalled. | Not yet reviewed. |
+| `survivors_reboot_with_no_operator…`, `a_node_that_stays_away_holds_up_no_reboot…` | The controller runs during the reboots. The demotion still has none, and the limits are the same. | Model-reviewed: **weaker.** They no longer demand C9 of that reboot. T150's marked test does. |
+| `a_survivor_that_returns_can_still_vouch_for_the_other` | The controller returns with the old disk, and has no mark by which to tell it. | Model-reviewed: **weaker.** The catalog now vouches too, so it no longer shows that the survivor's word is enough. |
+| `a_vote_that_is_given_back_while_a_survivor_may_return_is_caught` | The same story. The planted bug is now caught by the judge of dropped voters, at the wrong step itself, and no longer as `OneTarget`. We did not find out why. | Model-reviewed: **weaker.** It catches the wrong step, but no longer shows the harm. |
+| `an_expelled_voter_does_not_clear…` | The volume first gains a third voter, as in L170's test, and a read is added. With one good copy left, and no revocation in the simulator, the story's end stalled. | Model-reviewed: the same demand and a read, in a narrower story. The ending with one good copy is untested. |
 
 ## Marks that became tests, and a host's mock
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_devices_write_from_a_failed_attempt…` | It tells the agent that it has devices, and also demands EPERM on both disks, and that a good write lands. | Not yet reviewed. |
-| `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` | Reports alone can't tell, so the test now plays the target's answer. | Not yet reviewed. |
-| `a_host_that_floods_a_controller…` | Its host declines the two questions that every host is asked, where it took them for wrong commands. Its limits are the same. | Not yet reviewed. |
+| `a_devices_write_from_a_failed_attempt…` | It tells the agent that it has devices, and also demands EPERM on both disks, and that a good write lands. | Model-reviewed: stricter. |
+| `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` | Reports alone can't tell, so the test now plays the target's answer. | Model-reviewed: stricter, though it would pass if the controller never asked. |
+| `a_host_that_floods_a_controller…` | Its host declines the two questions that every host is asked, where it took them for wrong commands. Its limits are the same. | Model-reviewed: slightly looser, since those questions were not counted. They now are. |

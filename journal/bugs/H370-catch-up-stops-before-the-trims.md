@@ -29,3 +29,7 @@ Two clones of one base that have both missed such a write to the same extent sti
 ## Cost
 
 A full replica fetches the writes that it has missed once in vain, and again after each restart or skip ahead. A new copy is spared that. No format or message has changed.
+
+## What a tester of the fix found
+
+A full node caught up within about 3 s after a missed deletion of a snapshot, a revert, trims between snapshots, and 35 s away. It found H401.

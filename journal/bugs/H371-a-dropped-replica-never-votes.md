@@ -20,3 +20,7 @@ A voter is now dropped only if its store is exhausted ([H372](H372-an-exhausted-
 ## Cost
 
 A replica that stays full and behind asks again after 10 s, and then at doubling intervals of up to an hour. It uses a message that every version answers.
+
+## What a tester of the fix found
+
+Six random runs with trims, snapshots, reverts, clones, kills and reboots all read right, two of them beside nodes of 0.2.0. A salvage from a node that was still behind found L285.

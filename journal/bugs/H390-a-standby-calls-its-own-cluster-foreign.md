@@ -19,3 +19,7 @@ A backup records the id that its cluster was given at its founding, which each a
 ## Cost
 
 One more field in a manifest, which release 0.2.0 ignores.
+
+## What a tester of the fix found
+
+A read-only standby followed through a new authority, a restore in place and pruning.

@@ -26,3 +26,7 @@ A clock that is over five minutes behind `made_s` is refused, as before. With no
 ## Cost
 
 One commit every 10 s for each invitation, until it expires.
+
+## What a tester of the fix found
+
+Across a controller's restart, tokens of 30 s worked at 27 s and had expired at 32 s. The clock was not set back.

@@ -33,3 +33,7 @@ Four tests had such a reboot with no controller, and [were changed](../replaced-
 
 A reboot beside a node that has been away for 30 s holds their shared volumes until a controller answers, or that node returns. It needs no operator, unless the controllers do.
 A restart of the process costs no wait.
+
+## What a tester of the fix found
+
+Reboots beside a demoted node end within a second once a controller with its catalog is in reach. With a lost catalog they don't: see [T150](T150-a-reboot-needs-a-controller.md). The story with the expelled node was not run.

@@ -28,3 +28,7 @@ The other is of a file that an earlier release made, which has no seal, and must
 ## Cost
 
 Seven more bytes, which earlier releases overlook. A restart, an upgrade and a rollback cost no wait.
+
+## What a tester of the fix found
+
+Twelve quick kills, an upgrade and a rollback all passed as restarts, with no controller. A restored folder was not tried.

@@ -30,3 +30,7 @@ Both run the real agent against the real log's state, with no kernel.
 
 A field in `HeldOffer` and one in `Hold`, so it needs a migration that began at version 20. On a host with devices, a switch takes one more read of each log.
 There, a stale guest's writes fail and don't wait, even through a socket.
+
+## What a tester of the fix found
+
+No good guest's write failed in 91 moves of three disks, with snapshots, faults of nodes and restarts of agents. But a dead guest's second held write landed, if it and the source's last write fell between two questions. Once, so did the tail of a 24 MiB write. Those are part of L235.

@@ -20,3 +20,7 @@ The next to try is the source's libvirt: if it says that the guest runs there, w
 ## Tests
 
 `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last`, which is expected to fail.
+
+## What a tester of the fix found
+
+On real devices, a second held write lands if it and the source's last write fall between two of the agent's questions, which are a second apart. To ask as each write arrives would narrow that to a round trip.

@@ -19,3 +19,7 @@ Pruning leaves a later backup of the same volumes. So the standby goes on only i
 ## Cost
 
 Such a standby reads the manifests of the backups since its last.
+
+## What a tester of the fix found
+
+On a read-only mount, the standby followed through pruning, and refused the other cluster. It then refused its own cluster too until the foreign backup was deleted, which the error does not advise.

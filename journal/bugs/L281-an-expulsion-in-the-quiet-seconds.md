@@ -21,3 +21,7 @@ A revocation looks at the copies themselves. If the node is down, has one of a v
 ## Cost
 
 Such a call may take 3 s longer. No format or message has changed.
+
+## What a tester of the fix found
+
+Expulsions that were repeated for 14 s from the heir's start were all refused, and the block was read back. With sound copies, one succeeds about 2 s later with no flag.

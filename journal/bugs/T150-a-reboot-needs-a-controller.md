@@ -6,6 +6,8 @@
 
 A node has been away for over 30 s, every controller is down, and another node reboots. The volumes that the two share hold their I/O until a controller or the absent node returns.
 
+A tester of that fix found that a lost catalog does the same, though a controller runs (O6). `status` said that I/O goes on, and now gives the exception, but can't name the volumes. If the absent node is gone for good, only `catalog rebuild --expel` with `--accept-data-loss` ends the wait.
+
 ## Cause
 
 The rebooted node may have forgotten that its only fellow voter was expelled. Only a controller or the absent node is asked about that.
@@ -16,4 +18,4 @@ None was built. We kept L171's fix, since that bug loses writes. Nodes that have
 
 ## Tests
 
-`a_reboot_beside_a_demoted_member_needs_no_controller`, which is expected to fail.
+`a_reboot_beside_a_demoted_member_needs_no_controller`, which is expected to fail. The lost catalog has no test of its own.

@@ -22,3 +22,7 @@ A first fix used the highest generation that had been offered, and was undone. A
 ## Cost
 
 A field in the attachment's row, from version 20. Before that, or with `if_generation` alone, the late call still can't be told from a new try.
+
+## What a tester of the fix found
+
+A late `begin` got 409 after an abort, a rebuild, a disk's removal and a finished move. Repeats, 0.2.0's command line and an unfinalised cluster all work.

@@ -21,3 +21,7 @@ On real processes, a volume with two dead nodes is still reported. A node that r
 ## Cost
 
 At version 18, `status` takes up to a second longer while a volume has no majority. Later versions ask nothing.
+
+## What a tester of the fix found
+
+A replica that was cut off made volumes degraded, and never unavailable. A real loss of the majority was reported within about 3 s. A replica left over from a move was not tried.

@@ -19,3 +19,7 @@ Once an attempt has had no final answer, only a refusal that every copy would me
 ## Cost
 
 After such an attempt, a volume stays `extending` until the token is right, or there is room.
+
+## What a tester of the fix found
+
+It was only read. A 503 and then a 507 leave the volume `extending` until there is room.

@@ -21,3 +21,7 @@ A client other than Nova that completes a shelved server's attachment with no mo
 ## Cost
 
 Such an unshelve must be repeated after the upload.
+
+## What a tester of the fix found
+
+It was only read. An unshelve before the upload has connected sees no loan, and passes.

@@ -21,3 +21,7 @@ The end of `a_replica_on_a_node_whose_only_drive_hangs_is_rebuilt_after_the_grac
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+With one of three nodes hung, volumes and snapshots can still be made, and its room returns afterwards.

@@ -220,7 +220,7 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
         intruder.endpoint.send(controller(), joins(vec![Generation(generation)]));
     }
     // Each join that is heeded has the catalog read, and its unknown export closed.
-    let (mut heeded, generation) = (0, Generation(FLOOD));
+    let (mut heeded, mut declined, generation) = (0, 0, Generation(FLOOD));
     loop {
         let (tag, command) = intruder.until("the last join was heeded", |event| match event? {
             Event::Message(_, Message::Admin(AdminMessage::Command { tag, command })) => {
@@ -230,6 +230,8 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
         });
         // Every host is asked these.
         if matches!(command, admin::Command::Exports | admin::Command::StrayDevices { .. }) {
+            declined += 1;
+            assert!(declined < 20, "a question for each join");
             let result = Err(admin::CommandError::Unsupported);
             intruder
                 .endpoint

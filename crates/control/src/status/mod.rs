@@ -165,7 +165,8 @@ impl Status {
             Err(CatalogError::Old(why)) => Some(critical(
                 format!("the catalog is empty or old ({why}), so calls and repairs are held"),
                 "Run `baton catalog rebuild`, once every node is up. Meanwhile I/O, \
-                 failover and open migrations' switches go on, and nothing is erased or closed.",
+                 failover and open migrations' switches go on, and nothing is erased or closed. \
+                 But a node that reboots while another is down holds their volumes until then.",
             )),
             Err(_) if self.continuity.may_be_restored() => Some(warning(
                 "the controller has rebooted, and most nodes have yet to confirm that its catalog is \
