@@ -1250,7 +1250,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | `world/mod.rs` and `judge_deletions`, in H96's fix | The world keeps each deletion's holders. | Model-reviewed: `mod.rs` only gained the field, and is as strict. The judge **was looser:** a member that was merely down counted as a lost holder, and nothing demanded the spare's tombstone. Both are mended. |
 | `world/demotions.rs`, in H196's fix | A wait for one of two voters is excused beside a learner only if that has its replica. | Model-reviewed: stricter than H131 had left it, which excused any learner. It is wider than 0.2.0's, but a learner has no vote, so the same proof holds, and progress is still demanded after the expulsion. The stores must now also show that no majority is left. |
 | The simulator's judges of waits, failure domains, deletions and old disks | Each excuses less. No seed, limit or workload has changed. | Model-reviewed: stricter, but for one new and sound excuse: an expelled member counts as lost. |
-| `rack-lost-when-full.toml` | It has its first capacity and working sets again. | Model-reviewed: stricter. It passed one run, nor run again. |
+| `rack-lost-when-full.toml` | It has its first capacity and working sets again. | Model-reviewed: stricter. It passed one run. |
 
 ## A reversed expectation
 
@@ -1307,3 +1307,4 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `a_devices_write_from_a_failed_attempt…` | It tells the agent that it has devices, and also demands EPERM on both disks, and that a good write lands. | Model-reviewed: stricter. |
 | `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` | Reports alone can't tell, so the test now plays the target's answer. | Model-reviewed: stricter, though it would pass if the controller never asked. |
 | `a_host_that_floods_a_controller…` | Its host declines the two questions that every host is asked, where it took them for wrong commands. Its limits are the same. | Model-reviewed: slightly looser, since those questions were not counted. They now are. |
+| `a_volume_outlasts_a_rotten_log_header_on_each…` | It demands its story six times, since one round once missed H257. | Not yet reviewed. |

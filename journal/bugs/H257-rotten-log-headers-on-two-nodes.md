@@ -18,3 +18,4 @@ A second copy of each header, or a code that corrects it, would let replay go on
 ## Tests
 
 `a_volume_outlasts_a_rotten_log_header_on_each_of_two_nodes_that_then_restart`.
+Once in CI the bug did not show. The likely cause is that a write shared its frame, so that the rot hit data and no header. The test now demands six rounds.

@@ -144,6 +144,11 @@ fn a_node_says_so_if_its_file_system_cannot_reserve_room() {
 #[test]
 fn a_volume_outlasts_a_rotten_log_header_on_each_of_two_nodes_that_then_restart() {
     baton_known_bug::known_bug!("H257" fails with "the volume was served again");
+    // A write that shares its frame has no header just before it, so one round may miss.
+    (0..6).for_each(|_| rot_a_log_header_on_two_nodes());
+}
+
+fn rot_a_log_header_on_two_nodes() {
     let cluster = cluster_with(1, 1);
     let uri = &cluster.api.vm("v", "h1", &["v"], 64 * MIB).exports["v"];
     let mut disk = Client::connect(uri).unwrap();
