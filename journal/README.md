@@ -293,7 +293,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [K37](bugs/K37-a-read-token-that-is-an-admins.md),
   [K31](bugs/K31-an-old-controller-makes-an-old-disk-sure.md),
   [K40](bugs/K40-a-revoked-gateway-withholds-the-news.md), [K41](bugs/K41-a-revoked-controller-returns-under-another-name.md), [K42](bugs/K42-a-revoked-controller-plants-an-authority.md),
-  [K43](bugs/K43-a-restart-renews-a-join-token.md), [K50](bugs/K50-metrics-need-no-token.md), [K55](bugs/K55-a-held-destination-halts-a-volume.md).
+  [K43](bugs/K43-a-restart-renews-a-join-token.md), [K50](bugs/K50-metrics-need-no-token.md), [K55](bugs/K55-a-held-destination-halts-a-volume.md),
+  [K44](bugs/K44-a-token-gains-an-outage.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
