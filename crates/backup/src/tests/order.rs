@@ -81,3 +81,55 @@ async fn a_pruned_backups_cluster_is_told_by_the_later_backups_alone() {
         assert_eq!(vm.may_be_foreign_to(made[1].id, &made[3]).await.unwrap(), is_in_doubt);
     }
 }
+
+const LAST_ONE: Retention = Retention { last: 1, daily: 0, weekly: 0, monthly: 0 };
+
+/// Backs up a volume's second snapshot. Then it backs up the first, which is dated in the future,
+/// `times` times, each up to the step before its marker.
+async fn late_backups(identity: Option<&str>, times: usize) -> (Vm, Vec<Manifest>) {
+    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+    let mut second = Model { snapshots: 1, ..Model::default() }.snapshot(None);
+    second.disks[0].identity = identity.map(Into::into);
+    let mut made = vec![vm.back_up(second, Arc::new(())).await.unwrap()];
+    for _ in 0..times {
+        let mut first = Model { snapshots: 900, ..Model::default() }.snapshot(None);
+        (first.origin.id, first.disks[0].follows) = (1, made.last().map(|it| it.id));
+        made.push(vm.back_up(first, Arc::new(())).await.unwrap());
+    }
+    (vm, made)
+}
+
+async fn the_second_snapshot_stays_the_newest(identity: Option<&str>, times: usize) {
+    let (vm, made) = late_backups(identity, times).await;
+    vm.put_before_later(&made[times]).await.unwrap();
+    let expired = vm.expiry(LAST_ONE).await.unwrap().expired;
+    assert!(!expired.contains(&made[0].id), "the newest data is pruned");
+    assert_eq!(vm.backups().await.unwrap().last(), Some(&made[0].id));
+}
+
+/// L290.
+#[tokio::test]
+async fn a_repeat_puts_a_late_backup_that_was_cut_short_in_its_place() {
+    baton_known_bug::known_bug!("L290" fails with "the newest data is pruned");
+    the_second_snapshot_stays_the_newest(Some("1"), 2).await;
+}
+
+/// L291.
+#[tokio::test]
+async fn a_late_backup_is_older_than_a_later_snapshots_that_has_no_identity() {
+    baton_known_bug::known_bug!("L291" fails with "the newest data is pruned");
+    for times in [1, 2] {
+        the_second_snapshot_stays_the_newest(None, times).await;
+    }
+}
+
+/// W370.
+#[tokio::test]
+async fn a_name_stays_in_doubt_after_a_restore_in_place() {
+    baton_known_bug::known_bug!("W370" fails with "the doubt has ended");
+    for volumes in [&["a-1", "b-1", "a-1", "b-1", "a-2"][..], &["a-1", "b-1", "a-1", "b-2", "b-2"]]
+    {
+        let (vm, made) = back_up_each(volumes).await;
+        assert!(vm.check_only_vm(made.last().unwrap()).await.is_err(), "the doubt has ended");
+    }
+}
