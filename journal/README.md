@@ -221,7 +221,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L234](bugs/L234-a-device-keeps-a-dead-guests-write.md), [L235](bugs/L235-a-dead-guests-write-that-looks-new.md), [L250](bugs/L250-an-overlay-on-a-volume-is-not-copied.md),
   [L270](bugs/L270-a-detach-ends-at-a-short-stall.md), [L271](bugs/L271-late-deletions-of-namesakes.md), [L275](bugs/L275-backups-of-given-snapshots.md),
   [L276](bugs/L276-a-standby-without-a-hold.md), [L277](bugs/L277-a-standby-whose-backups-are-deleted.md), [L278](bugs/L278-a-late-backup-from-the-future.md),
-  [L280](bugs/L280-a-former-machine-at-the-same-address.md), [L281](bugs/L281-an-expulsion-in-the-quiet-seconds.md), [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md).
+  [L280](bugs/L280-a-former-machine-at-the-same-address.md), [L281](bugs/L281-an-expulsion-in-the-quiet-seconds.md), [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md),
+  [L290](bugs/L290-a-late-backup-that-is-cut-short.md), [L291](bugs/L291-a-late-backup-after-one-of-0.2.0.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -279,7 +280,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W328](bugs/W328-capacity-counts-dead-replicas.md), [W329](bugs/W329-a-rollback-fills-nodes.md), [W330](bugs/W330-capacity-is-short-of-room-at-version-19.md),
   [W340](bugs/W340-a-wrong-block-passes-by-chance.md), [W345](bugs/W345-namesakes-at-two-paces.md), [W346](bugs/W346-a-refusal-after-an-unanswered-extension.md),
   [W347](bugs/W347-an-unshelve-on-an-uploads-host.md), [W350](bugs/W350-a-restore-that-the-bookmark-missed.md), [W351](bugs/W351-a-refused-trust-took-effect.md),
-  [W352](bugs/W352-former-disks-are-forgotten.md), [W353](bugs/W353-a-backup-from-before-the-upgrade.md), [W355](bugs/W355-a-hung-node-counted-as-room.md).
+  [W352](bugs/W352-former-disks-are-forgotten.md), [W353](bugs/W353-a-backup-from-before-the-upgrade.md), [W355](bugs/W355-a-hung-node-counted-as-room.md),
+  [W370](bugs/W370-a-restore-in-place-ends-the-doubt.md), [W371](bugs/W371-a-future-backup-outranks-a-restored-vm.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
