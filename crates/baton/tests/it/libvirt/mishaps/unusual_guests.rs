@@ -167,6 +167,10 @@ fn a_guest_whose_destination_ends_in_post_copy_is_called_lost() {
         h1.wait_until_copying();
         h1.virsh(&format!("migrate-postcopy {VM}")).ok();
         wait_until("the guest ran on h2", || state(&h2).starts_with("running"));
-        h2.virsh(&format!("destroy {VM}")).ok();
+        // The migration's own job may be the first to see that this has ended QEMU.
+        let destroyed = h2.virsh(&format!("destroy {VM}"));
+        if !destroyed.stderr.contains("domain is not running") {
+            destroyed.ok();
+        }
     });
 }
