@@ -10,7 +10,7 @@ Only a backup that was already listed could be marked as misdated.
 
 ## Fix
 
-A backup of a given snapshot marks itself, if it would sort after one of a later snapshot of its volumes. That is the command's last step, so one that is cut short must be repeated.
+A backup of a given snapshot marks itself, if it would sort after one of a later snapshot of its volumes. That missed [L290](L290-a-late-backup-that-is-cut-short.md) and [L291](L291-a-late-backup-after-one-of-0.2.0.md).
 
 ## Tests
 

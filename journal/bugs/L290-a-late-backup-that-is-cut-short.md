@@ -6,8 +6,17 @@ A tester of backups found it beside [L278](L278-a-late-backup-from-the-future.md
 
 ## Cause
 
-The marker is written after the manifest. The repeat passes over its twin, and marks only itself. Pruning trusts the order.
+The marker was written after the manifest. The repeat passed over its twin, and marked only itself. Pruning trusts the order.
+
+## Fix
+
+The marker is stored before the manifest, so the backup is never listed out of its place. A sweep leaves markers alone while a backup has a hold.
+The order is looked at again afterwards, for backups that were listed meanwhile. A repeat also marks its twins, and keeps a place that one of them has.
 
 ## Tests
 
-`a_repeat_puts_a_late_backup_that_was_cut_short_in_its_place`
+`a_repeat_puts_a_late_backup_that_was_cut_short_in_its_place`, and `a_late_backup_is_never_the_newest_wherever_it_is_swept_and_cut_short`.
+
+## Cost
+
+One more listing, and as a rule one more manifest read, with `--snapshot`.

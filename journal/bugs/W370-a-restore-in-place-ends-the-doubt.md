@@ -6,8 +6,16 @@ A tester of backups found it. Clusters A and B take turns at backing up one name
 
 ## Cause
 
-Restored volumes are new ones. `finds_namesake` answers no if no listed backup shares a volume with the new one.
+Restored volumes are new ones. `finds_namesake` answered no if no listed backup shared a volume with the new one.
+
+## Fix
+
+A backup whose volumes are all new is in doubt if the newest before it is. A VM that fails over and comes back still raises none.
 
 ## Tests
 
-`a_name_stays_in_doubt_after_a_restore_in_place`
+`a_name_stays_in_doubt_after_a_restore_in_place`. `a_failover_does_not_bring_back_a_doubt_that_has_ended` guards the other side.
+
+## Cost
+
+While a name is in doubt, such a backup reads some manifests twice.

@@ -6,13 +6,21 @@ A tester of backups found it. One backup is made while the clock is ahead. The c
 
 ## Cause
 
-`of_earlier_snapshots` orders only snapshots that share a volume, and restored volumes are new ones. So the dates decide.
+`of_earlier_snapshots` ordered only snapshots that share a volume, and restored volumes are new ones. So the dates decided.
 
 ## Fix
 
-None has been tried, for lack of time. One could mark each listed backup of this cluster that is dated after the controller's present time, and whose volumes are gone.
-One backup without `--snapshot` becomes the newest, and later ones sort after it.
+Within a cluster, a name passes from one volume to the next. So the backups of the volume that has it now are later than those of any other that had it. That needs no clock.
+It also puts a late backup of the replaced volume before the restored VM's.
+
+After a failover the two volumes are in different clusters. The other cluster's backup then counts as older only while its date is still in the future.
+
+A standby now believes the repository's markers before it turns to dates.
 
 ## Tests
 
-None yet: the code is reached only through a real cluster, and there was no time to show that such a test is steady.
+`a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future`, `a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future` and `late_backups_of_a_replaced_volume_are_older_than_the_restored_vms`.
+
+## Cost
+
+Two more calls of the API for each disk, with `--snapshot`.

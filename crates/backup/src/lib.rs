@@ -40,6 +40,7 @@ pub use error::Error;
 pub use hold::Hold;
 pub use location::Location;
 pub use manifest::{BackupId, Disk, Manifest, Origin};
+pub use order::Late;
 pub use prune::{ABANDON_AFTER, Swept};
 pub use read::{Before, Verdict};
 pub use repository::{Repository, Vm};

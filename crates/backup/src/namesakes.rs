@@ -18,6 +18,11 @@ impl Manifest {
         let mut identities = self.disks.iter().map(|it| &it.identity).filter(|it| it.is_some());
         identities.any(|identity| other.disks.iter().any(|it| it.identity == *identity))
     }
+
+    /// Whether that backup was known to have one of its volumes.
+    pub(crate) fn follows(&self, id: BackupId) -> bool {
+        self.disks.iter().any(|it| it.follows == Some(id))
+    }
 }
 
 impl Vm {
@@ -52,19 +57,23 @@ impl Vm {
 
     /// See [`Manifest::has_namesake`].
     pub(crate) async fn finds_namesake(&self, new: &Manifest, listed: &[BackupId]) -> Result<bool> {
-        let mut is_foreign_between = false;
+        let (mut is_foreign_between, mut newest) = (false, None);
         for &id in listed.iter().rev() {
             let backup = self.readable(id).await?;
-            if new.disks.iter().any(|it| it.follows == Some(id))
-                || backup.as_ref().is_some_and(|it| it.shares_a_volume_with(new))
-            {
+            if new.follows(id) || backup.as_ref().is_some_and(|it| it.shares_a_volume_with(new)) {
                 let had_one = backup.is_some_and(|it| it.has_namesake);
                 return Ok(is_foreign_between
                     || had_one && self.last_foreign(new, listed).await?.is_some());
             }
-            is_foreign_between |= backup.is_some_and(|it| it.is_of_other_cluster_than(new));
+            is_foreign_between |=
+                backup.as_ref().is_some_and(|it| it.is_of_other_cluster_than(new));
+            newest = newest.or(backup.filter(|it| it.cluster.is_some()));
         }
-        Ok(false)
+        // Its volumes are all new, as after a restore. That neither raises a doubt nor ends one.
+        match newest.filter(|it| it.has_namesake) {
+            Some(newest) => Ok(self.last_foreign(&newest, listed).await?.is_some()),
+            None => Ok(false),
+        }
     }
 
     async fn last_foreign(&self, own: &Manifest, ids: &[BackupId]) -> Result<Option<BackupId>> {

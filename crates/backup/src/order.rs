@@ -4,7 +4,10 @@
 //! taken are older than it, whatever their dates say. Each such one with a later date gets an empty
 //! marker, `ID_MILLISECOND_RANK.misdated`, by which it sorts just before that snapshot.
 
+use std::cmp::Ordering;
+
 use crate::repository::Roots;
+use crate::write::HOLDER;
 use crate::{BackupId, Manifest, Origin, Result, Vm};
 
 const MISDATED: &str = ".misdated";
@@ -36,6 +39,40 @@ fn marker(id: BackupId, (time, rank): Place) -> String {
     format!("{id}_{time}_{rank}{MISDATED}")
 }
 
+/// What is known of a snapshot that was taken some time before its backup.
+#[derive(Default)]
+pub struct Late {
+    /// The identities of the volumes that have since taken the names of its own.
+    pub successors: Vec<String>,
+}
+
+impl Late {
+    /// When another backup's snapshot was taken, compared with the new one's, if that can be told.
+    /// `passed` are those after it that were found not to be earlier.
+    fn compare(&self, other: &Manifest, new: &Manifest, passed: &[Manifest]) -> Option<Ordering> {
+        let mut same = passed.iter().filter(|it| it.shares_a_volume_with(new)).chain([new]);
+        let is_followed = same.any(|it| it.follows(other.id));
+        // Release 0.2.0 recorded no identities, and `follows` names only one of its backups.
+        let is_between = passed.last().is_some_and(|later| {
+            (new.origin.id + 1..=later.origin.id).contains(&other.origin.id)
+                && other
+                    .disks
+                    .iter()
+                    .any(|it| it.identity.is_none() && new.disk(&it.volume).is_some())
+        });
+        if other.shares_a_volume_with(new)
+            || other.origin == new.origin
+            || is_followed
+            || is_between
+        {
+            // One volume's snapshots are numbered in order.
+            return Some(other.origin.id.cmp(&new.origin.id));
+        }
+        let mut identities = other.disks.iter().flat_map(|it| &it.identity);
+        identities.any(|it| self.successors.contains(it)).then_some(Ordering::Greater)
+    }
+}
+
 impl Vm {
     /// Sees that these backups, which were listed before the snapshot was taken, sort before its own.
     /// Returns those that did not.
@@ -55,22 +92,34 @@ impl Vm {
         Ok(misdated)
     }
 
-    /// Sees that a backup of an old snapshot sorts before those of its volumes' later snapshots.
-    pub async fn put_before_later(&self, new: &Manifest) -> Result<()> {
-        let (roots, mut first_later) = (self.roots().await?, None);
-        for id in roots.in_order().into_iter().rev().skip_while(|id| *id != new.id).skip(1) {
-            match self.readable(id).await?.filter(|it| it.shares_a_volume_with(new)) {
-                Some(backup) if backup.origin.id > new.origin.id => first_later = Some(id),
-                Some(backup) if backup.origin.id < new.origin.id => break,
-                _ => {}
+    /// Sees that a backup of an old snapshot, and any other of that snapshot, sorts before those of
+    /// later ones. It need not be listed yet.
+    pub(crate) async fn put_before_later(&self, new: &Manifest, late: &Late) -> Result<()> {
+        let (roots, mut twins) = (self.roots().await?, vec![new.id]);
+        let own = roots.place(new.id);
+        let (mut place, mut passed) = (own.0, Vec::new());
+        for id in roots.in_order().into_iter().rev().skip_while(|&id| roots.place(id) >= own) {
+            let Some(backup) = self.readable(id).await? else { continue };
+            match late.compare(&backup, new, &passed) {
+                Some(Ordering::Less) => break,
+                Some(Ordering::Equal) => {
+                    place = place.min(roots.place(id).0);
+                    twins.push(id);
+                }
+                Some(Ordering::Greater) => {
+                    place = match roots.place(id).0 {
+                        (time, 0) => (time - 1, usize::MAX),
+                        (time, rank) => (time, rank - 1),
+                    };
+                }
+                None => continue,
             }
+            passed.push(backup);
         }
-        let place = match first_later.map(|id| roots.place(id).0) {
-            Some((time, 0)) => (time - 1, usize::MAX),
-            Some((time, rank)) => (time, rank - 1),
-            None => return Ok(()),
-        };
-        self.put_empty_root(&marker(new.id, place)).await
+        for id in twins.into_iter().rev().filter(|&id| roots.place(id).0 > place) {
+            self.put_empty_root(&marker(id, place)).await?;
+        }
+        Ok(())
     }
 
     pub async fn dated_after(&self, snapshot: &Origin) -> Result<Vec<BackupId>> {
@@ -84,6 +133,10 @@ impl Vm {
     }
 
     pub(crate) async fn delete_needless_markers(&self, roots: &Roots) -> Result<()> {
+        // A running backup may have stored its marker, and not yet its manifest.
+        if roots.holds.keys().any(|it| it.starts_with(HOLDER)) {
+            return Ok(());
+        }
         for &(id, place) in roots.markers.iter().filter(|it| !roots.backups.contains(&it.0)) {
             self.delete_root(&marker(id, place)).await?;
         }

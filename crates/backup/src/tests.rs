@@ -68,6 +68,7 @@ impl Model {
             cluster: "a".into(),
             parent: parent.cloned(),
             left_out: Vec::new(),
+            late: None,
             disks: vec![NewDisk {
                 volume: "disk".into(),
                 identity: Some("1".into()),

@@ -11,7 +11,9 @@ use crate::page::{self, BLOCK_BYTES, ObjectId, PAGE_BLOCKS, Pack, Page, Place, R
 use crate::read::damage_apart;
 use crate::seal::random;
 use crate::tasks::{PACKS_AT_ONCE, PAGES_AT_ONCE, blocking, each};
-use crate::{BackupId, Disk, Error, Hold, Manifest, Map, Origin, Progress, Result, Source, Vm};
+use crate::{
+    BackupId, Disk, Error, Hold, Late, Manifest, Map, Origin, Progress, Result, Source, Vm,
+};
 
 const PACK_BLOCKS: usize = (4 << 20) / BLOCK_BYTES;
 /// A pack is shared only while one in this many of its blocks is still in use. So a restore fetches
@@ -19,7 +21,7 @@ const PACK_BLOCKS: usize = (4 << 20) / BLOCK_BYTES;
 const SPARSEST: u32 = 4;
 /// A page that has more packs than this sheds the smaller half.
 const PACKS_MAX: usize = 2 * SPARSEST as usize * PAGE_BLOCKS / PACK_BLOCKS;
-const HOLDER: &str = "backup";
+pub(crate) const HOLDER: &str = "backup";
 
 pub struct NewBackup {
     pub origin: Origin,
@@ -30,6 +32,8 @@ pub struct NewBackup {
     pub disks: Vec<NewDisk>,
     /// See [`Manifest::left_out`].
     pub left_out: Vec<String>,
+    /// `None` if the snapshot has just been taken for it.
+    pub late: Option<Late>,
 }
 
 pub struct NewDisk {
@@ -63,7 +67,7 @@ impl Vm {
     pub async fn back_up(&self, new: NewBackup, progress: Arc<dyn Progress>) -> Result<Manifest> {
         const OVERTAKEN: Error =
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
-        let NewBackup { origin, cluster, mut parent, disks, left_out } = new;
+        let NewBackup { origin, cluster, mut parent, disks, left_out, late } = new;
         let id = BackupId::new(&origin.created)?;
         self.make_private().await?;
         let (hold, run, is_resumed, unfinished) = loop {
@@ -119,6 +123,10 @@ impl Vm {
         // Another backup may end a hold that has a run at any moment, but not this one.
         let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };
         let last = Hold::take_over(self, HOLDER, &kept, &[hold.name()]).await?.ok_or(OVERTAKEN)?;
+        // First, so that it is never listed out of its place.
+        if let Some(late) = &late {
+            self.put_before_later(&manifest, late).await?;
+        }
         self.publish(&manifest).await?;
         if !self.has_root(&last.name()).await? {
             self.delete(manifest.id).await?;
@@ -126,6 +134,10 @@ impl Vm {
         }
         for name in unfinished.into_iter().map(|it| it.0).chain([hold.name(), last.name()]) {
             drop(self.delete_root(&name).await);
+        }
+        // Another may have been listed meanwhile.
+        if let Some(late) = &late {
+            self.put_before_later(&manifest, late).await?;
         }
         Ok(manifest)
     }

@@ -85,7 +85,7 @@ async fn a_pruned_backups_cluster_is_told_by_the_later_backups_alone() {
 const LAST_ONE: Retention = Retention { last: 1, daily: 0, weekly: 0, monthly: 0 };
 
 /// Backs up a volume's second snapshot. Then it backs up the first, which is dated in the future,
-/// `times` times, each up to the step before its marker.
+/// `times` times, with no marker.
 async fn late_backups(identity: Option<&str>, times: usize) -> (Vm, Vec<Manifest>) {
     let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
     let mut second = Model { snapshots: 1, ..Model::default() }.snapshot(None);
@@ -101,7 +101,7 @@ async fn late_backups(identity: Option<&str>, times: usize) -> (Vm, Vec<Manifest
 
 async fn the_second_snapshot_stays_the_newest(identity: Option<&str>, times: usize) {
     let (vm, made) = late_backups(identity, times).await;
-    vm.put_before_later(&made[times]).await.unwrap();
+    vm.put_before_later(&made[times], &Late::default()).await.unwrap();
     let expired = vm.expiry(LAST_ONE).await.unwrap().expired;
     assert!(!expired.contains(&made[0].id), "the newest data is pruned");
     assert_eq!(vm.backups().await.unwrap().last(), Some(&made[0].id));
@@ -110,14 +110,62 @@ async fn the_second_snapshot_stays_the_newest(identity: Option<&str>, times: usi
 /// L290.
 #[tokio::test]
 async fn a_repeat_puts_a_late_backup_that_was_cut_short_in_its_place() {
-    baton_known_bug::known_bug!("L290" fails with "the newest data is pruned");
     the_second_snapshot_stays_the_newest(Some("1"), 2).await;
+}
+
+/// Snapshot 1, which is dated in the future.
+fn late_snapshot() -> NewBackup {
+    let mut first = Model { snapshots: 900, ..Model::default() }.snapshot(None);
+    (first.origin.id, first.late) = (1, Some(Late::default()));
+    first
+}
+
+/// L290.
+#[tokio::test]
+async fn a_late_backup_is_never_the_newest_wherever_it_is_swept_and_cut_short() {
+    for calls in 0.. {
+        let store = Arc::new(InMemory::new());
+        let (vm, link) = (open(store.clone(), None).await.unwrap(), Link::new(&store, false));
+        let mut disk = Model { snapshots: 1, ..Model::default() };
+        let (second, other) = (disk.back_up(&vm, None).await.unwrap(), link.open(calls).await);
+        let mut work = std::pin::pin!(other.back_up(late_snapshot(), Arc::new(())));
+        let is_paused = link.pauses(&mut work).await;
+        if is_paused {
+            vm.sweep(ABANDON_AFTER).await.unwrap();
+            // It makes the call at which it has waited, and no other.
+            link.calls_left.store(0, Relaxed);
+            link.woken.notify_one();
+            link.pauses(work).await;
+        }
+        assert_eq!(vm.newest().await.unwrap(), second.id, "after {calls} calls");
+        if !is_paused {
+            return assert_eq!(vm.backups().await.unwrap().len(), 2);
+        }
+    }
+}
+
+/// L291.
+#[tokio::test]
+async fn a_late_backup_goes_before_all_later_snapshots_that_have_no_identity() {
+    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+    let (mut disk, mut ids) = (Model { snapshots: 1, ..Model::default() }, Vec::new());
+    for _ in 0..3 {
+        let mut new = disk.snapshot(None);
+        new.disks[0].identity = None;
+        ids.push(vm.back_up(new, Arc::new(())).await.unwrap().id);
+    }
+    // By the time of the repeat, the cluster has none of their snapshots.
+    for (rank, follows) in [Some(ids[2]), None].into_iter().enumerate() {
+        let mut first = late_snapshot();
+        first.disks[0].follows = follows;
+        ids.insert(rank, vm.back_up(first, Arc::new(())).await.unwrap().id);
+        assert_eq!(vm.backups().await.unwrap(), ids);
+    }
 }
 
 /// L291.
 #[tokio::test]
 async fn a_late_backup_is_older_than_a_later_snapshots_that_has_no_identity() {
-    baton_known_bug::known_bug!("L291" fails with "the newest data is pruned");
     for times in [1, 2] {
         the_second_snapshot_stays_the_newest(None, times).await;
     }
@@ -126,10 +174,18 @@ async fn a_late_backup_is_older_than_a_later_snapshots_that_has_no_identity() {
 /// W370.
 #[tokio::test]
 async fn a_name_stays_in_doubt_after_a_restore_in_place() {
-    baton_known_bug::known_bug!("W370" fails with "the doubt has ended");
     for volumes in [&["a-1", "b-1", "a-1", "b-1", "a-2"][..], &["a-1", "b-1", "a-1", "b-2", "b-2"]]
     {
         let (vm, made) = back_up_each(volumes).await;
         assert!(vm.check_only_vm(made.last().unwrap()).await.is_err(), "the doubt has ended");
     }
+}
+
+#[tokio::test]
+async fn a_failover_does_not_bring_back_a_doubt_that_has_ended() {
+    let (vm, made) = back_up_each(&["a-1", "b-1", "a-1"]).await;
+    vm.delete(made[1].id).await.unwrap();
+    let mut new = Model { snapshots: 3, ..Model::default() }.snapshot(None);
+    (new.cluster, new.disks[0].identity) = ("c".into(), Some("c-1".into()));
+    vm.check_only_vm(&vm.back_up(new, Arc::new(())).await.unwrap()).await.unwrap();
 }

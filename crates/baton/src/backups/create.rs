@@ -6,8 +6,11 @@ use baton_api::{
     BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, backup_snapshots,
     is_scaffolding,
 };
-use baton_backup::{BackupId, Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm};
+use baton_backup::{
+    BackupId, Late, Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm,
+};
 use baton_net::Trust;
+use jiff::Timestamp;
 
 use super::{Bar, Listed, snapshots};
 use crate::backup::turn_at_snapshot;
@@ -76,9 +79,7 @@ impl Create {
             let (snapshot, _turn) = interruptions.cut_short(turn).await?;
             let earlier = interruptions.cut_short(of_earlier_snapshots(api, vm, &snapshot)).await?;
             interruptions.cut_short(put_before(vm, &earlier, &snapshot)).await?;
-            let made = self.copy(api, vm, &snapshot, base, progress, interruptions).await?;
-            interruptions.cut_short(async { Ok(vm.put_before_later(&made).await?) }).await?;
-            return Ok(made);
+            return self.copy(api, vm, &snapshot, base, progress, interruptions).await;
         }
 
         let volumes = interruptions.cut_short(volumes).await?;
@@ -145,6 +146,21 @@ impl Create {
         Ok(left_out)
     }
 
+    async fn late(
+        &self,
+        api: &Client,
+        snapshot: &Snapshot,
+        cluster: &str,
+    ) -> Result<Option<Late>, Error> {
+        if self.snapshot.is_none() {
+            return Ok(None);
+        }
+        let mut holders = name_holders(api, snapshot).await?;
+        holders.retain(|(disk, holder)| disk.volume_id != Some(*holder));
+        let successors = holders.into_iter().filter_map(|it| identity(cluster, Some(it.1)));
+        Ok(Some(Late { successors: successors.collect() }))
+    }
+
     async fn copy(
         &self,
         api: &Client,
@@ -183,7 +199,9 @@ impl Create {
                 disks(snapshot, &export, base.as_ref(), &cluster)?,
             );
             let (origin, left_out) = (snapshot.into(), self.left_out(api, vm, snapshot).await?);
-            Ok(vm.back_up(NewBackup { origin, cluster, parent, disks, left_out }, progress).await?)
+            let late = self.late(api, snapshot, &cluster).await?;
+            let new = NewBackup { origin, cluster, parent, disks, left_out, late };
+            Ok(vm.back_up(new, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;
         // An export that was there before is somebody else's.
@@ -218,7 +236,20 @@ async fn put_before(vm: &Vm, earlier: &[BackupId], snapshot: &Snapshot) -> Resul
     Ok(())
 }
 
-/// The backups that are dated after this snapshot, though they are of earlier ones of its volumes.
+/// Each of the snapshot's disks whose name a volume has now, with that volume's id.
+async fn name_holders<'a>(
+    api: &Client,
+    snapshot: &'a Snapshot,
+) -> Result<Vec<(&'a SnapshotDisk, u64)>, Error> {
+    let mut holders = Vec::new();
+    for disk in snapshot.disks.iter().filter(|it| it.volume_id.is_some()) {
+        holders.extend(if_found(api.volume(&disk.volume).await)?.map(|it| (disk, it.id)));
+    }
+    Ok(holders)
+}
+
+/// The backups that are dated after this snapshot, though they are of earlier ones of its volumes, or
+/// of the volumes that those have replaced.
 async fn of_earlier_snapshots(
     api: &Client,
     vm: &Vm,
@@ -228,16 +259,27 @@ async fn of_earlier_snapshots(
     let identities = |snapshot: &Snapshot| {
         Vec::from_iter(snapshot.disks.iter().filter_map(|it| identity(&cluster, it.volume_id)))
     };
-    let own = identities(snapshot);
+    let (own, mut live) = (identities(snapshot), name_holders(api, snapshot).await?);
+    live.retain(|(disk, holder)| disk.volume_id == Some(*holder));
     for id in vm.dated_after(&snapshot.into()).await? {
+        let Some(backup) = vm.readable(id).await? else { continue };
         // One volume's snapshots are numbered in order.
-        if let Some(backup) = vm.readable(id).await?.filter(|it| it.origin.id < snapshot.id) {
-            let its = match snapshot_of(api, &backup).await? {
-                Some(snapshot) => identities(&snapshot),
-                None => backup.disks.into_iter().filter_map(|it| it.identity).collect(),
-            };
-            earlier.extend(its.iter().any(|it| own.contains(it)).then_some(id));
+        let has_lower_number = backup.origin.id < snapshot.id;
+        let mut its = Vec::from_iter(backup.disks.iter().filter_map(|it| it.identity.clone()));
+        let mut is_of_this_cluster = backup.cluster.as_ref() == Some(&cluster);
+        if has_lower_number && let Some(snapshot) = snapshot_of(api, &backup).await? {
+            (its, is_of_this_cluster) = (identities(&snapshot), true);
         }
+        let is_earlier = if its.iter().any(|it| own.contains(it)) {
+            has_lower_number
+        } else {
+            // A volume that still has its name has had it since the snapshot. So any other of this
+            // cluster had it before. Another cluster's counts as earlier only if its date can't be true.
+            live.iter().any(|(disk, _)| backup.disk(&disk.volume).is_some())
+                && (has_lower_number || !its.is_empty())
+                && (is_of_this_cluster || id.instant() > Timestamp::now())
+        };
+        earlier.extend(is_earlier.then_some(id));
     }
     Ok(earlier)
 }

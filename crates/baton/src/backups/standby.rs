@@ -268,6 +268,9 @@ async fn is_later(api: &Client, vm: &Vm, record: &Standby, id: BackupId) -> Resu
             return Ok(other.origin.id > held.origin.id);
         }
     }
+    if vm.is_before(applied, id).await? {
+        return Ok(true);
+    }
     // Only dates are left to go by, and none from the future is believed.
     let now = Timestamp::now();
     if applied.instant() <= now {

@@ -1,11 +1,18 @@
 //! Backups whose dates mislead, and jobs that have rested.
 
+use std::process::Command;
+
 use super::faults::start;
 use super::*;
 use crate::upgrade::standbys::{FOLLOW, Pair};
 
 /// A URL for the API, through which all snapshots seem to be from 900 years ahead.
 fn ahead(cluster: &TestCluster) -> String {
+    ahead_for(cluster, "")
+}
+
+/// The same, for only those whose names begin so.
+fn ahead_for(cluster: &TestCluster, start: &'static str) -> String {
     const DATE: &[u8] = br#""created":"20"#;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -20,7 +27,13 @@ fn ahead(cluster: &TestCluster) -> String {
                 io::BufReader::new(server).bytes().try_for_each(|byte| {
                     let byte = byte?;
                     seen.push(byte);
-                    client.write_all(&[if seen.ends_with(DATE) { b'9' } else { byte }])
+                    let is_ahead = seen.ends_with(DATE)
+                        && String::from_utf8_lossy(&seen)
+                            .rsplit(r#""name":""#)
+                            .next()
+                            .unwrap()
+                            .starts_with(start);
+                    client.write_all(&[if is_ahead { b'9' } else { byte }])
                 })
             });
         }
@@ -134,38 +147,58 @@ fn on_first(pair: &Pair, words: &str) {
     Ran::from(&mut pair.command(&pair.first, words)).ok();
 }
 
+fn restore_in_place(pair: &mut Pair) {
+    on_first(pair, "attachment delete vm");
+    on_first(pair, "volume delete disk");
+    restore_on_first(pair);
+}
+
+fn restore_on_first(pair: &mut Pair) {
+    on_first(pair, "backup restore vm --host h1");
+    on_first(pair, "attachment create vm --host h1 disk");
+    let vm = pair.first.api.get("attachments/vm").ok::<Value>();
+    pair.live = vm["exports"]["disk"].as_str().unwrap().into();
+}
+
 /// H390.
 #[test]
 fn a_standby_follows_a_restore_in_place_after_the_authority_was_replaced() {
-    let pair = Pair::new();
+    let mut pair = Pair::new();
     pair.update(1);
     on_first(&pair, "cert replace-authority");
     pair.back_up(2);
-    on_first(&pair, "attachment delete vm");
-    on_first(&pair, "volume delete disk");
-    on_first(&pair, "backup restore vm --host h1");
-    on_first(&pair, "attachment create vm --host h1 disk");
+    restore_in_place(&mut pair);
     on_first(&pair, "backup create vm --host h1");
     pair.run(FOLLOW).ok();
     pair.run("standby promote vm").ok();
     pair.boot(2, 3);
 }
 
+/// Writes the number, and takes a snapshot that is named by it.
+fn take_snapshot(pair: &Pair, number: u8) {
+    Client::connect(&pair.live).unwrap().write(0, &[number; 4096]).unwrap();
+    on_first(pair, &format!("snapshot create s{number} disk"));
+}
+
+/// Snapshot 1 was taken while the clock was ahead.
+fn back_up_snapshot(pair: &Pair, number: u8) {
+    let url = if number == 1 { ahead(&pair.first) } else { pair.first.api().to_string() };
+    let words = format!("backup create vm --host h2 --snapshot s{number}");
+    Ran::from(pair.command(&pair.first, &words).env("BATON_API", url)).ok();
+}
+
+fn prune_and_restore(pair: &Pair, finds: u8) {
+    pair.run("backup prune --keep-last 1").ok();
+    pair.run("backup restore vm --host h1").ok();
+    pair.boot(finds, finds + 1);
+}
+
 /// Backs up snapshots 1 and 2 in this order, and prunes. The first was taken while the clock was ahead.
 fn the_later_snapshot_is_kept(order: [u8; 2]) {
     let pair = Pair::new();
-    for byte in [1, 2] {
-        Client::connect(&pair.live).unwrap().write(0, &[byte; 4096]).unwrap();
-        on_first(&pair, &format!("snapshot create s{byte} disk"));
-    }
-    for number in order {
-        let url = if number == 1 { ahead(&pair.first) } else { pair.first.api().to_string() };
-        let words = format!("backup create vm --host h2 --snapshot s{number}");
-        Ran::from(pair.command(&pair.first, &words).env("BATON_API", url)).ok();
-    }
-    pair.run("backup prune --keep-last 1").ok();
-    pair.run("backup restore vm --host h1").ok();
-    pair.boot(2, 3);
+    [1, 2].into_iter().for_each(|number| take_snapshot(&pair, number));
+    order.into_iter().for_each(|number| back_up_snapshot(&pair, number));
+    prune_and_restore(&pair, 2);
 }
 
 /// L275.
@@ -178,6 +211,59 @@ fn a_backup_of_a_given_snapshot_is_newer_than_an_earlier_ones_from_the_future() 
 #[test]
 fn a_late_backup_of_a_snapshot_from_the_future_is_older_than_a_later_snapshots() {
     the_later_snapshot_is_kept([2, 1]);
+}
+
+/// L291.
+#[test]
+fn a_late_backup_is_older_than_one_that_the_last_release_made_of_a_later_snapshot() {
+    let pair = Pair::new();
+    [1, 2].into_iter().for_each(|number| take_snapshot(&pair, number));
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+    let mut old = Command::new(Ran::from(Command::new(script).arg("19")).ok().trim());
+    old.args("backup create vm --host h2 --snapshot s2".split(' '));
+    old.envs(pair.command(&pair.first, "").get_envs().filter_map(|it| Some((it.0, it.1?))));
+    Ran::from(&mut old).ok();
+    let mut late = pair.command(&pair.first, "backup create vm --host h2 --snapshot s1");
+    Ran::from(late.env("BATON_API", ahead_for(&pair.first, "s1"))).ok();
+    prune_and_restore(&pair, 2);
+}
+
+/// W371.
+#[test]
+fn a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future() {
+    let mut pair = Pair::new();
+    back_up_ahead(&pair, 1);
+    restore_in_place(&mut pair);
+    take_snapshot(&pair, 2);
+    pair.run(FOLLOW).ok();
+    back_up_snapshot(&pair, 2);
+    pair.run(FOLLOW).ok();
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 3);
+}
+
+/// W371.
+#[test]
+fn a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future() {
+    let mut pair = Pair::new();
+    back_up_ahead(&pair, 1);
+    pair.first = TestCluster::start();
+    restore_on_first(&mut pair);
+    take_snapshot(&pair, 2);
+    back_up_snapshot(&pair, 2);
+    prune_and_restore(&pair, 2);
+}
+
+/// W371.
+#[test]
+fn late_backups_of_a_replaced_volume_are_older_than_the_restored_vms() {
+    let mut pair = Pair::new();
+    [1, 2].into_iter().for_each(|number| take_snapshot(&pair, number));
+    pair.back_up(3);
+    restore_in_place(&mut pair);
+    pair.back_up(4);
+    [1, 2].into_iter().for_each(|number| back_up_snapshot(&pair, number));
+    prune_and_restore(&pair, 4);
 }
 
 fn let_the_job_rest(cluster: &TestCluster) {
