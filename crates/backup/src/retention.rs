@@ -201,7 +201,17 @@ pub(crate) fn kept_by_rules(backups: &[BackupId], keep: Retention) -> BTreeSet<B
     for (count, period) in rules {
         let period = |id: &BackupId| period(Offset::UTC.to_datetime(id.instant()).date());
         let periods = backups.chunk_by(|a, b| period(a) == period(b));
-        kept.extend(periods.rev().take(count as usize).filter_map(<[_]>::last));
+        let mut lasts = periods.rev().filter_map(<[_]>::last).peekable();
+        let (mut left, mut earliest) = (count, (i16::MAX, 0));
+        while left > 0
+            && let Some(id) = lasts.next()
+        {
+            kept.insert(*id);
+            // Where dates are out of order, nothing tells which is wrong. Those are kept, but don't count.
+            let own = period(id);
+            left -= u32::from(own < earliest && lasts.peek().is_none_or(|it| period(it) < own));
+            earliest = earliest.min(own);
+        }
     }
     kept
 }

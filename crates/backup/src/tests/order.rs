@@ -24,6 +24,25 @@ async fn backups_are_listed_and_pruned_as_they_were_made_whatever_the_clock_said
     assert_eq!(vm.roots().await.unwrap().markers.len(), 1);
 }
 
+/// L300.
+#[test]
+fn backups_with_wrong_dates_use_up_none_of_the_days_that_are_kept() {
+    let kept = |days: &[i64]| {
+        let date = |day: &i64| jiff::Timestamp::from_second(day * 86_400).unwrap().to_string();
+        let mut ids = Vec::new();
+        days.iter().for_each(|day| ids.push(BackupId::new(&date(day)).unwrap().after(&ids)));
+        let kept = retention::kept_by_rules(&ids, Retention { daily: 3, ..LAST_ONE });
+        Vec::from_iter((0..ids.len()).filter(|&rank| kept.contains(&ids[rank])))
+    };
+    for wrong in [&[90][..], &[10], &[52], &[90, 91], &[10, 53, 90, 53, 11], &[90, 10]] {
+        let mut days = [&[51, 52, 53], wrong, &[53]].concat();
+        assert!(kept(&days).starts_with(&[0, 1]), "{days:?}");
+        // They go with the days among which they were made.
+        days.extend([54, 55, 56]);
+        assert_eq!(kept(&days), Vec::from_iter(days.len() - 3..days.len()));
+    }
+}
+
 /// L231.
 #[tokio::test]
 async fn a_name_is_in_doubt_from_when_two_clusters_take_turns_until_ones_backups_are_gone() {
