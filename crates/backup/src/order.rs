@@ -137,7 +137,10 @@ impl Vm {
         if roots.holds.keys().any(|it| it.starts_with(HOLDER)) {
             return Ok(());
         }
-        for &(id, place) in roots.markers.iter().filter(|it| !roots.backups.contains(&it.0)) {
+        // A standby may be as of a deleted backup, whose date would make the newest seem older.
+        let newest = roots.in_order().pop();
+        let is_needed = |id| roots.backups.contains(&id) || newest.is_some_and(|it| it < id);
+        for &(id, place) in roots.markers.iter().filter(|it| !is_needed(it.0)) {
             self.delete_root(&marker(id, place)).await?;
         }
         Ok(())

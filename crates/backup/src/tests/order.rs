@@ -21,6 +21,11 @@ async fn backups_are_listed_and_pruned_as_they_were_made_whatever_the_clock_said
     }
     vm.sweep(ABANDON_AFTER).await.unwrap();
     assert_eq!(vm.backups().await.unwrap(), ids[4..]);
+    // W381: the markers of deleted backups stay until the newest has a later date.
+    assert!(vm.is_before(ids[2], ids[6]).await.unwrap());
+    disk.snapshots = 1000;
+    disk.back_up(&vm, None).await.unwrap();
+    vm.sweep(ABANDON_AFTER).await.unwrap();
     assert_eq!(vm.roots().await.unwrap().markers.len(), 1);
 }
 

@@ -106,16 +106,48 @@ fn neither_a_standby_nor_a_restore_takes_another_clusters_vm_for_its_own() {
     pair.boot(2, 3);
 }
 
-/// The standby is as one with read-only keys, whose backup `remove` is given to take away.
-fn a_standby_with_no_hold_refuses_another_cluster(remove: impl FnOnce(&Pair, &str)) {
-    let (pair, other) = (Pair::new(), TestCluster::start());
-    pair.update(1);
+/// Leaves the standby as one with read-only keys.
+fn remove_holds(pair: &Pair) {
     for file in pair.folder.path().join("repository/vms/vm/backups").read_dir().unwrap() {
         let path = file.unwrap().path();
         if path.extension().is_some_and(|it| it == "hold") {
             fs::remove_file(path).unwrap();
         }
     }
+}
+
+/// W381.
+#[test]
+fn a_standby_with_no_hold_goes_on_though_its_backup_from_the_future_is_pruned() {
+    let pair = Pair::new();
+    back_up_ahead(&pair, 1);
+    take_snapshot(&pair, 2);
+    pair.run(FOLLOW).ok();
+    remove_holds(&pair);
+    back_up_snapshot(&pair, 2);
+    pair.run("backup prune --keep-last 1").ok();
+    pair.run(FOLLOW).ok();
+    pair.run("standby promote vm").ok();
+    pair.boot(2, 3);
+}
+
+#[test]
+fn a_standby_that_is_as_of_the_last_releases_backup_refuses_another_clusters() {
+    baton_known_bug::known_bug!("W380" fails with "another cluster's backup was applied");
+    let (pair, other) = (Pair::new(), TestCluster::start());
+    last_release_on_first(&pair, "backup create vm --host h2");
+    pair.run(FOLLOW).ok();
+    other.api.vm("vm", "h1", &["disk"], 16 * MIB);
+    Ran::from(&mut pair.command(&other, "backup create vm --host h1")).ok();
+    let code = pair.command(&pair.second, FOLLOW).output().unwrap().status.code();
+    assert_ne!(code, Some(0), "another cluster's backup was applied");
+}
+
+/// The standby is as one with read-only keys, whose backup `remove` is given to take away.
+fn a_standby_with_no_hold_refuses_another_cluster(remove: impl FnOnce(&Pair, &str)) {
+    let (pair, other) = (Pair::new(), TestCluster::start());
+    pair.update(1);
+    remove_holds(&pair);
     remove(&pair, pair.items("standbys")[0]["applied"]["backup"].as_str().unwrap());
     other.api.vm("vm", "h1", &["disk"], 16 * MIB);
     Ran::from(&mut pair.command(&other, "backup create vm --host h1")).ok();
@@ -145,6 +177,14 @@ fn a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters() 
 
 fn on_first(pair: &Pair, words: &str) {
     Ran::from(&mut pair.command(&pair.first, words)).ok();
+}
+
+fn last_release_on_first(pair: &Pair, words: &str) {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+    let mut old = Command::new(Ran::from(Command::new(script).arg("19")).ok().trim());
+    old.args(words.split(' '));
+    old.envs(pair.command(&pair.first, "").get_envs().filter_map(|it| Some((it.0, it.1?))));
+    Ran::from(&mut old).ok();
 }
 
 fn restore_in_place(pair: &mut Pair) {
@@ -218,11 +258,7 @@ fn a_late_backup_of_a_snapshot_from_the_future_is_older_than_a_later_snapshots()
 fn a_late_backup_is_older_than_one_that_the_last_release_made_of_a_later_snapshot() {
     let pair = Pair::new();
     [1, 2].into_iter().for_each(|number| take_snapshot(&pair, number));
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
-    let mut old = Command::new(Ran::from(Command::new(script).arg("19")).ok().trim());
-    old.args("backup create vm --host h2 --snapshot s2".split(' '));
-    old.envs(pair.command(&pair.first, "").get_envs().filter_map(|it| Some((it.0, it.1?))));
-    Ran::from(&mut old).ok();
+    last_release_on_first(&pair, "backup create vm --host h2 --snapshot s2");
     let mut late = pair.command(&pair.first, "backup create vm --host h2 --snapshot s1");
     Ran::from(late.env("BATON_API", ahead_for(&pair.first, "s1"))).ok();
     prune_and_restore(&pair, 2);
@@ -262,7 +298,7 @@ fn late_backups_of_a_replaced_volume_are_older_than_the_restored_vms() {
     pair.back_up(3);
     restore_in_place(&mut pair);
     pair.back_up(4);
-    [1, 2].into_iter().for_each(|number| back_up_snapshot(&pair, number));
+    [2, 1].into_iter().for_each(|number| back_up_snapshot(&pair, number));
     prune_and_restore(&pair, 4);
 }
 
