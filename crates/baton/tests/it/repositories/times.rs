@@ -293,13 +293,15 @@ fn a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future() {
 /// W371.
 #[test]
 fn late_backups_of_a_replaced_volume_are_older_than_the_restored_vms() {
-    let mut pair = Pair::new();
-    [1, 2].into_iter().for_each(|number| take_snapshot(&pair, number));
-    pair.back_up(3);
-    restore_in_place(&mut pair);
-    pair.back_up(4);
-    [2, 1].into_iter().for_each(|number| back_up_snapshot(&pair, number));
-    prune_and_restore(&pair, 4);
+    for number in [1, 2] {
+        let mut pair = Pair::new();
+        take_snapshot(&pair, number);
+        pair.back_up(3);
+        restore_in_place(&mut pair);
+        pair.back_up(4);
+        back_up_snapshot(&pair, number);
+        prune_and_restore(&pair, 4);
+    }
 }
 
 fn let_the_job_rest(cluster: &TestCluster) {
