@@ -295,8 +295,8 @@ fn a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future() {
 fn late_backups_of_a_replaced_volume_are_older_than_the_restored_vms() {
     for number in [1, 2] {
         let mut pair = Pair::new();
-        take_snapshot(&pair, number);
         pair.back_up(3);
+        take_snapshot(&pair, number);
         restore_in_place(&mut pair);
         pair.back_up(4);
         back_up_snapshot(&pair, number);
