@@ -12,7 +12,7 @@ Nothing in the repository is left to say which cluster the standby has followed.
 
 ## What a fix needs
 
-The standby's record must name the cluster. Controllers of version 19 refuse a record with an unknown field, so that takes version 20. It has not been tried.
+The standby's record must name the cluster. Controllers of version 19 refuse a record with an unknown field, so that takes version 20. The `baton standby` commands of 0.2.0 would refuse such a record too, so it needs an upgrade step. It has not been tried, for lack of time.
 
 ## Tests
 
