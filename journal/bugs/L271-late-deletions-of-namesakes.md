@@ -1,19 +1,29 @@
-# L271: a late deletion ends a later connection, schedule or standby of that name
+# L271: a late deletion ended a later connection, schedule or standby of that name
 
 ## How it showed
 
-**Open.** A reviewer of the admitted limits found it by reading. A call that a proxy delivers late disconnects a running VM's disk, or stops its backups (A8). The Cinder driver is safe, since it uses no name twice.
+A reviewer of the admitted limits found it by reading. A call that a proxy delivered late disconnected a running VM's disk, or stopped its backups (A8). The Cinder driver was safe, since it uses no name twice.
 
 ## Cause
 
-These calls take no `if_*`, and connections and schedules have no ids.
+These calls took no `if_*`, and connections and schedules had no ids.
 
 ## Fix
 
-One was built, and not finished in time. From version 20 on, a connection and a schedule get a random id, which their deletions take as `if_id`. A connection's goes in its volume's label too, for a rebuild. A standby's id is a word, so its deletion names a digest of that. The command line must send neither of the last two before finalising, since 0.2.0 refuses them.
+From version 20 on, a connection and a schedule get a random id, which their deletions take as `if_id`. One with no id counts as 0. A connection's id goes in its volume's label too, for a rebuild.
+A schedule gets a new id whenever it is set, even unchanged, since whoever sets it again wants it to stay.
+A standby's id is a word, so its deletion names a digest of that, and its revision.
 
-The new fields changed version 18's samples of the catalog. They must be `Since<20, _>`.
+The command line names what it has just found, or else id 0. It names no schedule or standby before finalising, since 0.2.0's controller refuses that.
+0.2.0's command line refuses a schedule with an unknown field. So only a new `GET` of the one schedule shows its id.
+
+A first try used plain fields, which changed version 18's samples. They are `Since<20, _>`.
 
 ## Tests
 
-`a_late_deletion_spares_a_later_connection_of_that_name`, which is expected to fail.
+`a_late_deletion_spares_a_later_connection_of_that_name`, `a_late_copy_of_the_command_lines_disconnect…`, `a_late_deletion_spares_a_later_schedule` and `a_late_deletion_spares_a_later_standby…`.
+
+## Cost
+
+Two more reads in each of those commands. Ending a connection from before a salvage lists all attachments. Setting an unchanged schedule needs most nodes, as a change does.
+A cluster that is not finalised has no such guard.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use baton_proto::Since;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -72,6 +73,10 @@ pub struct Connection {
     pub host: String,
     /// A migration has ended on the other host, so its export is gone for good.
     pub is_closed: bool,
+    /// Tells it from others of its name. One from before cluster version 20 has none, which counts as 0.
+    #[serde(default, skip_serializing_if = "Since::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub id: Since<20, Option<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use baton_proto::Since;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,6 +34,11 @@ pub struct BackupSchedule {
     pub every_s: u32,
     /// Null keeps them all.
     pub keep: Option<Retention>,
+    /// The cluster draws a new one whenever the schedule is set, and only the schedule's own `GET` shows it.
+    /// One from before cluster version 20 has none, which counts as 0.
+    #[serde(default, skip_serializing_if = "Since::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub id: Since<20, Option<u64>>,
 }
 
 /// How one VM's scheduled backups are going. Times are in RFC 3339, by the controller's clock.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use baton_proto::{NAME_RULE, is_valid_name, is_volume_label};
+use baton_proto::{NAME_RULE, Version, is_valid_name, is_volume_label};
 use reqwest::{Method, RequestBuilder, Response};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
@@ -378,12 +378,13 @@ impl Client {
         self.post("backup-schedules", new).await
     }
 
-    /// Without a VM, it deletes the default schedule.
+    /// Without a VM, it deletes the default schedule. It spares one that is set later.
     pub async fn unschedule_backups(&self, vm: Option<&str>) -> Result<(), Error> {
-        match vm {
-            Some(vm) => self.delete(&path!("backup-schedules/{}", vm)).await,
-            None => self.delete("default-backup-schedule").await,
-        }
+        let path = match vm {
+            Some(vm) => path!("backup-schedules/{}", vm),
+            None => "default-backup-schedule".into(),
+        };
+        self.delete_as_found(&path, BackupSchedule::meant).await
     }
 
     pub async fn due_backups(&self, repository: &str) -> Result<Vec<BackupJob>, Error> {
@@ -412,8 +413,9 @@ impl Client {
         self.post("standbys", standby).await
     }
 
+    /// It spares a record that is stored later.
     pub async fn delete_standby(&self, vm: &str) -> Result<(), Error> {
-        self.delete(&path!("standbys/{}", vm)).await
+        self.delete_as_found(&path!("standbys/{}", vm), Standby::meant).await
     }
 
     pub async fn node(&self, name: &str) -> Result<Node, Error> {
@@ -632,6 +634,22 @@ impl Client {
 
     async fn delete(&self, path: &str) -> Result<(), Error> {
         self.send(Method::DELETE, path, &|it| it).await.map(drop)
+    }
+
+    /// Names what is there now, or else id 0. Before finalising, a controller may refuse either.
+    async fn delete_as_found<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        meant: fn(&T) -> Meant,
+    ) -> Result<(), Error> {
+        if Version(self.versions().await?.cluster) < Version::GUARDED_DELETIONS {
+            return self.delete(path).await;
+        }
+        let meant = match self.call(Method::GET, path).await {
+            Err(error) if error.code() == Some(Code::NotFound) => Meant::id(0),
+            found => meant(&found?),
+        };
+        self.meaning(meant).delete(path).await
     }
 
     async fn answer<T: DeserializeOwned>(

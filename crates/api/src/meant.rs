@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use crate::{Attachment, Migration, Snapshot, SnapshotExport, Volume};
+use crate::{
+    Attachment, BackupSchedule, Connection, Migration, Snapshot, SnapshotExport, Standby, Volume,
+};
 
 /// What the caller saw when it decided on a call. If that is no longer so when the call runs, it
 /// does nothing, and is answered 409 `changed`. What is left out is fixed when the call begins.
@@ -11,10 +13,12 @@ use crate::{Attachment, Migration, Snapshot, SnapshotExport, Volume};
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Meant {
-    /// The `id` of the volume, snapshot or write-off. Only calls on those take it.
+    /// The `id` of the volume, snapshot, connection, schedule or write-off, or the digest of a standby's.
+    /// Only calls on those take it.
     #[serde(rename = "if_id")]
     pub id: Option<u64>,
-    /// The `revision` of the volume, or of the attachment whose migration is to begin. No other call takes it.
+    /// The `revision` of the volume or standby, or of the attachment whose migration is to begin.
+    /// No other call takes it.
     #[serde(rename = "if_revision")]
     pub revision: Option<u64>,
     /// The `generation` of the attachment, migration or export. Only calls on those take it.
@@ -74,6 +78,26 @@ impl Attachment {
 
     pub fn meant(&self) -> Meant {
         Meant::generation(self.generation)
+    }
+}
+
+impl Connection {
+    pub fn meant(&self) -> Meant {
+        Meant::id(self.id.0.unwrap_or(0))
+    }
+}
+
+impl BackupSchedule {
+    pub fn meant(&self) -> Meant {
+        Meant::id(self.id.0.unwrap_or(0))
+    }
+}
+
+impl Standby {
+    pub fn meant(&self) -> Meant {
+        let digest = blake3::hash(self.id.as_bytes());
+        let id = digest.as_bytes().first_chunk().copied().map(u64::from_le_bytes);
+        Meant { id, ..Meant::revision(self.revision) }
     }
 }
 

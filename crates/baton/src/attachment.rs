@@ -1,6 +1,6 @@
 //! `baton attachment`
 
-use baton_api::{Attachment, Client, Connection, NewConnection};
+use baton_api::{Attachment, Client, Code, Connection, Meant, NewConnection};
 
 use crate::error::Error;
 use crate::hypervisor::{self, Dialect};
@@ -119,11 +119,37 @@ impl Verb {
                 out.show(&connected, |it| it.device.as_ref().unwrap_or(&it.export).clone())
             }
             Self::Disconnect { volume, connection } => {
-                api.disconnect(&volume, &connection).await?;
+                disconnect(api, &volume, &connection).await?;
                 out.done(format!("{volume} has no connection {connection}"))
             }
         }
     }
+}
+
+/// Names the connection's id, or else 0, so that a late copy of the call spares a later one.
+async fn disconnect(api: &Client, volume: &str, name: &str) -> Result<(), Error> {
+    let vm = match if_found(api.volume(volume).await)?.and_then(|it| it.attachment) {
+        Some(vm) => if_found(api.attachment(&vm).await)?,
+        None => None,
+    };
+    let mut connections = vm.iter().flat_map(|it| &it.connections);
+    let found = connections.find(|it| it.volume == volume && it.name == name);
+    let end = async |meant| api.meaning(meant).disconnect(volume, name).await;
+    let is_changed = |it: &baton_api::Error| it.code() == Some(Code::Changed);
+    let mut answer = end(found.map_or(Meant::id(0), Connection::meant)).await;
+    if found.is_none() && answer.as_ref().is_err_and(is_changed) {
+        // A connection from before a salvage is of the old volume, which has another name now.
+        for old in api.all::<Attachment>().await?.iter().flat_map(|it| &it.connections) {
+            if answer.as_ref().is_err_and(is_changed)
+                && old.name == name
+                && let Some(its) = if_found(api.volume(&old.volume).await)?
+                && its.former_name.as_deref() == Some(volume)
+            {
+                answer = end(old.meant()).await;
+            }
+        }
+    }
+    Ok(answer?)
 }
 
 fn describe(attachment: &Attachment) -> String {
@@ -135,7 +161,7 @@ fn describe(attachment: &Attachment) -> String {
     let uris = attachment.volumes.iter().filter_map(|volume| attachment.exports.get(volume));
     let exports = uris.map(|uri| ("export", uri.clone()));
     let connections =
-        attachment.connections.iter().map(|Connection { name, volume, host, is_closed }| {
+        attachment.connections.iter().map(|Connection { name, volume, host, is_closed, .. }| {
             (
                 "connection",
                 format!("{volume} {name} on {host}{}", if *is_closed { ", closed" } else { "" }),

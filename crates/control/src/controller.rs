@@ -216,6 +216,7 @@ impl Controller {
         let migration_holds = MigrationHolds::new(&catalog, &links, &targets, &migrations);
         let connections = Connections::new(
             &catalog,
+            &versions,
             &targets,
             &hosts,
             &copies,

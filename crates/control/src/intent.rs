@@ -9,6 +9,7 @@
 use std::sync::{Arc, OnceLock};
 
 use baton_api::Meant;
+use baton_proto::{Since, Version};
 
 use crate::catalog::rows::{Deed, Volume};
 use crate::failure::{Failure, Result};
@@ -113,6 +114,11 @@ impl Intent {
     pub fn began_on_other_than(&self, id: u64) -> bool {
         self.fixed.get().is_some_and(|&fixed| differ(fixed, Meant::id(id)))
     }
+}
+
+/// An id for a connection or a schedule. It is never 0, and fits the numbers of any JSON parser.
+pub fn draw_id(version: Version) -> Since<20, Option<u64>> {
+    Since((version >= Version::GUARDED_DELETIONS).then(|| rand::random_range(1..1 << 53)))
 }
 
 fn differ(meant: Meant, found: Meant) -> bool {

@@ -103,6 +103,8 @@ pub struct Connection {
     pub name: String,
     pub host: String,
     pub is_closed: bool,
+    #[serde(default)]
+    pub id: Since<20, Option<u64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,6 +64,8 @@ impl Version {
     pub const LOCKED_CLAIMS: Self = Self(20);
     /// An attachment has a revision, which a migration's beginning can name.
     pub const ATTACHMENT_REVISIONS: Self = Self(20);
+    /// Connections and schedules have ids. Their deletions, and a standby's, can name what they mean.
+    pub const GUARDED_DELETIONS: Self = Self(20);
     /// A disk can leave from an attachment of its own, though its VM has the same generation.
     pub const DISKS_ASIDE: Self = Self(20);
     /// A store frees the extents of a base that no heir needs.
@@ -143,6 +145,12 @@ impl fmt::Display for Version {
 /// version it takes no bytes, and is read as its default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Since<const V: u8, T>(pub T);
+
+impl<const V: u8, T> Since<V, Option<T>> {
+    pub fn is_none(&self) -> bool {
+        self.0.is_none()
+    }
+}
 
 impl<const V: u8, T: Serialize> Serialize for Since<V, T> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {

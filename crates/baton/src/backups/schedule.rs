@@ -43,9 +43,8 @@ impl Schedule {
             }
         };
         let (attachment, keep) = (self.whom.vm, self.keep.retention());
-        out.one(
-            api.schedule_backups(&BackupSchedule { attachment, repository, every_s, keep }).await?,
-        )
+        let new = BackupSchedule { attachment, repository, every_s, keep, id: Default::default() };
+        out.one(api.schedule_backups(&new).await?)
     }
 }
 

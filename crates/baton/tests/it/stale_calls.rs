@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
-use baton_api::{Attachment, Copies, Limits, Snapshot, SnapshotExport, Volume};
+use baton_api::{Attachment, Copies, Limits, Page, Snapshot, SnapshotExport, Standby, Volume};
 use serde_json::{Value, json};
 
 use crate::control_edges::{create, first_byte, kill, revive, visiting, write};
@@ -186,7 +186,6 @@ fn a_discard_or_a_salvage_that_was_asked_for_before_a_salvage_is_refused_after_i
 
 #[test]
 fn a_late_deletion_spares_a_later_connection_of_that_name() {
-    baton_known_bug::known_bug!("L271" fails with "the later connection is gone");
     let cluster = TestCluster::start();
     let api = &cluster.api;
     create(api, "disk");
@@ -200,6 +199,97 @@ fn a_late_deletion_spares_a_later_connection_of_that_name() {
     let answer = api.delete(&late);
     assert_eq!(api.get("attachments/vm").status, 200, "the later connection is gone");
     assert_changed(answer);
+}
+
+/// Runs a command, and returns the path and query of its last deletion.
+fn deletion_by(cluster: &TestCluster, command: &str) -> String {
+    let log = || fs::read_to_string(cluster.process("c1").log()).unwrap();
+    let before = log().len();
+    cluster.baton(command).ok();
+    let path = || {
+        let log = log();
+        let line = log[before..].split_inclusive('\n').rfind(|it| it.contains("DELETE"))?;
+        let after = |start| Some(line.split_once(start)?.1.split_once('"')?.0);
+        let path = format!("{}?{}", after("/v1/")?, after("query=\"").unwrap_or_default());
+        line.ends_with('\n').then_some(path)
+    };
+    wait_until("its call was logged", || path().is_some());
+    path().unwrap()
+}
+
+/// L271.
+#[test]
+fn a_late_copy_of_the_command_lines_disconnect_spares_a_later_connection() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "disk");
+    let connect = || {
+        let connection = json!({ "name": "c", "attachment": "vm", "host": "h1" });
+        api.post("volumes/disk/connections", connection).ok::<Value>()
+    };
+    // The first finds nothing to end.
+    for _ in 0..2 {
+        let late = deletion_by(&cluster, "attachment disconnect disk c");
+        assert_eq!(api.get("attachments/vm").status, 404);
+        connect();
+        assert_changed(api.delete(&late));
+    }
+    api.wait_healthy("disk");
+    kill(&cluster, &["n2", "n3"]);
+    cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
+    revive(&cluster, &["n2", "n3"]);
+    assert_eq!(api.get("attachments/vm").status, 200);
+    let late = deletion_by(&cluster, "attachment disconnect disk c");
+    assert_eq!(api.get("attachments/vm").status, 404);
+    connect();
+    assert_changed(api.delete(&late));
+}
+
+/// L271.
+#[test]
+fn a_late_deletion_spares_a_later_schedule() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    let count = || api.get("backup-schedules").ok::<Page<Value>>().items.len();
+    for (vm, whom) in [(Some("vm"), "vm"), (None, "--all")] {
+        let schedule = json!({ "attachment": vm, "repository": "/b", "every_s": 60, "keep": null });
+        let unschedule = || deletion_by(&cluster, &format!("backup unschedule {whom}"));
+        // The first finds nothing to delete.
+        for _ in 0..2 {
+            let late = unschedule();
+            assert_eq!((count(), api.delete(&late).status), (0, 204));
+            // Release 0.2.0's command line refuses any other field.
+            assert_eq!(api.post("backup-schedules", schedule.clone()).ok::<Value>(), schedule);
+            assert_changed(api.delete(&late));
+            assert_eq!(api.get("backup-schedules").body["items"], json!([schedule]));
+        }
+        unschedule();
+    }
+}
+
+/// L271.
+#[test]
+fn a_late_deletion_spares_a_later_standby_and_one_that_has_gone_on() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let put = |id: &str, revision: u64| {
+        let record = json!({
+            "name": "vm", "id": id, "revision": revision, "repository": "/b",
+            "state": "following", "volumes": {},
+        });
+        api.post("standbys", record).ok::<Standby>().meant()
+    };
+    put("first", 1);
+    let late = deletion_by(&cluster, "standby delete vm");
+    assert_eq!((api.get("standbys/vm").status, api.delete(&late).status), (404, 204));
+    let mut id = 0;
+    for revision in 1..=4 {
+        id = put("second", revision).id.unwrap();
+        assert_changed(api.delete(&late));
+    }
+    assert_changed(api.delete(&format!("standbys/vm?if_id={id}&if_revision=3")));
+    assert_eq!(api.get("standbys/vm").status, 200);
 }
 
 /// W256. The command line sends `of`, and repeats its call after a 503.

@@ -26,7 +26,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::{self as api, MigrationState};
+use baton_api::{self as api, Meant, MigrationState};
 use baton_plan::connections::{self as plan, Side};
 use baton_plan::handoff::Wish;
 use baton_proto::Generation;
@@ -42,8 +42,8 @@ use crate::catalog::{Catalog, Transaction};
 use crate::copies::Copies;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::hosts::Hosts;
-use crate::intent::Caller;
-use crate::members::Targets;
+use crate::intent::{Caller, Intent, draw_id};
+use crate::members::{Targets, Versions};
 use crate::part::part;
 
 /// Of the migrations that a connection begins.
@@ -56,6 +56,7 @@ const SOURCE_WATCH: Duration = Duration::from_secs(2);
 part! {
     pub struct Connections {
         catalog: Catalog,
+        versions: Arc<Versions>,
         targets: Arc<Targets>,
         hosts: Arc<Hosts>,
         copies: Arc<Copies>,
@@ -73,6 +74,7 @@ impl Connections {
             volume: volume.to_owned(),
             host: new.host.clone(),
             is_closed: false,
+            id: draw_id(self.versions.in_force()),
         };
         let mut transaction = self.catalog.transaction();
         let attachment = transaction.get::<Attachment>(&new.attachment).await?;
@@ -91,14 +93,30 @@ impl Connections {
     }
 
     /// A connection from before a salvage is of the old volume, whose new name its caller doesn't know.
-    pub async fn disconnect(&self, volume: &str, name: &str) -> Result<()> {
-        for old in self.copies.attached_before(volume).await? {
-            self.end_connection(&old, name).await?;
+    /// The call means the newest volume's, so that one ends last.
+    pub async fn disconnect(&self, volume: &str, name: &str, intent: &Intent) -> Result<()> {
+        let earlier = self.copies.attached_before(volume).await?;
+        let mut namesakes = Vec::new();
+        for volume in [volume.to_owned()].into_iter().chain(earlier) {
+            namesakes.push((self.find(&volume, name).await?, volume));
         }
-        self.end_connection(volume, name).await
+        if let Some(newest) = namesakes.iter().find_map(|(found, _)| *found) {
+            intent.check("connection", name, newest)?;
+        }
+        for (found, volume) in namesakes.into_iter().rev() {
+            self.end_connection(&volume, name, found).await?;
+        }
+        Ok(())
     }
 
-    async fn end_connection(&self, volume: &str, name: &str) -> Result<()> {
+    async fn find(&self, volume: &str, name: &str) -> Result<Option<Meant>> {
+        let row = self.catalog.get::<Volume>(volume).await?;
+        let Some(vm) = row.and_then(|row| row.attachment) else { return Ok(None) };
+        let vm: Attachment = self.catalog.get(&vm).await?.ok_or(CONTENDED)?;
+        Ok(position(&vm, volume, name).map(|index| vm.connections[index].meant()))
+    }
+
+    async fn end_connection(&self, volume: &str, name: &str, found: Option<Meant>) -> Result<()> {
         let row = self.catalog.get::<Volume>(volume).await?;
         let Some(vm) = row.and_then(|row| row.attachment) else { return Ok(()) };
         let mut transaction = self.catalog.transaction();
@@ -113,6 +131,9 @@ impl Connections {
                 false => self.disks.label_connections(volume).await,
             };
         };
+        if found != Some(attachment.connections[index].meant()) {
+            return Err(CONTENDED);
+        }
         attachment.check_whole()?;
         let before = attachment.clone();
         let ended = attachment.connections.remove(index);
@@ -402,6 +423,11 @@ mod tests {
         repeat(|| rig.calls.connections.connect(volume, &new)).await
     }
 
+    async fn disconnect(rig: &Rig, volume: &str, name: &str) -> Result<()> {
+        let intent = Intent::new(Meant::default(), Caller::new(|| true));
+        repeat(|| rig.calls.connections.disconnect(volume, name, &intent)).await
+    }
+
     fn write_as_owner(rig: &Rig, volume: VolumeId) {
         let mut members = rig.members.lock();
         let grant = members.volumes[&volume].ownership.owner.as_ref().unwrap().grant;
@@ -426,8 +452,7 @@ mod tests {
                 connect(&rig, volume, "h2").await;
             }
             let id = rig.calls.attachments.get("vm").await.unwrap().migration.unwrap();
-            let connections = &rig.calls.connections;
-            let disconnect = |volume| repeat(move || connections.disconnect(volume, "h1"));
+            let disconnect = |volume| disconnect(&rig, volume, "h1");
             disconnect("b").await.unwrap();
             rig.members.lock().delay_next =
                 Some(|it| matches!(it, Record::Release(_) | Record::Switch(_)));
@@ -472,7 +497,7 @@ mod tests {
     async fn end_source_until_its_fence(rig: &Rig) {
         rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
         tokio::select! {
-            ended = rig.calls.connections.disconnect("a", "h1") => panic!("{ended:?}"),
+            ended = disconnect(rig, "a", "h1") => panic!("{ended:?}"),
             () = rig.until_a_record_is_delayed() => {}
         }
     }
@@ -555,7 +580,7 @@ mod tests {
         vm.connections.pop();
         transaction.put(&vm);
         transaction.commit().await.unwrap();
-        repeat(|| rig.calls.connections.disconnect("a", "h2")).await.unwrap();
+        disconnect(&rig, "a", "h2").await.unwrap();
         assert!(!is_offered());
     }
 
@@ -564,7 +589,7 @@ mod tests {
     async fn a_connection_that_fails_on_one_host_does_not_keep_its_vm_off_another() {
         let (rig, id) = migrating().await;
         rig.calls.migrations.wish(&id, Wish::Finish).await.unwrap();
-        repeat(|| rig.calls.connections.disconnect("a", "h2")).await.unwrap();
+        disconnect(&rig, "a", "h2").await.unwrap();
         rig.members.lock().refusing_hosts.insert(HostId::named("h1"));
         try_connect(&rig, "a", "h1", "failed").await.unwrap_err();
         try_connect(&rig, "a", "h2", "again").await.unwrap();

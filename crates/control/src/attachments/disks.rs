@@ -393,10 +393,11 @@ impl Disks {
         let last = self.targets.describe(&volume).await?.description.state.labels.connections;
         let Some(vm) = &volume.attachment else { return Ok(()) };
         let all = self.catalog.get::<Attachment>(vm).await?.ok_or(CONTENDED)?.connections;
-        let labelled = |Connection { name, host, is_closed, .. }| baton_proto::Connection {
+        let labelled = |Connection { name, host, is_closed, id, .. }| baton_proto::Connection {
             name,
             host,
             is_closed,
+            id,
         };
         let connections = all.into_iter().filter(|it| it.volume == name).map(labelled).collect();
         let label = Label::Connections(ConnectionsLabel { version: last.version + 1, connections });

@@ -216,7 +216,13 @@ mod tests {
         let repository = "/backups".into();
         Job::new(
             vm,
-            &BackupSchedule { attachment: None, repository, every_s: 86_400, keep: None },
+            &BackupSchedule {
+                attachment: None,
+                repository,
+                every_s: 86_400,
+                keep: None,
+                id: Since(None),
+            },
             0,
         )
     }

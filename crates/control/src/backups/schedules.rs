@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use baton_api::{
     BackupJob, BackupPlace, BackupReport, BackupSchedule, Meant, Page, Paging, Problem,
 };
-use baton_proto::{Version, VolumeId};
+use baton_proto::{Since, Version, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -17,9 +17,9 @@ use super::deposits::Deposits;
 use super::job::Job;
 use super::{PAUSE_MAX, check_finalised, check_repository, pause_after, v19};
 use crate::catalog::rows::{Attachment, DiskStage, Snapshot, now_ms};
-use crate::catalog::{Catalog, Row};
+use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{Failure, Result, check_name, known};
-use crate::intent::{Caller, Intent};
+use crate::intent::{Caller, Intent, draw_id};
 use crate::members::Versions;
 use crate::metrics::Metrics;
 use crate::part::part;
@@ -71,17 +71,31 @@ impl Schedules {
             check_name(vm)?;
             self.catalog.known::<Attachment>("attachment", vm).await?;
         }
-        self.commit(&schedule.key(), Some(schedule)).await?;
-        Ok(schedule.clone())
+        let new = BackupSchedule { id: draw_id(self.versions.in_force()), ..schedule.clone() };
+        self.commit(self.catalog.transaction(), &new.key(), Some(&new)).await?;
+        Ok(without_id(new))
     }
 
     /// Without a VM, the default.
-    pub async fn delete(&self, vm: Option<&str>) -> Result<()> {
-        self.commit(key(vm), None).await
+    pub async fn get(&self, vm: Option<&str>) -> Result<BackupSchedule> {
+        self.catalog.known("backup-schedule", key(vm)).await
     }
 
-    async fn commit(&self, key: &str, schedule: Option<&BackupSchedule>) -> Result<()> {
+    /// Without a VM, the default.
+    pub async fn delete(&self, vm: Option<&str>, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
+        if let Some(found) = transaction.get::<BackupSchedule>(key(vm)).await? {
+            intent.check("backup-schedule", key(vm), found.meant())?;
+        }
+        self.commit(transaction, key(vm), None).await
+    }
+
+    async fn commit(
+        &self,
+        mut transaction: Transaction,
+        key: &str,
+        schedule: Option<&BackupSchedule>,
+    ) -> Result<()> {
         transaction.get::<BackupSchedule>(key).await?;
         v19::end_doubt(&mut transaction, key).await?;
         Caller::check_current()?;
@@ -91,7 +105,8 @@ impl Schedules {
     }
 
     pub async fn page(&self, paging: &Paging) -> Result<Page<BackupSchedule>> {
-        crate::paging::page(&self.catalog, paging).await
+        let Page { items, next } = crate::paging::page(&self.catalog, paging).await?;
+        Ok(Page { items: items.into_iter().map(without_id).collect(), next })
     }
 
     /// Remembers where a backup is made, with or without a schedule. Version 19 has no such rows.
@@ -390,6 +405,7 @@ fn wanted(
 ) -> Option<Job> {
     let default = default.filter(|_| !baton_api::is_scaffolding(vm));
     let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
+    let schedule = &without_id(schedule.clone());
     let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
     if own.is_none() && !is_attached {
         let mut job = old.filter(|job| version >= Version::JOB_HISTORY && !job.has_expired(now))?;
@@ -400,6 +416,11 @@ fn wanted(
     job.schedule.clone_from(schedule);
     job.wake(now);
     Some(job)
+}
+
+/// Release 0.2.0's command line refuses a schedule that has an id, and a job has no use for it.
+fn without_id(schedule: BackupSchedule) -> BackupSchedule {
+    BackupSchedule { id: Since(None), ..schedule }
 }
 
 /// `None` while all of its disks are joining or leaving.

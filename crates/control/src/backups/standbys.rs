@@ -10,7 +10,7 @@ use super::guard::StandbyGuard;
 use super::{check_finalised, check_repository};
 use crate::catalog::Catalog;
 use crate::failure::{Failure, Result, check_name};
-use crate::intent::Caller;
+use crate::intent::{Caller, Intent};
 use crate::members::Versions;
 use crate::part::part;
 
@@ -59,9 +59,11 @@ impl Standbys {
         Ok(page)
     }
 
-    pub async fn delete(&self, name: &str) -> Result<()> {
+    pub async fn delete(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        transaction.get::<Standby>(name).await?;
+        if let Some(found) = transaction.get::<Standby>(name).await? {
+            intent.check("standby", name, found.meant())?;
+        }
         Caller::check_current()?;
         self.deposits.commit::<Standby>(transaction, name, None).await
     }

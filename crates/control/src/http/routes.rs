@@ -52,8 +52,8 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(export_snapshot))
             .routes(routes!(unexport_snapshot))
             .routes(routes!(schedule_backups, backup_schedules))
-            .routes(routes!(unschedule_backups))
-            .routes(routes!(unschedule_default))
+            .routes(routes!(backup_schedule, unschedule_backups))
+            .routes(routes!(default_schedule, unschedule_default))
             .routes(routes!(note_backup_place, backup_places))
             .routes(routes!(backup_jobs))
             .routes(routes!(due_backups))
@@ -449,13 +449,15 @@ async fn connect(
 
 /// Ends a connection, even on a dead host. That may detach its volume, or end its VM's migration.
 #[utoipa::path(delete, path = "/v1/volumes/{name}/connections/{connection}",
-    params(("name" = String, Path), ("connection" = String, Path)),
+    params(("name" = String, Path), ("connection" = String, Path), Meant),
     responses((status = NO_CONTENT)))]
 async fn disconnect(
     State(control): Control,
+    intent: Intent,
     Names([name, connection]): Names<2>,
 ) -> Result<StatusCode> {
-    repeat(|| control.connections.disconnect(&name, &connection))
+    let intent = intent.taking(&["if_id"])?;
+    repeat(|| control.connections.disconnect(&name, &connection, &intent))
         .await
         .map(|()| StatusCode::NO_CONTENT)
 }
@@ -904,23 +906,41 @@ async fn backup_schedules(
     repeat(|| control.schedules.page(&paging)).await.map(Json)
 }
 
+/// Gives a VM's own schedule, with its id.
+#[utoipa::path(get, path = "/v1/backup-schedules/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = BackupSchedule)))]
+async fn backup_schedule(
+    State(control): Control,
+    Names([name]): Names<1>,
+) -> Result<Json<BackupSchedule>> {
+    repeat(|| control.schedules.get(Some(&name))).await.map(Json)
+}
+
+/// Gives the default schedule, with its id.
+#[utoipa::path(get, path = "/v1/default-backup-schedule",
+    responses((status = OK, body = BackupSchedule)))]
+async fn default_schedule(State(control): Control) -> Result<Json<BackupSchedule>> {
+    repeat(|| control.schedules.get(None)).await.map(Json)
+}
+
 /// Deletes a VM's own schedule, so that the default is for it too. Its backups stay.
-#[utoipa::path(delete, path = "/v1/backup-schedules/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/v1/backup-schedules/{name}", params(("name" = String, Path), Meant),
     responses((status = NO_CONTENT)))]
 async fn unschedule_backups(
     State(control): Control,
     intent: Intent,
     Names([name]): Names<1>,
 ) -> Result<StatusCode> {
-    intent.taking(&[])?;
-    repeat(|| control.schedules.delete(Some(&name))).await.map(|()| StatusCode::NO_CONTENT)
+    let intent = intent.taking(&["if_id"])?;
+    repeat(|| control.schedules.delete(Some(&name), &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Deletes the default schedule. Backups stay.
-#[utoipa::path(delete, path = "/v1/default-backup-schedule", responses((status = NO_CONTENT)))]
+#[utoipa::path(delete, path = "/v1/default-backup-schedule", params(Meant),
+    responses((status = NO_CONTENT)))]
 async fn unschedule_default(State(control): Control, intent: Intent) -> Result<StatusCode> {
-    intent.taking(&[])?;
-    repeat(|| control.schedules.delete(None)).await.map(|()| StatusCode::NO_CONTENT)
+    let intent = intent.taking(&["if_id"])?;
+    repeat(|| control.schedules.delete(None, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// For `baton backup`: has a cluster of version 20 or later remember that it makes backups in a place.
@@ -1008,13 +1028,13 @@ async fn standby(State(control): Control, Names([name]): Names<1>) -> Result<Jso
 }
 
 /// For `baton standby`: deletes a standby's record, and nothing else.
-#[utoipa::path(delete, path = "/v1/standbys/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/v1/standbys/{name}", params(("name" = String, Path), Meant),
     responses((status = NO_CONTENT)))]
 async fn delete_standby(
     State(control): Control,
     intent: Intent,
     Names([name]): Names<1>,
 ) -> Result<StatusCode> {
-    intent.taking(&[])?;
-    repeat(|| control.standbys.delete(&name)).await.map(|()| StatusCode::NO_CONTENT)
+    let intent = intent.taking(&["if_id", "if_revision"])?;
+    repeat(|| control.standbys.delete(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }

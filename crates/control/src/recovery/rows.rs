@@ -162,6 +162,7 @@ impl Tables {
                 volume: contents.volumes[&disk.volume].name.clone(),
                 host: it.host.clone(),
                 is_closed: it.is_closed,
+                id: it.id,
             })
         });
         let connections = connections.collect();

@@ -172,6 +172,7 @@ fn a_held_migration_is_recovered_whole_though_its_source_is_fenced() {
             name: it.into(),
             host: it.into(),
             is_closed: false,
+            id: Default::default(),
         });
         let label = baton_proto::ConnectionsLabel { version: 1, connections: connections.into() };
         let begun = [offer, Record::Label(Label::Connections(label).into())];
