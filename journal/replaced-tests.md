@@ -1307,5 +1307,6 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `a_devices_write_from_a_failed_attempt…` | It tells the agent that it has devices, and also demands EPERM on both disks, and that a good write lands. | Model-reviewed: stricter. |
 | `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` | Reports alone can't tell, so the test now plays the target's answer. | Model-reviewed: stricter, though it would pass if the controller never asked. |
 | `a_host_that_floods_a_controller…` | Its host declines the two questions that every host is asked, where it took them for wrong commands. Its limits are the same. | Model-reviewed: slightly looser, since those questions were not counted. They now are. |
+| `no_deletion_is_confirmed_of_what_an_incomplete_rebuild…`, `an_earlier_history_serves_nobody…` | Each upgrades its controllers while two of three nodes are down. Since W353's fix that takes `catalog trust`, so each makes that call. What they demand is the same. | Not yet reviewed. |
 | `a_volume_outlasts_a_rotten_log_header_on_each…` | It demands its story six times, since one round once missed H257. | Not yet reviewed. |
 | `a_guest_whose_destination_ends_in_post_copy…` | Its set-up's `virsh destroy` may say that the domain is not running. Once in CI it ended QEMU, and the migration's job cleaned up first. What it demands of the script is the same. | Not yet reviewed. |

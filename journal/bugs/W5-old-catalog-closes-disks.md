@@ -25,7 +25,7 @@ A salvage needs calls just when most nodes are gone, so `baton catalog trust` en
 
 ## Cost
 
-A controller that reboots while half of the nodes or more are down holds calls and repairs until they return, or an operator trusts it. The first start after an upgrade has no bookmark to go by, and keeps the old rule ([W353](W353-a-backup-from-before-the-upgrade.md)).
+A controller that reboots while half of the nodes or more are down holds calls and repairs until they return, or an operator trusts it. The first start after an upgrade has no bookmark to go by, and counts as a reboot ([W353](W353-a-backup-from-before-the-upgrade.md)).
 An export that is over stays open, and fenced, while its volumes have no majority. A node with a volume that the catalog never had now stops all calls until a rebuild, where it only raised a warning.
 
 ## Review

@@ -41,7 +41,7 @@ enum Verb {
         #[arg(long, conflicts_with = "dry_run")]
         force: bool,
     },
-    /// Let a rebooted controller go on while most nodes are down; never use it on a restored one
+    /// Let a rebooted or upgraded controller go on while most nodes are down; never use it on a restored one
     Trust,
 }
 

@@ -429,7 +429,8 @@ pub enum CatalogError {
     Unavailable(String),
     #[error(
         "the controller waits for the nodes to confirm that its catalog is current; try again once \
-         any is running. After a reboot it needs most of them, or `baton catalog trust`"
+         any is running. After a reboot or an upgrade it needs most of them, or \
+         `baton catalog trust`"
     )]
     Unconfirmed,
     #[error(

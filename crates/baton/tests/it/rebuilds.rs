@@ -216,7 +216,6 @@ fn an_old_catalog_answers_no_call_after_a_reboot() {
 
 #[test]
 fn an_old_catalog_from_a_release_that_kept_no_bookmark_answers_no_call() {
-    baton_known_bug::known_bug!("W353" fails with "the old catalog has answered");
     assert_answers_no_call(|cluster| {
         copy_all_files(cluster, true);
         fs::remove_file(bookmark(cluster)).unwrap();

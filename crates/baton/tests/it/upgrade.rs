@@ -109,6 +109,13 @@ impl Site {
         }
     }
 
+    /// The step of an upgrade while most nodes are down.
+    fn trust_catalog(&self) {
+        for api in &self.apis {
+            wait_until("it was trusted", || api.send("POST", "catalog/trust", "").status == 204);
+        }
+    }
+
     /// Waits until every controller shows these builds, with the newest version that each knows.
     #[track_caller]
     fn assert_builds(&self, cluster: u8, expected: &BTreeMap<String, Option<u8>>) {

@@ -87,13 +87,12 @@ impl Guard {
     }
 
     /// Whether the mark may have gone back with the catalog, before this process started. Release
-    /// 0.2.0 kept no bookmark, and an upgrade from it is no reboot.
+    /// 0.2.0 kept no bookmark, so nothing tells an upgrade from the restore of one of its backups.
     pub fn may_be_restored(&self) -> bool {
         let mut kept = Seal::default();
         let is_sealed = self.file.read_exact_at(kept.as_flattened_mut(), MARK_BYTES as u64).is_ok()
             && self.seal() == Some(kept);
-        let is_upgrade = self.file.metadata().is_ok_and(|it| it.len() == MARK_BYTES as u64);
-        !is_upgrade && (self.remembered.is_none() || !is_sealed)
+        self.remembered.is_none() || !is_sealed
     }
 
     fn seal(&self) -> Option<Seal> {

@@ -847,8 +847,8 @@ async fn rebuild_catalog(
     Ok(Json(report))
 }
 
-/// Says that this controller's machine has only rebooted, and was not restored from a backup. It then
-/// uses its catalog though most nodes are down.
+/// Says that this controller's machine has only rebooted or been upgraded, and was not restored from a
+/// backup. It then uses its catalog though most nodes are down.
 #[utoipa::path(post, path = "/v1/catalog/trust", responses((status = NO_CONTENT)))]
 async fn trust_catalog(State(control): Control) -> Result<StatusCode> {
     control.rebuilder.trust().await.map(|()| StatusCode::NO_CONTENT)

@@ -169,8 +169,8 @@ impl Status {
                  But a node that reboots while another is down holds their volumes until then.",
             )),
             Err(_) if self.continuity.may_be_restored() => Some(warning(
-                "the controller has rebooted, and most nodes have yet to confirm that its catalog is \
-                 current, so calls are held".into(),
+                "the controller has rebooted or been upgraded, and most nodes have yet to confirm that \
+                 its catalog is current, so calls are held".into(),
                 "Start the nodes. If most are gone, and the controller was not restored from a backup, \
                  run `baton catalog trust`. If it was, run `baton catalog rebuild --force`.",
             )),

@@ -111,6 +111,7 @@ fn no_deletion_is_confirmed_of_what_an_incomplete_rebuild_may_have_left_out() {
     site.baton("catalog rebuild --accept-incomplete").ok();
 
     restart_on(&site, NEW, &CONTROLLERS);
+    site.trust_catalog();
     assert_eq!(api.get("volumes/db").status, 404);
     assert_eq!(api.send("DELETE", "volumes/db", "").status, 503);
     revive(cluster, &["n1", "n2"]);

@@ -25,6 +25,7 @@ fn an_earlier_history_serves_nobody_and_can_be_salvaged_once_the_upgrade_is_fina
         cluster.process(name).stop().unwrap();
         cluster.revive(name);
     }
+    site.trust_catalog();
     assert_eq!(visiting(api, "db", first_byte), 2, "its only voter serves on");
     kill(cluster, &["n1"]);
     revive(cluster, &["n2", "n3"]);
