@@ -10,8 +10,8 @@ A join skipped every check if the address in the joiner's old config was the nod
 
 ## Fix
 
-A node's row records a replaced disk at the same address too. An address that other disks have had spares no check.
-[W352](W352-former-disks-are-forgotten.md) is left.
+A node's row records a replaced disk at the same address too. At first, an address that other disks had had spared no check.
+Since [W352](W352-former-disks-are-forgotten.md), the joiner must name the node's present disk instead.
 
 ## Tests
 
@@ -19,4 +19,4 @@ A node's row records a replaced disk at the same address too. An address that ot
 
 ## Cost
 
-A node whose disk was once replaced is checked like another machine when it joins with a new key. While a volume can't do without it, that needs `--accept-data-loss`, though nothing is lost.
+As for W352.

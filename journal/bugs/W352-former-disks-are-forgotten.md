@@ -1,19 +1,23 @@
-# W352: with no record of former disks, a join takes a former machine for its successor
+# W352: with no record of former disks, a join took a former machine for its successor
 
-Open. It was found by reading, with [L280](L280-a-former-machine-at-the-same-address.md)'s fix.
+## How it showed
 
-## How it shows
-
-As L280, if the catalog has been rebuilt since the successor took the address, or if that was before version 20.
+It was found by reading, with [L280](L280-a-former-machine-at-the-same-address.md)'s fix. It showed as L280 did, if the catalog had been rebuilt since the successor took the address, or if that was before version 20.
 
 ## Cause
 
-The join names its data by an address. Only the node's row says that two machines have had it, and a rebuild drops that.
+The join named its data by an address. Only the node's row said that two machines had had it, and a rebuild drops that.
 
-## A fix to try
+## Fix
 
-Have the node keep its disks' ids where `join` can read them. Skip the checks only if they are those in the row. That would also end L280's cost.
+A node copies the id that its first shard reports to the file `disk-id` in `data`, and `join` sends that. The checks are skipped only if both the address and the id are those in the node's row.
+Earlier releases overlook the file and the parameter. So it is written before finalising too, when a machine may be replaced as well.
 
 ## Tests
 
-`a_rebuilt_catalog_tells_a_former_machine_from_its_successor_at_the_same_address`, expected to fail.
+`a_rebuilt_catalog_tells_a_former_machine_from_its_successor_at_the_same_address`. `the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has_its_data` shows that the node's own machine is still spared.
+
+## Cost
+
+A machine without the file is checked like another when it joins with a new key. That is one whose node last ran 0.2.0, or whose `data` has been full ever since.
+While a volume can't do without it, that needs `--accept-data-loss`, though nothing is lost.

@@ -66,7 +66,7 @@ pub struct Invitation {
     pub needed_by: Vec<String>,
 }
 
-/// Without either, no other key gets the name of a node whose disks a volume can't do without.
+/// Without these, no other key gets the name of a node whose disks a volume can't do without.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
@@ -74,6 +74,8 @@ pub struct JoinOptions {
     /// The address of the node whose data this machine has.
     #[param(value_type = Option<String>)]
     pub has_data_of: Option<IpAddr>,
+    /// The number in the file `disk-id` of that data. Two machines may have had one address.
+    pub has_disk: Option<u64>,
     pub accept_data_loss: bool,
 }
 

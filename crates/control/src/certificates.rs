@@ -1,6 +1,5 @@
 //! Certificates and the authority, as an operator sees and steers them.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use baton_api::{self as api, NodeMode, Page, Paging};
@@ -74,7 +73,8 @@ impl Certificates {
         let mut invitation = self.keys.invitations.invite(new, admin).await?;
         if new.roles.contains(&api::Role::Node) {
             // The join asks again.
-            let needed_by = timeout(CALL_TIMEOUT / 2, self.needing(&new.name, None)).await;
+            let needed_by =
+                timeout(CALL_TIMEOUT / 2, self.needing(&new.name, Default::default())).await;
             invitation.needed_by = needed_by.ok().and_then(Result::ok).unwrap_or_default();
         }
         Ok(invitation)
@@ -84,7 +84,7 @@ impl Certificates {
     pub async fn join(&self, join: &api::Join, options: api::JoinOptions) -> Result<api::Joined> {
         let may_replace = async {
             if join.role == api::Role::Node && !options.accept_data_loss {
-                let needed_by = self.needing(&join.name, options.has_data_of).await?;
+                let needed_by = self.needing(&join.name, options).await?;
                 if !needed_by.is_empty() {
                     return Err(Failure::ReplacesLastCopies(join.name.clone(), list(&needed_by)));
                 }
@@ -94,12 +94,12 @@ impl Certificates {
         self.keys.invitations.join(join, may_replace).await
     }
 
-    /// The first volumes that can't do without a node, unless it is the one whose data is `kept`.
-    async fn needing(&self, node: &str, kept: Option<IpAddr>) -> Result<Vec<String>> {
-        // An address that other disks have had does not tell whose data it is.
+    /// The first volumes that can't do without a node, unless the joining machine has its disks.
+    async fn needing(&self, node: &str, joining: api::JoinOptions) -> Result<Vec<String>> {
+        let kept = joining.has_data_of;
         let is_kept = |node: &Node| {
             Some(node.address.ip()) == kept
-                && node.former_disks.0.iter().all(|(address, _)| Some(*address) != kept)
+                && node.shards.get(&0).is_some_and(|it| Some(it.disk.0) == joining.has_disk)
         };
         match self.catalog.get::<Node>(node).await? {
             Some(node) if node.mode != NodeMode::Removed && !is_kept(&node) => {

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use baton_core::shard::{Departure, Memory};
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, Poller, entropy, now};
 use baton_proto::admin::{AdminMessage, Command};
-use baton_proto::{Message, NodeId, Output, Party, ShardId, Time};
+use baton_proto::{DiskId, Message, NodeId, Output, Party, ShardId, Time};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Registry, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -37,6 +37,7 @@ pub struct Driver {
     id: ShardId,
     cpu: Option<usize>,
     bookmark: Option<BookmarkFile>,
+    disk_ids: Option<SyncSender<DiskId>>,
     trusts_flushes: bool,
     poll: Poller,
     endpoint: Endpoint,
@@ -132,6 +133,7 @@ impl Driver {
         let bookmark = config.runtime.as_ref().map(|folder| BookmarkFile::open(folder, index));
         Ok(Self {
             bookmark: bookmark.transpose()?,
+            disk_ids: None,
             trusts_flushes: config.trust_flushes,
             id: ShardId { node: NodeId::named(&config.name), index },
             cpu: config.cpus.get(usize::from(index % config.cores)).copied(),
@@ -147,6 +149,10 @@ impl Driver {
             turns: 0,
             busy_us: 0,
         })
+    }
+
+    pub fn send_disk_ids_to(&mut self, recorder: SyncSender<DiskId>) {
+        self.disk_ids = Some(recorder);
     }
 
     pub fn gauge(&self) -> Gauge {
@@ -228,6 +234,7 @@ impl Driver {
                     if let Message::Admin(AdminMessage::Report(report)) = &mut message
                         && self.id.index == 0
                     {
+                        self.disk_ids.iter().for_each(|it| _ = it.try_send(report.disk));
                         report.drives = self.keeper.reports();
                         if let Some(wanted) = self.keeper.wanted_write_off() {
                             let wish = AdminMessage::WantsWriteOff(wanted);

@@ -10,6 +10,7 @@ mod bookmark;
 mod config;
 mod cpu_clock;
 mod deposits;
+mod disk_id;
 mod driver;
 mod drives;
 mod keeper;
@@ -32,6 +33,7 @@ use baton_proto::{Identity, NodeId, Role};
 use baton_store::PoolError;
 
 pub use self::config::{Config, ConfigError};
+pub use self::disk_id::reported_disk;
 use self::driver::Driver;
 use self::drives::Labels;
 use self::keeper::Keeper;
@@ -98,7 +100,10 @@ pub fn run(config: Config) -> Result<(), Error> {
     let bind = |index| {
         Driver::bind(&config, index, &credentials, &version, &directory, &keeper, &mut uplink)
     };
-    let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
+    let mut drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
+    let (disk_ids, record) = disk_id::recorder(folder.path().into());
+    drivers[0].send_disk_ids_to(disk_ids);
+    thread::Builder::new().name("disk-id".into()).spawn(record)?;
     let gauges: Vec<_> = drivers.iter().map(Driver::gauge).collect();
     monitor::serve(&config, &credentials, &version, gauges.clone(), keeper)?;
     baton_daemon::announce_start();

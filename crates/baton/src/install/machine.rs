@@ -85,6 +85,12 @@ impl Paths {
         baton_daemon::is_labelled(&config.data).then_some(config.address)
     }
 
+    /// The disk that the node here has last reported.
+    pub fn disk_of_own_node(&self) -> Option<u64> {
+        let config: baton_node::Config = role::load_config(&self.config(Role::Node)).ok()?;
+        Some(baton_node::reported_disk(&config.data)?.0)
+    }
+
     pub fn controller_config(&self) -> Result<baton_control::Config, Error> {
         role::load_config(&self.config(Role::Control)).map_err(Error::Role)
     }

@@ -169,7 +169,8 @@ impl Join {
         let address = address.map_or_else(|| address_towards(token.api), Ok)?;
         let machine = Machine::new(token.name.clone(), address, options);
         let paths = machine.paths();
-        let terms = JoinOptions { has_data_of: paths.address_of_own_node(), accept_data_loss };
+        let (has_data_of, has_disk) = (paths.address_of_own_node(), paths.disk_of_own_node());
+        let terms = JoinOptions { has_data_of, has_disk, accept_data_loss };
         // A node may be refused, and no other role is then to have joined.
         let (node, others): (Vec<Role>, Vec<_>) =
             token.roles.iter().partition(|it| **it == Role::Node);

@@ -440,14 +440,15 @@ fn a_machine_does_not_take_a_last_copys_name_back_unasked_though_it_had_the_same
     join_after_a_successor_at_the_same_address(|_| ()).failed(4, "last copy of data in db");
 }
 
+/// W352.
 #[test]
 fn a_rebuilt_catalog_tells_a_former_machine_from_its_successor_at_the_same_address() {
-    baton_known_bug::known_bug!("W352" fails with "the join asked for nothing");
     let join = join_after_a_successor_at_the_same_address(|cluster| {
         lose_catalog(cluster);
         rebuild(cluster);
     });
     assert_ne!(join.code, Some(0), "the join asked for nothing");
+    join.failed(4, "last copy of data in db");
 }
 
 fn join_after_a_successor_at_the_same_address(meanwhile: fn(&TestCluster)) -> Ran {
