@@ -1,19 +1,23 @@
-# K44: a join token gains the time for which no controller ran
+# K44: a join token gained the time for which no controller ran
 
-**Open.** It is what the fix of K43 leaves. A reviewer of the admitted limits found by reading that it can be fixed in part.
+## How it showed
 
-## How it shows
-
-Every controller is down, and returns with its clock set back by as long. A token then outlives its time by that outage.
+Every controller was down, and returned with its clock set back by as long. A token then outlived its time by that outage.
+It is what the fix of K43 left. A reviewer of the admitted limits found by reading that it could be fixed in part.
 
 ## Cause
 
-Its age grows only by the wall clock, and by the time for which a controller runs.
+Its age grew only by the wall clock, and by the time for which a controller ran.
 
 ## Fix
 
-None was tried. If the machine has not rebooted, its boot's id and `CLOCK_BOOTTIME` show the time. So do the clocks of running nodes.
+From version 20 on, each controller notes in the invitation's row its machine's boot, and the uptime at which the token ends. Uptime can't be set back, and runs on while the controller is down.
+[K60](K60-a-token-gains-a-reboot.md) is left.
 
 ## Tests
 
-None.
+`an_invitation_ages_while_no_controller_runs`.
+
+## Cost
+
+A field in the row, and one more read whenever that is written.

@@ -862,6 +862,9 @@ pub struct Invitation {
     pub made_s: u64,
     /// Zero once it has been withdrawn, or found to have expired, so that no clock brings it back.
     pub expires_s: u64,
+    /// By the id of a machine's boot: the uptime at which it ends. That runs on while no controller does.
+    #[serde(default)]
+    pub uptime_deadlines_s: baton_proto::Since<20, BTreeMap<String, u64>>,
 }
 
 /// A random number that changes whenever the nodes, hosts, revocations, enrolments or salvages do,

@@ -15,12 +15,15 @@ use baton_api::{self as api, ControllerSecrets, JoinToken};
 use baton_net::{Authority, Fingerprint, PublicKey, serial_after, unix_s};
 use baton_proto::admin::Certificates;
 use baton_proto::roster::Certified;
-use baton_proto::{Identity, Role, Serial};
+use baton_proto::{Identity, Role, Serial, Version};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::signer::Signer;
 use crate::Config;
-use crate::catalog::rows::{Enrolled, Holding, Host, Invitation, Node, Presence, member_key};
+use crate::catalog::rows::{
+    Enrolled, Format, Holding, Host, Invitation, Node, Presence, member_key,
+};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 use crate::members::enrolments::{self, is_listed};
@@ -37,11 +40,14 @@ pub struct Invitations {
     config: Config,
     /// When this process first saw each open invitation, by its name and its `made_s`.
     seen: Mutex<HashMap<(String, u64), Instant>>,
+    /// The id of this machine's boot.
+    boot: Option<String>,
 }
 
 impl Invitations {
     pub fn new(config: &Config, signer: Arc<Signer>, catalog: Catalog) -> Self {
-        Self { signer, catalog, config: config.clone(), seen: Mutex::default() }
+        let boot = std::fs::read_to_string(baton_daemon::BOOT_ID).ok().map(|it| it.trim().into());
+        Self { signer, catalog, config: config.clone(), seen: Mutex::default(), boot }
     }
 
     pub async fn invite(&self, new: &api::NewInvitation, admin: &str) -> Result<api::Invitation> {
@@ -58,7 +64,7 @@ impl Invitations {
         let mut transaction = self.catalog.transaction();
         let authority = self.signer.read(&mut transaction).await?.authority;
         let (secret, made_s) = (new_secret(), unix_s());
-        let invitation = Invitation {
+        let mut invitation = Invitation {
             name: new.name.clone(),
             digest: digest(&secret, admin_token),
             keys: new.roles.iter().map(|&role| (role.into(), None)).collect(),
@@ -66,7 +72,9 @@ impl Invitations {
             authority: authority.number(),
             made_s,
             expires_s: made_s + valid_for_s,
+            uptime_deadlines_s: Default::default(),
         };
+        self.note_deadline(&mut invitation).await?;
         for &role in invitation.keys.keys() {
             self.check_free(&mut transaction, &Identity::new(role, &new.name), new.again).await?;
         }
@@ -129,9 +137,21 @@ impl Invitations {
         let age_s = seen.elapsed().as_secs().min(row.expires_s - row.made_s);
         if age_s > 0 {
             row.made_s += age_s;
+            self.note_deadline(&mut row).await?;
             transaction.put(&row);
             transaction.commit().await?;
             self.seen.lock().insert((row.name, row.made_s), seen + Duration::from_secs(age_s));
+        }
+        Ok(())
+    }
+
+    /// Its `made_s` must be up to date.
+    async fn note_deadline(&self, invitation: &mut Invitation) -> Result<()> {
+        let version = self.catalog.get("").await?.map(|Format(version)| version);
+        if let Some(boot) = self.boot.clone().filter(|_| version >= Some(Version::UPTIME_DEADLINES))
+        {
+            let deadline_s = uptime_s() + (invitation.expires_s - invitation.made_s);
+            invitation.uptime_deadlines_s.0.entry(boot).or_insert(deadline_s);
         }
         Ok(())
     }
@@ -149,7 +169,10 @@ impl Invitations {
     /// By the calendar, or by a clock that can't be set back.
     fn has_expired(&self, invitation: &Invitation, now_s: u64) -> bool {
         let &Invitation { made_s, expires_s, .. } = invitation;
-        expires_s <= now_s || self.first_seen(invitation).elapsed().as_secs() >= expires_s - made_s
+        let deadline_s = self.boot.as_ref().and_then(|it| invitation.uptime_deadlines_s.0.get(it));
+        expires_s <= now_s
+            || deadline_s.is_some_and(|&it| it < uptime_s())
+            || self.first_seen(invitation).elapsed().as_secs() >= expires_s - made_s
     }
 
     fn first_seen(&self, invitation: &Invitation) -> Instant {
@@ -318,6 +341,10 @@ fn digest(secret: &str, admin_token: &str) -> Fingerprint {
     Fingerprint::of(format!("{} {admin_token}", Fingerprint::of(secret.as_bytes())).as_bytes())
 }
 
+fn uptime_s() -> u64 {
+    clock_gettime(ClockId::Boottime).tv_sec.unsigned_abs()
+}
+
 fn new_secret() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
@@ -351,6 +378,9 @@ mod tests {
         let config = serde_json::from_value(config).unwrap();
         let signer = Signer::open(&config, Credentials::load(path).unwrap()).unwrap();
         let catalog = Catalog::embedded(&path.join("catalog")).unwrap();
+        let mut transaction = catalog.transaction();
+        transaction.put(&Format(Version::NEWEST));
+        transaction.commit().await.unwrap();
         let invitations = Invitations::new(&config, signer.into(), catalog);
 
         let new = json!({ "name": "h7", "roles": ["host"], "valid_for_s": valid_for_s });
@@ -396,6 +426,30 @@ mod tests {
         assert!(invitations.join_at(join, yes(), now_s - 3600).await.is_err());
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(invitations.join_at(join, yes(), now_s).await.is_err());
+    }
+
+    /// K44.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_invitation_ages_while_no_controller_runs() {
+        assert_ages_in_an_outage(|_| ()).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_invitation_ages_while_every_controllers_machine_is_off() {
+        baton_known_bug::known_bug!("K60" fails with "it has outlived its time");
+        assert_ages_in_an_outage(|it| it.boot = Some("another".into())).await;
+    }
+
+    async fn assert_ages_in_an_outage(meanwhile: fn(&mut Invitations)) {
+        let (now_s, Invited { invitations, join, .. }) = (unix_s(), &mut invite(1).await);
+        let deadline_s = uptime_s() + 1;
+        while uptime_s() <= deadline_s {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        invitations.seen.lock().clear();
+        meanwhile(invitations);
+        let refusal = invitations.join_at(join, yes(), now_s).await.err();
+        assert_eq!(refusal, Some(Failure::Uninvited("has expired")), "it has outlived its time");
     }
 
     /// K43.
