@@ -20,6 +20,8 @@ n1 has forgotten its promise to the new era. The first controller, n1 and n2 are
 Confirm a change only once `plan::roster::is_proven` also holds of the nodes that have saved it, so that a rebooted node makes no bare majority.
 A dead node could then not be revoked after a power cut, and no member could join. So the fix needs an operator's word too, as a rebuild has.
 
+It was left out of 0.3.0 for that reason. The check alone would block the repair of an ordinary fault, a power cut that kills one node of three. The word is a new option of revocations and joins, with a way into the roster's confirmation.
+
 ## Tests
 
 `a_replaced_catalog_confirms_nothing_by_an_expelled_node_and_an_old_disk`. It passes if a catalog stops once it is replaced.

@@ -14,6 +14,8 @@ That member trusts it even once the real authority has been replaced. The cluste
 A member takes any successor that its present authority has signed.
 
 As a partial fix, members could pin the keys of the controllers that they have been told of, and take a successor only from those.
+It was left out of 0.3.0. It needs a new record in each member, and a safe way to change it. A member that was away while the controllers were replaced would refuse the real successor.
+And one that has missed the revocation would still have the revoked controller pinned.
 
 ## Tests
 

@@ -15,6 +15,9 @@ A node saves the catalog's mark once a minute, and a call waits for no node to s
 
 - Every call could wait until a majority has flushed its mark. That was not built. It puts a flush on most nodes into each call, and calls must go on while most nodes are down.
 - A rebooted controller could rebuild its catalog whenever the nodes have rebooted too. A rebuild needs every node, so each power cut that killed one would need an expulsion.
+- Nodes could save each new mark at once. That would cut the minute to about a second, for a flush a second on every node of a busy cluster. It would not help where the nodes have been down since the backup, so it was not built.
+
+No check at the start alone can close it. In the test, the catalog and every saved mark are just as a power cut at the moment of the backup would have left them. Only the volumes' logs differ.
 
 ## Tests
 
