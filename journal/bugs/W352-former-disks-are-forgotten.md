@@ -13,6 +13,8 @@ The join named its data by an address. Only the node's row said that two machine
 A node copies the id that its first shard reports to the file `disk-id` in `data`, and `join` sends that. The checks are skipped only if both the address and the id are those in the node's row.
 Earlier releases overlook the file and the parameter. So it is written before finalising too, when a machine may be replaced as well.
 
+The test then still failed in 4 runs of 12, for a second cause. Just after a rebuild a node counts as down until its next report, so the join did not ask whether it could stop. A node that is connected now counts as running.
+
 ## Tests
 
 `a_rebuilt_catalog_tells_a_former_machine_from_its_successor_at_the_same_address`. `the_name_of_a_node_with_a_last_copy_goes_unasked_only_to_the_machine_that_has_its_data` shows that the node's own machine is still spared.

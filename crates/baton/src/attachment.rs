@@ -160,13 +160,14 @@ fn describe(attachment: &Attachment) -> String {
     ];
     let uris = attachment.volumes.iter().filter_map(|volume| attachment.exports.get(volume));
     let exports = uris.map(|uri| ("export", uri.clone()));
-    let connections =
-        attachment.connections.iter().map(|Connection { name, volume, host, is_closed, .. }| {
+    let connections = attachment.connections.iter().map(
+        |Connection { name, volume, host, is_closed, .. }| {
             (
                 "connection",
                 format!("{volume} {name} on {host}{}", if *is_closed { ", closed" } else { "" }),
             )
-        });
+        },
+    );
     fields(facts.into_iter().chain(exports).chain(connections))
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_api::{self as api, NodeMode, Page, Paging};
-use baton_proto::{Identity, Role};
+use baton_proto::{Identity, Party, Role};
 use tokio::time::timeout;
 
 use crate::backups::deposits::Deposits;
@@ -11,7 +11,7 @@ use crate::catalog::rows::{Holding, Node, RosterVersion};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
-use crate::members::{Fleet, Registrar, Versions};
+use crate::members::{Fleet, Links, Registrar, Versions};
 use crate::nodes::losses::Losses;
 use crate::nodes::modes::NodeModes;
 use crate::part::part;
@@ -23,6 +23,7 @@ part! {
         name: String,
         catalog: Catalog,
         fleet: Arc<Fleet>,
+        links: Arc<Links>,
         registrar: Arc<Registrar>,
         versions: Arc<Versions>,
         keys: Arc<Keys>,
@@ -108,8 +109,9 @@ impl Certificates {
                     Some(former) => self.losses.left_with(&node, former).await?,
                     None => Default::default(),
                 };
-                // One that runs is stopped too.
-                if node.running_shards().any(|it| self.fleet.is_up(it))
+                // One that runs is stopped too. Just after a rebuild, none of its reports has counted yet.
+                let runs = |it| self.fleet.is_up(it) || self.links.is_responsive(Party::Shard(it));
+                if node.running_shards().any(runs)
                     && let Err(
                         Failure::WouldLoseMajority { volume, .. }
                         | Failure::WouldStrandHost { volume, .. },

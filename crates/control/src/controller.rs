@@ -312,6 +312,7 @@ impl Controller {
             &name,
             &catalog,
             &fleet,
+            &links,
             &registrar,
             &versions,
             &keys,
