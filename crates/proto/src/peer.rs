@@ -347,6 +347,8 @@ pub struct Patch {
     pub blocks: Vec<PatchBlock>,
     /// Some of what it gives as damaged, or as a gap, its drive has only failed to read.
     pub has_unread: bool,
+    /// Those blocks may be on a drive that fails as a whole, so a read waits for them.
+    pub is_drive_out: crate::Since<20, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,8 +44,8 @@ struct FromMembers {
     applied: Index,
     /// See [`held_up_to`].
     held_up_to: Option<Index>,
-    /// One of them has a copy that its drive fails to read.
-    has_met_unread: bool,
+    /// The most hopeful that any has said of the blocks that it could not give.
+    at_worst: Option<Verdict>,
     /// The source of the last answer has more versions, from this one on.
     more: Option<(Source, Index)>,
     /// The blocks that this source's answers have so far shown to be damaged there too.
@@ -174,7 +174,9 @@ impl ExtentFetch {
         };
         let verdict = match () {
             () if is_full || store.is_unfilled(volume, extent) => Verdict::Away,
-            () if store.has_unread(volume, extent) => Verdict::Unreadable,
+            () if store.has_unread(volume, extent) => {
+                word.min(Verdict::of_own_drives(env.cx, true))
+            }
             () => word,
         };
         env.cx.stats.filled_extents += 1;
@@ -278,16 +280,18 @@ impl ExtentFetch {
     /// Every member in reach has been asked. Our own drive counts as one more source.
     fn judge_members(&self, cx: &Context, findings: &Findings, mut all: Vec<Candidate>) -> Verdict {
         let (volume, extent) = (self.volume, self.extent);
-        let has_unread = self.members.has_met_unread || cx.store.has_unread(volume, extent);
-        if !has_unread && findings.members.get(extent) == Verdict::Lost {
+        let ours = Verdict::of_own_drives(cx, cx.store.has_unread(volume, extent));
+        let at_worst = self.members.at_worst.map_or(ours, |theirs| theirs.min(ours));
+        if at_worst == Verdict::Lost && findings.members.get(extent) == Verdict::Lost {
             // Those that are away had their say the last time.
             all.retain(|it| it.is_in_reach);
         }
-        let at_worst = if has_unread { Verdict::Unreadable } else { Verdict::Lost };
         match self.members.round.verdict(&all).min(at_worst) {
             _ if cx.store.may_yet_read(volume, extent) => Verdict::Postponed,
             // Every member fills from the same remnant, so no read waits for one that is away or full.
-            verdict if findings.torn.contains(extent) => verdict.max(Verdict::Unreadable),
+            verdict if findings.torn.contains(extent) => {
+                verdict.max(Verdict::Unreadable).min(at_worst)
+            }
             verdict => verdict,
         }
     }
@@ -318,7 +322,8 @@ impl ExtentFetch {
             if was_asked && patch.applied >= it.applied && it.is_last_word(&patch) {
                 it.round.note_answer(source, Some(Verdict::Lost));
             }
-            it.has_met_unread |= patch.has_unread;
+            it.at_worst =
+                Some(Verdict::of_answer(&patch).min(it.at_worst.unwrap_or(Verdict::Lost)));
         }
         cx.stats.repaired_blocks += data_blocks(&patch) as u64;
         let ticket = cx.ticket();
@@ -367,8 +372,8 @@ impl ExtentFetch {
             env.send(source.shard(), Fetch { volume, view: View::Origin(image, None), step });
             return None;
         }
-        // A holder has asked the others before it gives up. That refuses a read, but ends no fill.
-        let at_least = it.round.worst().map_or(Verdict::Away, |_| Verdict::Unreadable);
+        // A holder has asked the others before it gives up. That may refuse a read, but ends no fill.
+        let at_least = it.round.best().map_or(Verdict::Away, |it| it.min(Verdict::Unreadable));
         let word = it.round.verdict(&all).max(at_least);
         self.store_origin(env.cx, findings, word)
     }

@@ -51,12 +51,14 @@ impl Findings {
 pub struct Hopeless {
     all: RoaringBitmap,
     lost: RoaringBitmap,
+    drive_out: RoaringBitmap,
 }
 
 impl Hopeless {
     pub fn get(&self, extent: Extent) -> Verdict {
         match () {
             () if self.lost.contains(extent) => Verdict::Lost,
+            () if self.drive_out.contains(extent) => Verdict::DriveOut,
             () if self.all.contains(extent) => Verdict::Unreadable,
             () => Verdict::Postponed,
         }
@@ -65,9 +67,15 @@ impl Hopeless {
     /// What is lost stays so, though a source can't be asked again.
     pub fn set(&mut self, extent: Extent, verdict: Verdict) {
         match verdict {
+            Verdict::DriveOut => self.drive_out.insert(extent),
+            _ => self.drive_out.remove(extent),
+        };
+        match verdict {
             Verdict::Postponed | Verdict::Away if self.lost.contains(extent) => {}
             Verdict::Lost => _ = (self.all.insert(extent), self.lost.insert(extent)),
-            Verdict::Unreadable => _ = (self.all.insert(extent), self.lost.remove(extent)),
+            Verdict::DriveOut | Verdict::Unreadable => {
+                _ = (self.all.insert(extent), self.lost.remove(extent))
+            }
             _ => _ = (self.all.remove(extent), self.lost.remove(extent)),
         }
     }

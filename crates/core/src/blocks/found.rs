@@ -2,7 +2,7 @@
 
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Patch, PatchBlock, Want};
-use baton_proto::{Blocks, Extent, Payload};
+use baton_proto::{Blocks, Extent, Payload, Since};
 
 use super::Verdict;
 
@@ -65,8 +65,8 @@ impl Found {
             Content::Data(payload) => payload.blocks() == 1 && payload.is_intact(),
             _ => true,
         });
+        let word = Verdict::of_answer(&answer);
         self.add(answer.blocks);
-        let word = if answer.has_unread { Verdict::Unreadable } else { Verdict::Lost };
         self.missing.iter().all(|block| given_up.contains(block)).then_some(word)
     }
 
@@ -79,6 +79,7 @@ impl Found {
     pub fn into_answer(self, verdict: Verdict) -> Patch {
         let Self { extent, missing, good: mut blocks } = self;
         let has_unread = !missing.is_empty() && verdict != Verdict::Lost;
+        let is_drive_out = Since(has_unread && verdict == Verdict::DriveOut);
         let given_up = missing.into_iter().filter(|_| verdict.is_hopeless());
         blocks.extend(given_up.map(|block| PatchBlock {
             block,
@@ -86,7 +87,8 @@ impl Found {
             content: Content::Damaged,
         }));
         blocks.sort_by_key(|it| it.block);
-        Patch { want: Want { extent, ..Want::default() }, blocks, has_unread, ..Patch::default() }
+        let want = Want { extent, ..Want::default() };
+        Patch { want, blocks, has_unread, is_drive_out, ..Patch::default() }
     }
 
     /// The whole extent, in which each block that has not been found is damaged.
@@ -150,7 +152,8 @@ mod tests {
 
     #[test]
     fn only_a_hopeless_verdict_arrives_as_a_last_word() {
-        for verdict in [Verdict::Postponed, Verdict::Away, Verdict::Unreadable, Verdict::Lost] {
+        use Verdict::{Away, DriveOut, Lost, Postponed, Unreadable};
+        for verdict in [Postponed, Away, DriveOut, Unreadable, Lost] {
             let word = Found::of_run(RUN).add_answer(answer(vec![data(2)], verdict));
             assert_eq!(word, verdict.is_hopeless().then_some(verdict));
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use baton_proto::fetch::{Fetch, Image, Step, View};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
 use baton_proto::peer::{Patch, Want};
-use baton_proto::{Extent, Reader, ShardId, SnapshotId, Time, VolumeId};
+use baton_proto::{Extent, Reader, ShardId, Since, SnapshotId, Time, VolumeId};
 
 use super::found::{Found, data_blocks};
 use super::resolver::Resolver;
@@ -127,8 +127,10 @@ impl Server {
         ticket: Ticket,
         patch: Patch,
     ) {
+        let at_worst = Verdict::of_own_drives(env.cx, patch.has_unread);
         if let Some(get) = self.versions.remove(&ticket) {
-            return get.answer(env, patch);
+            let is_drive_out = Since(at_worst == Verdict::DriveOut);
+            return get.answer(env, Patch { is_drive_out, ..patch });
         }
         let Some(mut lookup) = self.lookups.remove(&ticket) else { return };
         // A drive that fails some reads at random may never give them all at one go.
@@ -136,7 +138,6 @@ impl Server {
             return self.gather(env.cx, lookup);
         }
         *self.load_of(&lookup.get) -= lookup.get.want.damaged.len();
-        let at_worst = if patch.has_unread { Verdict::Unreadable } else { Verdict::Lost };
         let verdict = lookup.judge(env, resolver).min(at_worst);
         lookup.get.answer(env, lookup.found.into_answer(verdict));
     }

@@ -1,13 +1,14 @@
 //! Who may have a block, the order in which they are asked, and what their answers add up to.
 
 use baton_proto::limits::{HICCUP, REPLICAS};
+use baton_proto::peer::Patch;
 use baton_proto::{Member, MemberRole, ReplicaId, ShardId, Time, VolumeId};
 
 use super::Env;
 use crate::context::Context;
 use crate::health::is_far_slower;
 use crate::peers::Touch;
-use crate::tuning::FETCH_TIME;
+use crate::tuning::{FETCH_TIME, STUCK_AFTER};
 
 /// What one source, or all of them, can do about what is missing. Of two, the earlier here stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +20,8 @@ pub enum Verdict {
     /// Not now, and only a learner, the origin or a member that is being replaced might help. Reads
     /// wait for that one, but the volume's rebuild does not.
     Away,
+    /// As `Unreadable`, but that drive fails as a whole. Reads wait until it returns or is written off.
+    DriveOut,
     /// Some drive has long failed to read its copy. Reads are refused, but the block is not lost, and
     /// nothing that may hold it is given up.
     Unreadable,
@@ -27,9 +30,33 @@ pub enum Verdict {
 }
 
 impl Verdict {
-    /// Whether it is of no use to wait.
+    /// Whether it is of no use for a repair or a fill to wait.
     pub fn is_hopeless(self) -> bool {
+        self >= Self::DriveOut
+    }
+
+    pub fn refuses_reads(self) -> bool {
         self >= Self::Unreadable
+    }
+
+    /// The worst that this shard may say of blocks that it lacks, given whether its drives have
+    /// failed to read some.
+    pub fn of_own_drives(cx: &Context, has_unread: bool) -> Self {
+        let is_stuck = u128::from(cx.health().flush_us) >= STUCK_AFTER.as_micros();
+        match has_unread {
+            true if is_stuck || cx.store.usage().has_lapsed_drive => Self::DriveOut,
+            true => Self::Unreadable,
+            false => Self::Lost,
+        }
+    }
+
+    /// What an answer says of the blocks that it gives as damaged.
+    pub fn of_answer(answer: &Patch) -> Self {
+        match answer.has_unread {
+            true if answer.is_drive_out.0 => Self::DriveOut,
+            true => Self::Unreadable,
+            false => Self::Lost,
+        }
     }
 }
 
@@ -183,6 +210,11 @@ impl Round {
     /// The least hopeful word that any source has given.
     pub fn worst(&self) -> Option<Verdict> {
         self.words.iter().filter_map(|it| self.last_word(it.0)).max()
+    }
+
+    /// The most hopeful one.
+    pub fn best(&self) -> Option<Verdict> {
+        self.words.iter().filter_map(|it| self.last_word(it.0)).min()
     }
 
     fn last_word(&self, source: Source) -> Option<Verdict> {

@@ -121,8 +121,10 @@ impl<S: Store + 'static> Shard<S> {
         let Some(read) = reads.extract_if(.., |it| it.ticket == Some(ticket)).next() else {
             return;
         };
-        let is_worth_a_wait = !read.origin.is_hopeless()
-            || self.cx.store.may_yet_read(read.slot, read.blocks.extent());
+        let has_unread = self.cx.store.has_unread(read.slot, read.blocks.extent());
+        let verdict = read.origin.min(Verdict::of_own_drives(&self.cx, has_unread));
+        let is_worth_a_wait =
+            !verdict.refuses_reads() || self.cx.store.may_yet_read(read.slot, read.blocks.extent());
         let answer = match result {
             Ok(_)
                 if Bug::RemnantRefusesWholeExtent.is_planted()

@@ -339,8 +339,8 @@ impl Target {
         let lacks_room = cx.health().space >= Space::Scarce
             || (cx.store.is_unfilled(group.volume, extent)
                 && !cx.store.has_room_to_fetch(group.volume, extent));
-        let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away)
-            || (verdict == Verdict::Unreadable && is_a_drive_out(cx, group, extent));
+        let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away | Verdict::DriveOut)
+            || (verdict == Verdict::Unreadable && is_a_member_stuck(cx, group));
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
@@ -576,13 +576,9 @@ fn read(cx: &mut Context, group: &Group, grant: Grant, blocks: Blocks, last_try:
     Work::Reading { ticket, last_try }
 }
 
-/// Whether a drive that may hold the extent fails as a whole, and not just in some sectors. That is an
-/// outage like any other, which a read waits out.
-fn is_a_drive_out(cx: &Context, group: &Group, extent: Extent) -> bool {
-    let is_ours_out = cx.store.usage().has_lapsed_drive
-        || u128::from(cx.health().flush_us) >= STUCK_AFTER.as_micros();
+/// Before version 20, a stuck log is the only sign that another member's drive fails as a whole.
+fn is_a_member_stuck(cx: &Context, group: &Group) -> bool {
     // With an origin, the verdict may be about that alone.
-    let is_theirs_out = group.origin_version(cx).is_none()
-        && group.members.iter().any(|it| it.id != group.me && is_stuck(cx, it));
-    (is_ours_out && cx.store.has_unread(group.volume, extent)) || is_theirs_out
+    group.origin_version(cx).is_none()
+        && group.members.iter().any(|it| it.id != group.me && is_stuck(cx, it))
 }
