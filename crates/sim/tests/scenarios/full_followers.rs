@@ -223,3 +223,65 @@ fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away() {
         Ok(())
     });
 }
+
+fn space_of(world: &World, node: Pid) -> Space {
+    world.shard(node).expect("it runs").report().health.space
+}
+
+/// W395.
+#[test]
+fn an_overwrite_on_full_nodes_waits_for_slow_flushes() {
+    tell_on(3, |world| {
+        world.request(Verb::Write, LEAD, 0..128);
+        rest(world)?;
+        let mut ailments = [Ailments::default(); 3];
+        for free_bytes in (0..32).rev().map(|steps| Some(steps << 18)) {
+            for node in SOURCES {
+                if space_of(world, node) < Space::Scarce {
+                    ailments[node].free_bytes = free_bytes;
+                    world.inflict(Fault::Disk(node, ailments[node]), FOREVER);
+                }
+            }
+            world.run_for(ms(1200))?;
+        }
+        assert_eq!(SOURCES.map(|node| space_of(world, node)), [Space::Scarce; 3]);
+        for node in [1, 2] {
+            world.inflict(
+                Fault::Disk(node, Ailments { delay: ms(1300), ..ailments[node] }),
+                FOREVER,
+            );
+        }
+        for _ in 0..5 {
+            world.request(Verb::Write, LEAD, 0..8);
+            world.run_for(ms(1))?;
+            drain(world, ms(10_000))?;
+        }
+        assert_eq!(world.refused_for_space(), 0);
+        Ok(())
+    });
+}
+
+/// W396. Each write takes a unit, which is sixteen times its length.
+#[test]
+fn a_burst_of_scattered_writes_leaves_room_for_overwrites() {
+    let vms = vec![vec![SOURCES]; 2];
+    tell_in(&Shape { nodes: 3, racks: 3, size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
+        rest(world)?;
+        let other = world.volumes()[1];
+        world.request(Verb::Write, other, 0..128);
+        world.leave_for_copies(&SOURCES.map(|node| (node, 0)))?;
+        for first in (0..EXTENTS * EXTENT_SECTORS).step_by(128) {
+            world.request(Verb::Write, LEAD, first..first + 8);
+        }
+        world.run_for(ms(3000))?;
+        drain(world, ms(10_000))?;
+        let (refused, spaces) = (world.refused_for_space(), SOURCES.map(|it| space_of(world, it)));
+        assert!(refused > 0, "the burst has fitted");
+        assert!(!spaces.contains(&Space::Exhausted), "it has left the nodes {spaces:?}");
+        world.request(Verb::Write, other, 0..8);
+        world.run_for(ms(1))?;
+        drain(world, STALL_MAX)?;
+        assert_eq!(world.refused_for_space(), refused);
+        Ok(())
+    });
+}

@@ -91,7 +91,10 @@ impl Shortage {
     fn has_room(&mut self, cx: &Context, group: &Group, followers: &Followers, need: Need) -> bool {
         let others_have = group.reaches_majority(cx, |peer| need.is_met_at(peer.health().space))
             && !followers.lean_on_a_full_disk(cx, group, need);
-        let has_room = need.is_met_at(cx.health().space) && (others_have || !group.is_in_touch(cx));
+        // One burst can use up all of the room between two heartbeats.
+        let we_have = need.is_met_at(cx.health().space)
+            && (need == Need::Overwrite || need.is_met_at(cx.store.health(cx.now).space));
+        let has_room = we_have && (others_have || !group.is_in_touch(cx));
         if has_room {
             self.since[..=need as usize].fill(None);
         }

@@ -7,6 +7,7 @@ use super::queries::Question;
 use crate::context::{Caller, Context};
 use crate::flow::Class;
 use crate::replication::group::Group;
+use crate::tuning::JITTER;
 
 impl Target {
     pub(super) fn take_write(
@@ -55,11 +56,22 @@ impl Target {
     /// Moves waiting records into the log, for as long as the shard's own drive has credit.
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
         while let Some(bytes) = self.pending.next().map(Record::weight)
+            && self.still_has_room(cx, group)
             && self.may_admit(cx, group, bytes)
         {
             let (caller, record) = self.pending.dequeue(cx.budget_mut()).expect("it was next");
             self.log_with_credit(cx, group, caller, record);
         }
+    }
+
+    /// The room for the next record may have gone while it waited. The next alarm then drops it.
+    fn still_has_room(&mut self, cx: &mut Context, group: &mut Group) -> bool {
+        let unmet = |record| self.shortage.unmet_need(cx, group, &self.followers, record);
+        let has_room = self.pending.next().and_then(unmet).is_none();
+        if !has_room {
+            group.wake_after(cx, JITTER);
+        }
+        has_room
     }
 
     /// If the drive lacks credit, the volume gets a place in its queue.

@@ -101,7 +101,11 @@ impl Followers {
 
     /// Whether a write could be committed only by a follower that is short of room for it.
     pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group, need: Need) -> bool {
-        self.iter().any(|follower| follower.member.is_voter() && follower.is_short_of_room(cx))
+        let lacks_room = |it: &Follower| {
+            cx.peers.reach(&it.member).is_some_and(|peer| !it.has_room(group, peer.health(), need))
+        };
+        // If none lacks room, a slow or silent follower is a reason to wait and not to refuse.
+        self.iter().any(|follower| follower.member.is_voter() && lacks_room(follower))
             && !self.have_majority_with_room(cx, group, need)
     }
 
@@ -184,8 +188,7 @@ impl Followers {
                 && cx.now - follower.waited_since >= STUCK_AFTER
         };
         let has_room = |follower: &Follower, health: Health| {
-            let is_free = need.is_met_at(health.space) && follower.is_in_step(group);
-            (health.space < Space::Scarce || is_free) && is_flushing(health)
+            follower.has_room(group, health, need) && is_flushing(health)
         };
         is_quorum(&group.members, |member| match self.get(member.id) {
             Some(follower) => {
@@ -219,8 +222,9 @@ impl Follower {
         self.is_whole && self.progress(group).reached >= group.log().base()
     }
 
-    fn is_short_of_room(&self, cx: &Context) -> bool {
-        cx.peers.reach(&self.member).is_some_and(|peer| peer.health().space >= Space::Scarce)
+    /// Whether it can take such a write without spending its last room.
+    fn has_room(&self, group: &Group, health: Health, need: Need) -> bool {
+        health.space < Space::Scarce || (need.is_met_at(health.space) && self.is_in_step(group))
     }
 }
 
