@@ -17,7 +17,17 @@ A revert copies the old blocks into the top layer, and frees nothing until it ha
 
 ## Fix
 
-W200's fix took away the usual trigger. Two cures were considered, and neither was built:
+W200's fix took away the usual trigger.
+
+One cure was built, and undone: a revert to a deleted snapshot may take a full node's margin. It was tried with the test below, and with a trim of 48 MiB beside another volume.
+
+| The revert may go on until the node is | The test's trim of 1.1 MiB | The trim of 48 MiB |
+| --- | --- | --- |
+| `Low`, as today | Never ends | Fills nothing |
+| `Scarce` | Never ends | Fills 1 MiB, and stops |
+| `Exhausted` | Ends | Fills 7 MiB, and stops. The other volume's overwrite gets ENOSPC |
+
+So it passes the test, but makes a larger trim worse. Two other cures are too large to be safe now, and neither was built:
 
 - Free each extent's old blocks as soon as it is filled. But other replicas read the snapshot from this one, and a new replica could take the freed blocks for zeros.
 - Revert by dropping the top layer's blocks. That takes a new kind of entry, and so a new cluster version.

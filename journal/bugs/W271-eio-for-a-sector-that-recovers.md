@@ -1,12 +1,13 @@
 # W271: a read gets EIO though its drive reads the block again later
 
-This bug is open. It is what [W270](W270-eio-in-a-long-outage-of-drives.md) left. No data is lost.
+This bug is partly fixed. It is what [W270](W270-eio-in-a-long-outage-of-drives.md) left, and the author of that fix found it. No data is lost.
 
 ## How it showed
 
 In the simulator, all three drives failed their reads for 50 s, and went on taking writes. A read got EIO after 30 s.
 
-By reading, the same happens if a whole drive is out, and the target can't see that. The drive is then one of several on a follower that has the only copy, or it holds the snapshot that a clone fills from, or a remnant.
+The same happened if a whole drive was out, and the target couldn't see that. The drive was one of several on a follower that had the only copy, or it held the snapshot that a clone fills from, or a remnant.
+The simulator showed each of those cases. They are fixed from version 20 on. The first case is open.
 
 ## Cause
 
@@ -19,8 +20,20 @@ Its answers are the same until it does, so any limit is wrong for one of the two
 | --- | --- |
 | Wait while the drive fails as a whole | Done, as far as the target sees it (W270). |
 | Always wait | A read of a sector that is lost for good would never end. |
-| Say in heartbeats and in answers that a drive has lapsed | It would mend the cases that were found by reading. It needs new fields, and was not built. |
+| Say in heartbeats that a drive has lapsed | Not built. It would hold the read of any bad sector, even if that node has lost nothing of the extent. |
+| Say so in the answer to a fetch | Done. |
+
+## Fix
+
+A source that fails to read a block, while one of its drives has lapsed or its log is stuck, sets `Patch::is_drive_out`. The asker's verdict is then `DriveOut`, which holders of a snapshot pass on to its clones.
+Repairs, fills and reports treat that as `Unreadable`. Only reads differ: they wait until the drive returns or is written off. So do the reads of a remnant.
+
+## Cost
+
+Version 20 has one more byte in each answer. Such a read waits for an operator if the drive never returns.
+A clone asks its source again many times a second while the read waits, as it already did for the first 30 s.
 
 ## Tests
 
-`a_read_waits_for_drives_that_take_writes_and_fail_reads_for_long`.
+The six tests in `drive_outages.rs` fail without the fix. None of the cases was run on real processes.
+`a_read_waits_for_drives_that_take_writes_and_fail_reads_for_long` is expected to fail.

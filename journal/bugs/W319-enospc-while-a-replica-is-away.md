@@ -14,8 +14,16 @@ A target holds such a write for 3 s, and then refuses it (`Shortage::may_end`).
 
 ## Fix
 
-None was built. The target could hold the write until the replica returns. But a host's writes land in order, so that would hold its trims too, which alone can make room. It would also stall I/O with two replicas in reach, against B7.
-`one_full_disk_gives_a_clear_error_once_another_node_stays_away` demands the refusal for that reason. A longer wait would mend only absences of under 10 s.
+Two longer waits were built in `Shortage::may_end`, and undone. Each passes the test below, and breaks these three:
+
+| Test | No limit | 9 s |
+| --- | --- | --- |
+| `one_full_disk_gives_a_clear_error_once_another_node_stays_away` | No write is refused in 20 s | A trim or read is unanswered after 2 s |
+| `one_full_disk_gives_a_clear_error_once_another_takes_no_writes` | Unanswered after 10 s | A stall of 10.4 s |
+| `writes_that_overfill_one_follower_are_answered_though_the_other_has_died` | Unanswered after 10 s | Unanswered after 10 s |
+
+Two replicas are in reach, so B7 asks for an answer within 10 s. Only one of them has room, so that answer can't be success. For a longer absence, B7 and C11 can't both hold.
+A host's writes also land in order, so a held write holds its trims, which alone can make room.
 
 ## Tests
 
