@@ -224,3 +224,35 @@ fn a_host_that_hears_from_no_old_replica_finds_a_volume_whose_move_never_ends() 
         Ok(())
     });
 }
+
+/// Neither side of the joint configuration has a majority in those two.
+fn reboot_the_destination_as_a_voter_dies(world: &mut World) -> Verdict {
+    world.place(LEAD, [TARGET, SECOND, SPARE]);
+    assert!(world.run_until(ms(5000), |it| role(it, SPARE) == Some(MemberRole::Incoming))?);
+    world.inflict(Fault::PowerOff(SECOND), FOREVER);
+    world.inflict(Fault::PowerOff(SPARE), ms(100));
+    world.request(Verb::Write, LEAD, 0..8);
+    world.run_for(ms(4000))
+}
+
+fn between_racks() -> Shape {
+    Shape { racks: 4, ..within_a_rack() }
+}
+
+#[test]
+fn a_destination_that_reboots_as_it_gets_its_vote_waits_for_no_dead_voter() {
+    baton_known_bug::known_bug!("T170" fails with "still unanswered after 10s");
+    tell_in(&between_racks(), |world| {
+        reboot_the_destination_as_a_voter_dies(world)?;
+        drain(world, ms(10_000))
+    });
+}
+
+#[test]
+fn a_destination_that_reboots_as_it_gets_its_vote_goes_on_at_an_operators_word() {
+    tell_in(&between_racks(), |world| {
+        reboot_the_destination_as_a_voter_dies(world)?;
+        world.trust_disks();
+        drain(world, ms(10_000))
+    });
+}
