@@ -41,6 +41,11 @@ impl Error {
         }
     }
 
+    /// The call has not failed, and only the same controller will have its result.
+    fn is_under_way(&self) -> bool {
+        self.code() == Some(Code::Rebuilding)
+    }
+
     pub fn code(&self) -> Option<Code> {
         match self {
             Self::Api(error) => Some(error.code),
@@ -567,6 +572,7 @@ impl Client {
         self.answer(Method::POST, "joins", &|it| it.query(&options).json(join)).await
     }
 
+    /// Waits for as long as a rebuild is under way, which in a large cluster is longer than other calls.
     pub async fn rebuild_catalog(&self, options: RebuildOptions) -> Result<Rebuild, Error> {
         self.post("catalog/rebuild", &options).await
     }
@@ -664,10 +670,11 @@ impl Client {
     async fn send(&self, method: Method, path: &str, fill: Fill<'_>) -> Result<Response, Error> {
         let (start, mut pause, mut tries) = (Instant::now(), RETRY_PAUSE_MIN, 0);
         loop {
-            tries += 1;
+            let result = self.send_once(&method, path, fill).await;
+            tries += usize::from(!result.as_ref().is_err_and(Error::is_under_way));
             let may_repeat = || tries < self.apis.len() || start.elapsed() < self.patience;
-            match self.send_once(&method, path, fill).await {
-                Err(error) if error.is_retryable() && may_repeat() => {
+            match result {
+                Err(error) if error.is_under_way() || (error.is_retryable() && may_repeat()) => {
                     tokio::time::sleep(pause).await;
                     pause = RETRY_PAUSE_MAX.min(2 * pause);
                 }
@@ -691,7 +698,7 @@ impl Client {
             Err(error) => Err(error),
         };
         let error = result.map_or_else(Error::Transport, Error::Api);
-        if error.is_retryable() {
+        if error.is_retryable() && !error.is_under_way() {
             // However many calls fail on one controller, they make one turn.
             self.turns.fetch_max(turns + 1, Relaxed);
         }

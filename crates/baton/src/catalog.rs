@@ -1,7 +1,7 @@
 //! `baton catalog`
 
 use baton_api::{ApiError, CatalogState, NO_INCOMPLETE_REBUILDS};
-use baton_api::{Client, Code, Rebuild, RebuildOptions, RebuildOutcome};
+use baton_api::{Code, Rebuild, RebuildOptions, RebuildOutcome};
 
 use crate::error::Error;
 use crate::output::fields;
@@ -59,8 +59,9 @@ impl Catalog {
         self.remote.call(async |api, out| {
             if force && api.status().await?.catalog != CatalogState::Old {
                 // A catalog that works is not given up for a rebuild that would be refused.
-                let trial =
-                    rebuild(api, &RebuildOptions { dry_run: true, ..options.clone() }).await?;
+                let trial = api
+                    .rebuild_catalog(RebuildOptions { dry_run: true, ..options.clone() })
+                    .await?;
                 if let Some(why) = trial.missing.into_iter().next() {
                     return Err(
                         baton_api::Error::from(ApiError::new(Code::Unavailable, why)).into()
@@ -68,18 +69,8 @@ impl Catalog {
                 }
                 api.distrust_catalog().await?;
             }
-            out.show(&rebuild(api, &options).await?, describe)
+            out.show(&api.rebuild_catalog(options).await?, describe)
         })
-    }
-}
-
-/// Waits for as long as a rebuild is under way, which in a large cluster is longer than other calls.
-async fn rebuild(api: &Client, options: &RebuildOptions) -> Result<Rebuild, baton_api::Error> {
-    loop {
-        match api.rebuild_catalog(options.clone()).await {
-            Err(error) if error.code() == Some(Code::Rebuilding) => {}
-            result => return result,
-        }
     }
 }
 

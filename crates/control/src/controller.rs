@@ -120,6 +120,7 @@ impl Controller {
         let rebuilder = Arc::new(Rebuilder::new(
             &catalog,
             links.clone(),
+            fleet.clone(),
             continuity.clone(),
             write_offs.clone(),
             version.clone(),

@@ -318,9 +318,16 @@ pub enum Failure {
     )]
     AbsentNodes(String),
     #[error(
+        "a rebuild of the catalog needs every node, and these run but can't say what they hold, as when \
+         a drive has failed or hangs: {0}. Mend their drives, and repeat the call. If those are gone \
+         for good, stop the nodes and name them in `expel` (--expel {0})"
+    )]
+    StuckNodes(String),
+    #[error(
         "between them, the disks of {0} may have the last copies of some writes. Bring those nodes \
          back if you can. To give up that data, set accept_data_loss (--accept-data-loss); with \
-         `dry_run` (--dry-run) that first says what is left"
+         `dry_run` (--dry-run) that first says what is left. If the other copies are only being \
+         checked for rot, a later call needs no such word"
     )]
     ExpelsLastCopies(String),
     #[error(
@@ -461,7 +468,9 @@ impl Failure {
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
             | Unreplaced(_) => Code::Conflict,
-            NoAuthority(_) | Pki(_) | AbsentNodes(_) | UnreadableNodes(_) => Code::Unavailable,
+            NoAuthority(_) | Pki(_) | AbsentNodes(_) | StuckNodes(_) | UnreadableNodes(_) => {
+                Code::Unavailable
+            }
             RebuildBeforeFinalising | NoRebuildToExpel(_) => Code::Conflict,
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,

@@ -9,6 +9,7 @@ use baton_nbd_client::Client;
 use serde_json::json;
 
 use crate::drives::{cluster_with, configure};
+use crate::half_done::{lose_catalog, rebuild_with};
 use crate::harness::{MIB, TestCluster, fetch, noise, run, wait_until};
 use crate::old_disks::{IN_TIME, attach, begin_read, kill, write};
 
@@ -392,4 +393,27 @@ fn a_voter_is_not_revoked_unasked_before_the_other_has_said_that_it_reads_its_co
         let problems = cluster.api.get("status").ok::<Status>().problems;
         problems.iter().any(|it| it.message.contains("wait for node n2"))
     });
+}
+
+/// L325.
+#[test]
+fn a_rebuild_expels_no_voter_unasked_before_the_other_has_read_its_copy() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    fill(&uri);
+    demote_n3(&cluster, &uri);
+    kill(&cluster, &["n1", "n2"]);
+    cluster.revive("c1");
+    slow_down(&cluster, "n1");
+    lose_catalog(&cluster);
+    cluster.revive("n3");
+    rebuild_with(&cluster, "--expel n2").failed(4, "last copies");
+
+    kill(&cluster, &["n1"]);
+    configure(&cluster, "n1", |it| it.emulate = None);
+    cluster.revive("n1");
+    wait_until("the copy had been read", || {
+        cluster.api.send("POST", "catalog/rebuild", r#"{"expel":["n2"]}"#).status == 200
+    });
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(4)));
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::control_edges::{first_byte, kill, write};
 use crate::half_done::{lose_catalog, rebuild_with};
-use crate::harness::{GIB, Ran, TestCluster, baton, fetch, wait_until};
+use crate::harness::{GIB, Ran, TestCluster, baton, fetch, post, wait_until};
 use crate::replaced_machines::Successor;
 use crate::salvage::name_once_replaced;
 
@@ -239,5 +239,20 @@ fn a_rebuild_that_expels_one_of_two_voters_is_sure_of_what_the_other_has() {
     lose_catalog(&cluster);
     let said = rebuild_with(&cluster, "--expel n2").ok();
     assert!(!said.contains("salvage"), "{said}");
+    assert_eq!(first_byte(uri), 7);
+}
+
+/// W400.
+#[test]
+fn a_rebuild_beside_a_running_node_with_a_dead_drive_gives_up_and_names_the_drive() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    cluster.api.wait_healthy("db");
+    post(&cluster.process("n3").url("/fault/drive?index=0"));
+    write(uri, 7);
+    lose_catalog(&cluster);
+    rebuild_with(&cluster, "--retry-for 8").failed(7, "a drive has failed");
+    kill(&cluster, &["n3"]);
+    rebuild_with(&cluster, "--expel n3").ok();
     assert_eq!(first_byte(uri), 7);
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api as api;
-use baton_plan::release::is_replaceable;
-use baton_proto::VolumeId;
+use baton_plan::release::{Others, is_replaceable};
 use baton_proto::limits::{REPORT_INTERVAL, SILENCE};
+use baton_proto::{NodeId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +30,49 @@ pub struct Awaited {
     pub at_risk: BTreeSet<VolumeId>,
 }
 
+impl Awaited {
+    fn of(fleet: &Fleet, node: NodeId) -> Self {
+        let mut awaited = Self::default();
+        for (_, sighting) in fleet.sightings() {
+            let voters = sighting.report.awaited_voters.0.iter();
+            for voter in voters.filter(|it| it.shard.node == node) {
+                let volumes = voter.members.iter().map(|&(volume, _)| volume);
+                awaited.at_risk.extend(volumes.clone().filter(|_| voter.may_have_last_copy));
+                awaited.waiting.extend(volumes);
+            }
+        }
+        awaited
+    }
+}
+
+/// The voters that would each be a volume's only one without a node.
+pub struct Survivors<'a> {
+    fleet: &'a Fleet,
+    node: NodeId,
+    /// One says nothing for the first seconds in which it rereads its copy.
+    silent_until: Instant,
+}
+
+impl<'a> Survivors<'a> {
+    pub fn of(fleet: &'a Fleet, node: NodeId) -> Self {
+        Self { fleet, node, silent_until: Instant::now() + 3 * REPORT_INTERVAL }
+    }
+
+    /// Whether the volume would go on from one copy, which has not been read through and found whole.
+    pub async fn may_hide_rot(&self, volume: VolumeId, others: &Others) -> bool {
+        if !others.has_heir_for(self.node) {
+            return false;
+        }
+        loop {
+            let Awaited { waiting, at_risk } = Awaited::of(self.fleet, self.node);
+            if waiting.contains(&volume) || Instant::now() >= self.silent_until {
+                return !waiting.contains(&volume) || at_risk.contains(&volume);
+            }
+            sleep(REPORT_INTERVAL / 2).await;
+        }
+    }
+}
+
 part! {
     pub struct Losses {
         catalog: Catalog,
@@ -42,28 +85,7 @@ part! {
 
 impl Losses {
     pub fn awaited(&self, node: &Node) -> Awaited {
-        let mut awaited = Awaited::default();
-        for (_, sighting) in self.fleet.sightings() {
-            let voters = sighting.report.awaited_voters.0.iter();
-            for voter in voters.filter(|it| it.shard.node == node.id()) {
-                let volumes = voter.members.iter().map(|&(volume, _)| volume);
-                awaited.at_risk.extend(volumes.clone().filter(|_| voter.may_have_last_copy));
-                awaited.waiting.extend(volumes);
-            }
-        }
-        awaited
-    }
-
-    /// Whether the volume's only other voter says by then that it has read all of its copy, and found it
-    /// whole. It says nothing for the first seconds of that reading.
-    async fn is_reread(&self, node: &Node, volume: VolumeId, until: Instant) -> bool {
-        loop {
-            let Awaited { waiting, at_risk } = self.awaited(node);
-            if waiting.contains(&volume) || Instant::now() >= until {
-                return waiting.contains(&volume) && !at_risk.contains(&volume);
-            }
-            sleep(REPORT_INTERVAL / 2).await;
-        }
+        Awaited::of(&self.fleet, node.id())
     }
 
     /// The volumes whose voter on the node is still the one on a disk of its `former` machine. The present
@@ -116,7 +138,7 @@ impl Losses {
         stakes.retain(|it| !exempt.contains(&it.id));
         let sound = self.approvals.sound_beside(node).await;
         let is_down = !node.running_shards().all(|shard| self.fleet.is_up(shard));
-        let until = Instant::now() + 3 * REPORT_INTERVAL;
+        let survivors = Survivors::of(&self.fleet, node.id());
         let can_do_without = async |stake: &Stake| -> Result<bool> {
             let (copy, others) =
                 self.approvals.copies(stake, node.id(), None, &sound, SILENCE).await;
@@ -126,10 +148,9 @@ impl Losses {
             let is_elsewhere = is_replaceable(copy, &others).err().is_none_or(|wait| {
                 is_vouched_for(wait, stake, &others, node.id(), &waiting, &sound)
             });
-            let needs_rereading =
-                is_down && !waiting.contains(&stake.id) && others.has_heir_for(node.id());
+            let is_unreported = is_down && !waiting.contains(&stake.id);
             Ok(is_elsewhere
-                && (!needs_rereading || self.is_reread(node, stake.id, until).await)
+                && !(is_unreported && survivors.may_hide_rot(stake.id, &others).await)
                 && (others.can_go_on()
                     || !self.deletions.would_end_without(&volume, node.id()).await))
         };

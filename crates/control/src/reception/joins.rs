@@ -13,8 +13,8 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::attachments::exports::Exports;
-use crate::catalog::Catalog;
 use crate::catalog::rows::{Host, Node, Shard, now_ms};
+use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
 use crate::members::enrolments;
@@ -76,6 +76,12 @@ impl NodeAdmission {
         if known.is_some_and(|node| joins.agrees(node, shard, &report)) {
             self.applicant.accept((shard, report));
         } else {
+            // A rebuild that expels a voter needs the survivor's word, and no node is admitted before it.
+            if !report.awaited_voters.0.is_empty()
+                && matches!(admissions.catalog.guard().check(), Err(CatalogError::Old(_)))
+            {
+                self.applicant.accept((shard, report.clone()));
+            }
             // If it is dropped, or its admission fails, the next report tries again.
             drop(self.waiting.try_send((shard, report)));
         }

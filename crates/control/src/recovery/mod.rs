@@ -36,7 +36,7 @@ use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::{Era, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result, check_name, known};
-use crate::members::{Links, Targets, WriteOffs};
+use crate::members::{Fleet, Links, Targets, WriteOffs};
 
 /// How long a call waits for the rebuild, which goes on without it.
 const CALL_WAIT: Duration = Duration::from_secs(5);
@@ -57,6 +57,7 @@ struct Parts {
     catalog: Catalog,
     links: Arc<Links>,
     targets: Arc<Targets>,
+    fleet: Arc<Fleet>,
     continuity: Arc<Continuity>,
     write_offs: Arc<WriteOffs>,
     version: ClusterVersion,
@@ -66,13 +67,21 @@ impl Rebuilder {
     pub fn new(
         catalog: &Catalog,
         links: Arc<Links>,
+        fleet: Arc<Fleet>,
         continuity: Arc<Continuity>,
         write_offs: Arc<WriteOffs>,
         version: ClusterVersion,
     ) -> Self {
         let targets = Arc::new(Targets::new(links.clone()));
-        let parts =
-            Parts { catalog: catalog.unguarded(), links, targets, continuity, write_offs, version };
+        let parts = Parts {
+            catalog: catalog.unguarded(),
+            links,
+            targets,
+            fleet,
+            continuity,
+            write_offs,
+            version,
+        };
         Self { parts, job: Mutex::default() }
     }
 
@@ -148,9 +157,10 @@ impl Parts {
                 None => return self.last_rebuild(&options.expel).await,
             },
         };
-        let Self { catalog, links, targets, write_offs, version, .. } = &self;
+        let Self { catalog, links, targets, fleet, write_offs, version, .. } = &self;
         let mut surveyed =
-            Surveyed::gather(catalog, links, targets, write_offs, version.get(), &options).await?;
+            Surveyed::gather(catalog, links, targets, fleet, write_offs, version.get(), &options)
+                .await?;
         let (muster, contents) = (&surveyed.mustered.muster, &mut surveyed.contents);
         // Only a dry run goes on while any is absent.
         let nodes = &muster.roster.nodes() - &muster.absent;

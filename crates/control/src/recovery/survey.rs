@@ -17,7 +17,8 @@ use tokio::time::timeout;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Volume, VolumeName, is_nameless};
 use crate::failure::{Failure, Result};
-use crate::members::{Links, Machine, Mustered, Targets, WriteOffs, muster};
+use crate::members::{Fleet, Links, Machine, Mustered, Targets, WriteOffs, muster};
+use crate::nodes::losses::Survivors;
 
 const ASKED_AT_ONCE: usize = 256;
 /// A shard answers once it has flushed, which a sick one may be slow to do.
@@ -42,6 +43,7 @@ impl Surveyed {
         catalog: &Catalog,
         links: &Links,
         targets: &Targets,
+        fleet: &Fleet,
         write_offs: &WriteOffs,
         version: Version,
         options: &api::RebuildOptions,
@@ -49,7 +51,7 @@ impl Surveyed {
         let mustered = muster(catalog, links, version, &options.expel).await?;
         let Muster { roster, absent, .. } = &mustered.muster;
         let check = |obstacle: Option<Obstacle>| match obstacle {
-            Some(obstacle) if !options.dry_run => Err(refusal(&obstacle, roster)),
+            Some(obstacle) if !options.dry_run => Err(refusal(&obstacle, &mustered.muster)),
             obstacle => Ok(obstacle),
         };
         let absence = check((!absent.is_empty()).then_some(Obstacle::Absent(absent.clone())))?;
@@ -97,7 +99,7 @@ impl Surveyed {
         let expelled = BTreeSet::from_iter(options.expel.iter().map(|name| NodeId::named(name)));
         let is_refused = obstacle.is_none()
             && !options.accept_data_loss
-            && !can_do_without(links, &contents, &expelled).await;
+            && !can_do_without(links, fleet, &contents, &expelled).await;
         let blind_spot = mustered
             .blind_spot
             .clone()
@@ -132,6 +134,7 @@ impl Surveyed {
                 names(nodes, roster).join(", ")
             )
         }));
+        let refusal = self.obstacle.as_ref().map(|it| refusal(it, &self.mustered.muster));
         api::Rebuild {
             outcome: RebuildOutcome::DryRun,
             volumes: volumes.filter(|it| it.standing != Standing::Ended).count(),
@@ -143,20 +146,26 @@ impl Surveyed {
             revocations: roster.revoked().count(),
             ids_above: contents.era,
             absent: shorten(nodes.chain(hosts).collect()),
-            missing: self.obstacle.iter().map(|it| refusal(it, roster).to_string()).collect(),
+            missing: Vec::from_iter(refusal.map(|it| it.to_string())),
             notes: shorten([notes, contents.notes.clone()].concat()),
         }
     }
 }
 
 /// Whether each volume that has a member on one of these nodes can get all of its data elsewhere.
-async fn can_do_without(links: &Links, contents: &Contents, nodes: &BTreeSet<NodeId>) -> bool {
+async fn can_do_without(
+    links: &Links,
+    fleet: &Fleet,
+    contents: &Contents,
+    nodes: &BTreeSet<NodeId>,
+) -> bool {
     let shards_of = |id: VolumeId| {
         let volume = contents.volumes.get(&id).into_iter();
         BTreeSet::from_iter(
             volume.flat_map(|it| it.leaving.iter().copied().chain(it.state.placement.shards)),
         )
     };
+    let survivors = BTreeMap::from_iter(nodes.iter().map(|&it| (it, Survivors::of(fleet, it))));
     let can_spare = async |id: VolumeId, node: NodeId| {
         let (mut others, mut next) = (Others::default(), Some((id, BTreeSet::new())));
         while let Some((volume, shards)) = next {
@@ -178,6 +187,7 @@ async fn can_do_without(links: &Links, contents: &Contents, nodes: &BTreeSet<Nod
         }
         volume.standing != Standing::Ended
             && is_replaceable(AtStake::new(node, id, None, None), &others).is_ok()
+            && !survivors[&node].may_hide_rot(id, &others).await
     };
     let mut checks = Vec::new();
     for (&id, _) in contents.volumes.iter().filter(|it| it.1.standing != Standing::Unfounded) {
@@ -201,8 +211,12 @@ fn attendance(roster: &Roster) -> Attendance {
     Attendance::new(expected, with_lost_disks)
 }
 
-fn refusal(obstacle: &Obstacle, roster: &Roster) -> Failure {
+fn refusal(obstacle: &Obstacle, Muster { roster, absent, .. }: &Muster) -> Failure {
     match obstacle {
+        // They have shown their rosters, which takes no flush.
+        Obstacle::Absent(nodes) if nodes.is_disjoint(absent) => {
+            Failure::StuckNodes(names(nodes, roster).join(","))
+        }
         Obstacle::Absent(nodes) => Failure::AbsentNodes(names(nodes, roster).join(",")),
         Obstacle::Unreadable(nodes) => Failure::UnreadableNodes(names(nodes, roster).join(", ")),
         Obstacle::LastRosters(nodes) => Failure::ExpelsLastRosters(names(nodes, roster).join(", ")),

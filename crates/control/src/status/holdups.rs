@@ -32,7 +32,9 @@ impl Holdups {
         let mut voters = BTreeMap::<_, BTreeSet<_>>::new();
         for (_, sighting) in self.fleet.sightings() {
             stuck.extend(sighting.report.stuck_peers.0.iter().map(|&it| roster.node_name(it)));
-            for it in &sighting.report.awaited_voters.0 {
+            // A lost catalog can neither name a node nor expel it.
+            let awaited = sighting.report.awaited_voters.0.iter();
+            for it in awaited.filter(|_| !roster.nodes.is_empty()) {
                 let volumes = voters
                     .entry((roster.node_name(it.shard), it.is_lost, it.may_have_last_copy))
                     .or_default();
