@@ -31,3 +31,5 @@ None was built.
 `a_drain_ends_though_a_remnant_has_a_rotten_block_that_the_replicas_have_too` is marked, and shows it every time. `a_drain_ends_once_a_remnant_with_a_rotten_block_is_discarded` shows the way out.
 
 The seed has re-rolled, and no longer shows it. `a_drain_ends_despite_an_unreadable_block_in_quarantine` still runs it, and must pass.
+
+Seed 9110185 looks the same: a disk goes back, rots, and is drained with two copies in quarantine. Which copy holds the drain was not probed.
