@@ -170,6 +170,10 @@ impl Script {
             let Some((_, known)) = state.snapshots.origin().and_then(|it| it.source.clone()) else {
                 return self.unpin(source.pin).await;
             };
+            // A deleted clone has let go of its source, which may be erased first.
+            if state.labels.is_deleted && !self.catalog().volumes.contains_key(&source.volume) {
+                return Ok(());
+            }
             let placement = self.catalog().volumes[&source.volume].placement.clone();
             if placement.version > known.version {
                 self.commit(&[source.clone], Record::Relocate(placement)).await;
