@@ -9,7 +9,9 @@ use baton_daemon::ClusterVersion;
 use baton_net::{Authority, Credentials};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done};
 use baton_proto::gateway::ControlMessage;
-use baton_proto::{Answer, Description, DiskId, Entry, Epoch, HostId, Identity, NodeId, Op};
+use baton_proto::{
+    Answer, Description, DiskId, Entry, Epoch, Generation, HostId, Identity, NodeId, Op,
+};
 use baton_proto::{Party, RackId, Record, Reply, Role, ShardId, Stamp, State, Version, VolumeId};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -36,6 +38,10 @@ pub struct Rig {
 pub struct Members {
     pub volumes: HashMap<VolumeId, State>,
     pub refusing_hosts: BTreeSet<HostId>,
+    /// They answer nothing, as if they had no majority.
+    pub silent_volumes: BTreeSet<VolumeId>,
+    /// The block devices that no export has claimed, on whichever host is asked.
+    pub stray_devices: Vec<(Generation, String)>,
     /// The next record that this picks gets no answer, and waits in `delayed`.
     pub delay_next: Option<fn(&Record) -> bool>,
     pub delayed: Vec<(VolumeId, Record)>,
@@ -48,6 +54,10 @@ fn shards() -> [ShardId; 3] {
 impl Rig {
     /// It needs a runtime with several threads.
     pub async fn new() -> Self {
+        Self::at(Version::NEWEST).await
+    }
+
+    pub async fn at(version: Version) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let authority = Authority::generate().unwrap();
         authority.issue(&Identity::new(Role::Control, "c1"), &folder).unwrap();
@@ -75,7 +85,7 @@ impl Rig {
         });
         let keys =
             Keys::new(&config, Signer::open(&config, credentials).unwrap(), &catalog, &links);
-        let version = ClusterVersion::new(Version::NEWEST, Vec::new());
+        let version = ClusterVersion::new(version, Vec::new());
         let metrics = Metrics::new(&mut Default::default());
         let Controller { calls, catalog, .. } =
             Controller::new(config.name, config.upkeep, catalog, links, keys, version, metrics);
@@ -138,6 +148,10 @@ impl Members {
                     Command::Export(export) if !self.refusing_hosts.contains(&host) => {
                         Ok(Done::Exported { socket: format!("/{}.sock", export.grant.generation) })
                     }
+                    Command::StrayDevices { over } => {
+                        self.stray_devices.retain(|it| !over.contains(it));
+                        Ok(Done::StrayDevices(self.stray_devices.clone()))
+                    }
                     _ => Err(CommandError::Unsupported),
                 };
                 Some(ControlMessage::Admin(AdminMessage::Done { tag, result }))
@@ -148,6 +162,7 @@ impl Members {
 
     fn serve(&mut self, volume: VolumeId, op: Op) -> Option<Answer> {
         match op {
+            _ if self.silent_volumes.contains(&volume) => None,
             Op::Commit(record) if self.delay_next.take_if(|picks| picks(&record)).is_some() => {
                 self.delayed.push((volume, record));
                 None
