@@ -10,12 +10,16 @@
 //! the writes behind it. Only a new session rules that out, and the answer to its `Open` says how
 //! far the last one got, even if the volume has changed owner since. Their clients wait for that.
 
-use baton_proto::{Answer, Grant, Op, Outcome, Record, SessionId, Writer};
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::{
+    Answer, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Writer,
+};
 use rand::RngExt;
 
 use super::writes::{Sent, leaves_doubt};
 use super::{Claim, Disk, Errand};
-use crate::agent::job::Part;
+use crate::agent::job::{Jobs, Part};
 use crate::agent::{Context, IoError, Standing};
 use crate::tuning::RECENT;
 
@@ -24,6 +28,10 @@ pub struct Session {
     phase: Phase,
     /// A refused write, and those numbered after it.
     abandoned: Vec<Sent>,
+    /// The ids of the jobs of those, and of the ones before them, by the numbers of their flights.
+    abandoned_jobs: BTreeMap<u64, u64>,
+    /// The ids of those jobs for which the target has said that it has no room either.
+    roomless: BTreeSet<u64>,
     /// No write of this disk's will land again.
     pub is_fenced: bool,
 }
@@ -42,13 +50,18 @@ enum Phase {
 
 impl Session {
     pub fn new(cx: &mut Context) -> Self {
-        let id = SessionId(cx.rng.random());
-        Self { id, phase: Phase::Opening, abandoned: Vec::new(), is_fenced: false }
+        Self { id: SessionId(cx.rng.random()), phase: Phase::Opening, ..Self::none() }
     }
 
     pub fn none() -> Self {
-        let id = SessionId::default();
-        Self { id, phase: Phase::None, abandoned: Vec::new(), is_fenced: false }
+        Self {
+            id: SessionId::default(),
+            phase: Phase::None,
+            abandoned: Vec::new(),
+            abandoned_jobs: BTreeMap::new(),
+            roomless: BTreeSet::new(),
+            is_fenced: false,
+        }
     }
 
     pub fn id(&self) -> SessionId {
@@ -80,9 +93,18 @@ impl Session {
     }
 
     /// These come before any that were abandoned earlier, since those were no longer in flight.
-    pub fn abandon(&mut self, writes: impl Iterator<Item = Sent>, error: IoError) {
+    pub fn abandon(&mut self, writes: impl Iterator<Item = Sent>, jobs: &Jobs, error: IoError) {
         self.abandoned.splice(..0, writes);
+        let ids = self.abandoned.iter().map(|it| (it.flight, jobs[it.write.job].id));
+        self.abandoned_jobs.extend(ids);
         self.phase = Phase::Draining(error);
+    }
+
+    /// Takes a reply that ends no flight. The target judges each write's need of room, even behind a refused one.
+    pub fn note_stray(&mut self, reply: &Reply) {
+        if matches!(reply.answer, Answer::Refused(Refusal::NoSpace)) {
+            self.roomless.extend(self.abandoned_jobs.get(&(reply.tag >> ROUND_BITS)));
+        }
     }
 }
 
@@ -167,9 +189,12 @@ impl Disk {
     /// that were only behind the refused one are tried again: a trim or an overwrite needs no room.
     fn settle_abandoned(&mut self, cx: &mut Context, next_sequence: u64) {
         let Phase::Reopening(error) = self.session.phase else { return };
-        let Some(refused) = self.session.abandoned.first().map(|it| it.write.job) else { return };
+        let Some(first) = self.session.abandoned.first() else { return };
+        // A refusal that the `Open` has overtaken counts the next time.
+        self.session.abandoned_jobs.retain(|&flight, _| flight > first.flight);
+        let (refused, roomless) = (first.write.job, std::mem::take(&mut self.session.roomless));
         let refused_issued_at = self.jobs[refused].issued_at;
-        while let Some(Sent { write, sequence }) = self.session.abandoned.pop() {
+        while let Some(Sent { write, sequence, .. }) = self.session.abandoned.pop() {
             let (was_refused, job) = (self.session.abandoned.is_empty(), &mut self.jobs[write.job]);
             let is_hopeless = match job.is_trim() {
                 // An edge that is itself refused gets one more try: it may have been built on a
@@ -179,7 +204,8 @@ impl Disk {
                 // A job that the refused one has passed is old for another reason, such as a slow zeroing.
                 false => {
                     let is_old = cx.now - job.issued_at >= RECENT / 2;
-                    write.job == refused || (is_old && job.issued_at >= refused_issued_at)
+                    let is_spent = is_old && job.issued_at >= refused_issued_at;
+                    write.job == refused || (is_spent && roomless.contains(&job.id))
                 }
             };
             if sequence < next_sequence {

@@ -35,6 +35,8 @@ impl Write {
 pub struct Sent {
     pub write: Write,
     pub sequence: u64,
+    /// The number of its flight.
+    pub flight: u64,
 }
 
 impl Sent {
@@ -51,7 +53,11 @@ impl Sent {
         };
         // The rest of its block may have come from a write that is never to land.
         let change = partial.map_or(whole, Change::Partial);
-        Self { write: Write { job, blocks, change }, sequence: writer.sequence }
+        Self {
+            write: Write { job, blocks, change },
+            sequence: writer.sequence,
+            flight: flight.number,
+        }
     }
 }
 
@@ -126,7 +132,7 @@ impl Disk {
         let stopped = [flight].into_iter().chain(later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
-                self.session.abandon(stopped, (*refusal).into());
+                self.session.abandon(stopped, &self.jobs, (*refusal).into());
             }
             _ => {
                 self.session.is_fenced = true;

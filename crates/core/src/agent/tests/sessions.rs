@@ -325,9 +325,38 @@ fn the_edge_of_a_trim_is_not_starved_by_writes_that_keep_being_refused() {
     assert_eq!(story.sectors(1, 3), [1, 0, 1]);
 }
 
+/// W317. A round trip takes 200 ms, so a session for each write would take far too long.
+#[test]
+fn a_deep_queue_on_full_nodes_is_answered_in_time_and_its_overwrites_land() {
+    for is_overtaken in [false, true] {
+        let mut story = Story::owner(1);
+        let write = |n| story.write(1, if n % 4 == 3 { 0 } else { MIB }, 4 * KIB, n);
+        let writes: Vec<_> = (0..64).map(write).collect();
+        let mut late = Vec::new();
+        for _ in 0..40 {
+            story.wait_ms(200);
+            let mut refused = Vec::new();
+            for (to, request) in story.lose_all() {
+                match describe(to, &request).ends_with(" 256+1") {
+                    true => refused.push((to, request)),
+                    false => story.deliver(to, &request),
+                }
+            }
+            let prompt = if is_overtaken { refused.len().min(1) } else { refused.len() };
+            let due = std::mem::replace(&mut late, refused.split_off(prompt));
+            due.iter().chain(&refused).for_each(|(to, it)| story.reply(*to, it, NO_SPACE));
+        }
+        for (n, id) in writes.into_iter().enumerate() {
+            let expected = if n % 4 == 3 { Ok(Completion::Ok) } else { Err(IoError::NoSpace) };
+            assert_eq!(story.result(id), Some(expected), "write {n}");
+        }
+        assert_eq!(story.sectors(1, 1), [63]);
+    }
+}
+
+/// W317.
 #[test]
 fn an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again() {
-    baton_known_bug::known_bug!("W317" fails with "the overwrite was refused");
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
     story.serve();
