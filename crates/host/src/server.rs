@@ -31,7 +31,8 @@ const CENSUS_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Who wants to know where a guest is.
 enum Asker {
-    Agent(agent::Question),
+    Source(agent::Question),
+    Destination(agent::Question),
     Controller(Caller),
 }
 
@@ -170,7 +171,10 @@ impl Server {
                 self.frontend.release(now, generation, &mut self.agent)
             }
             agent::Event::AskHypervisor { generation, question } => {
-                self.libvirt.ask(Asker::Agent(question), generation)
+                self.libvirt.ask(Asker::Source(question), generation)
+            }
+            agent::Event::AskIfEnded { generation, question } => {
+                self.libvirt.ask(Asker::Destination(question), generation)
             }
             agent::Event::HeldLong(generation) => warn!(
                 %generation,
@@ -194,14 +198,22 @@ impl Server {
         ) {
             match news {
                 News::Prompt(generation) => self.agent.prompt(now, generation),
-                News::Answer(Asker::Agent(question), whereabouts) => {
-                    self.agent.handle_answer(now, question, whereabouts == Whereabouts::Left);
-                }
-                News::Answer(Asker::Controller((controller, tag)), whereabouts) => {
-                    let result = Ok(Done::Whereabouts(whereabouts));
-                    self.endpoint
-                        .send(controller, Message::Admin(AdminMessage::Done { tag, result }));
-                }
+                News::Ended(Asker::Destination(question)) => self.agent.handle_end(now, question),
+                News::Ended(asker) => self.tell(now, asker, Whereabouts::Stayed),
+                News::Answer(asker, whereabouts) => self.tell(now, asker, whereabouts),
+            }
+        }
+    }
+
+    fn tell(&mut self, now: Time, asker: Asker, whereabouts: Whereabouts) {
+        match asker {
+            Asker::Source(question) => {
+                self.agent.handle_answer(now, question, whereabouts == Whereabouts::Left);
+            }
+            Asker::Destination(_) => {}
+            Asker::Controller((controller, tag)) => {
+                let result = Ok(Done::Whereabouts(whereabouts));
+                self.endpoint.send(controller, Message::Admin(AdminMessage::Done { tag, result }));
             }
         }
     }

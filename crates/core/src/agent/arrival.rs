@@ -10,12 +10,13 @@
 //! and with it the write of a guest that has long been destroyed.
 //!
 //! A block device never hangs up. So a host that has them fails each held write after which the source has
-//! written to any disk, which a source that has handed its guest over never does.
+//! written to any disk, which a source that has handed its guest over never does. It also fails those that
+//! came before its own hypervisor said that their guest had ended.
 
 use baton_proto::{Generation, Hold, Time};
 
 use super::disk::Disk;
-use super::{Context, Event, Standing, earliest};
+use super::{Context, Event, Question, Standing, earliest};
 use crate::tuning::STUCK_AFTER;
 
 pub struct Arrival {
@@ -31,6 +32,10 @@ pub struct Arrival {
     asks_at: Option<Time>,
     /// What every log was asked once the hold was lifted.
     last_question: Option<u64>,
+    /// What the logs and the hypervisor were asked after the latest held write. 0 if the hypervisor has had news since.
+    asked_after_write: u64,
+    /// The latest question to which the hypervisor has answered that the guest has ended.
+    ended: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,6 +58,8 @@ impl Arrival {
             has_sent_lift: false,
             asks_at: None,
             last_question: None,
+            asked_after_write: 0,
+            ended: None,
         }
     }
 
@@ -76,6 +83,14 @@ impl Arrival {
         }
     }
 
+    pub fn prompt(&mut self) {
+        self.asked_after_write = 0;
+    }
+
+    pub fn note_ended(&mut self, question: Question) {
+        self.ended = self.ended.max(Some(question.number));
+    }
+
     /// Says when to call again. `is_claimed` is a controller's word, or that of the agent's last run.
     #[cold]
     pub fn advance(
@@ -88,7 +103,7 @@ impl Arrival {
             return None;
         }
         let stale_before = disks.iter_mut().filter_map(|it| it.hold.stale_before.take()).max();
-        if let Some(question) = stale_before.filter(|_| cx.has_devices) {
+        if let Some(question) = stale_before.max(self.ended.take()).filter(|_| cx.has_devices) {
             disks.iter_mut().for_each(|disk| disk.refuse_before(cx, question));
         }
         let is_over = is_claimed || disks.iter().any(|disk| disk.has_finished);
@@ -119,7 +134,22 @@ impl Arrival {
             self.asks_at = asks_at;
             ask_all(cx, disks);
         }
+        if cx.has_devices && waits {
+            self.ask_about_new_writes(cx, disks);
+        }
         earliest(earliest(asks_at, self.overdue_at), self.lift_if_abandoned(cx.now, waits, disks))
+    }
+
+    /// Only the answer to a question that follows a write can show that it is stale.
+    fn ask_about_new_writes(&mut self, cx: &mut Context, disks: &mut [Disk]) {
+        if disks.iter().all(|disk| disk.hold.written_after() < self.asked_after_write) {
+            return;
+        }
+        let logs = if self.is_held_by_export { &mut [] } else { disks };
+        self.asked_after_write = ask_all(cx, logs);
+        let generation = self.generation;
+        let question = Question { offer: generation, number: self.asked_after_write };
+        cx.events.push_back(Event::AskIfEnded { generation, question });
     }
 
     /// The source may have written since the logs were last asked, so they are asked once more.

@@ -94,6 +94,12 @@ pub enum Event {
         generation: Generation,
         question: Question,
     },
+    /// Find out whether this destination's guest has ended, with none in its place. If so, tell
+    /// [`handle_end`](super::Agent::handle_end). The hypervisor must be asked after this event.
+    AskIfEnded {
+        generation: Generation,
+        question: Question,
+    },
     /// This destination may write. [Cancel](super::Agent::cancel) the writes of every client that has
     /// gone, and then [release](super::Agent::release) the others.
     HoldLifted(Generation),

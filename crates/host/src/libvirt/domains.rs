@@ -86,7 +86,7 @@ impl Domains {
         self.take_in_events()
     }
 
-    /// A generation whose guest seems to have left, and is worth asking about.
+    /// A generation whose guest seems to have left or ended, and is worth asking about.
     pub fn poll_prompt(&mut self) -> Option<Generation> {
         self.prompts.pop_first()
     }
@@ -107,6 +107,7 @@ impl Domains {
                     _ if self.hidden().is_empty() => found,
                     Sighting::PostCopy => Sighting::None,
                     Sighting::Migrated(at) => Sighting::MigratedUnlessOpen(at),
+                    Sighting::Stopped => Sighting::Here,
                     _ => found,
                 });
             }
@@ -163,7 +164,8 @@ impl Domains {
             (None, Some(known)) => known.sighting,
         };
         let disks = self.ask_for_disks(uuid, known.map(|it| it.disks))?;
-        if let (Sighting::PostCopy | Sighting::Migrated(_), Disks::Listed(all)) = (sighting, &disks)
+        if sighting != Sighting::Here
+            && let Disks::Listed(all) = &disks
         {
             self.prompts.extend(all);
         }

@@ -1,4 +1,5 @@
-//! Asks this machine's libvirt whether a guest has left, so that its destination may write.
+//! Asks this machine's libvirt whether a guest has left, so that its destination may write. At a
+//! destination, asks whether it has ended, so that its held writes never land.
 //!
 //! libvirt may be absent, restart, or hang for any time. So one thread does all the talking, and the
 //! agent never waits for it. An answer that doesn't come only leaves the destination's writes held.
@@ -33,6 +34,8 @@ pub enum News<Asker> {
     /// This generation's guest is worth asking about.
     Prompt(Generation),
     Answer(Asker, Whereabouts),
+    /// The answer if the guest has ended here, and no other domain can have its disks.
+    Ended(Asker),
 }
 
 pub struct Libvirt<Asker> {
@@ -85,7 +88,8 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                     }
                 }
                 Sighting::None => Whereabouts::Unknown,
-                Sighting::Here | Sighting::Stopped => Whereabouts::Stayed,
+                Sighting::Here => Whereabouts::Stayed,
+                Sighting::Stopped => return Some(News::Ended(asker)),
             };
             return Some(News::Answer(asker, whereabouts));
         }

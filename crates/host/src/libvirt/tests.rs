@@ -161,12 +161,15 @@ impl Scene {
         }
     }
 
-    fn ask(&mut self) -> Whereabouts {
+    fn answer(&mut self) -> News<()> {
         self.libvirt.ask((), GENERATION);
-        loop {
-            if let News::Answer((), whereabouts) = self.news() {
-                return whereabouts;
-            }
+        std::iter::repeat_with(|| self.news()).find(|it| !matches!(it, News::Prompt(_))).unwrap()
+    }
+
+    fn ask(&mut self) -> Whereabouts {
+        match self.answer() {
+            News::Answer((), whereabouts) => whereabouts,
+            _ => Whereabouts::Stayed,
         }
     }
 
@@ -338,5 +341,23 @@ fn a_neighbour_that_libvirt_will_not_describe_may_be_whoever_has_the_disk_open()
         assert_eq!(scene.ask(), Whereabouts::Unknown);
         scene.daemon.lock().unwrap().neighbour = Some(Ok(xml("", "")));
         assert_eq!(scene.ask(), Whereabouts::Left);
+    }
+}
+
+/// L235.
+#[test]
+fn a_guest_has_ended_only_while_no_domain_can_have_taken_its_place() {
+    let successors: [fn(&Scene); 3] = [
+        |scene| scene.daemon.lock().unwrap().late = vec![STARTED],
+        |scene| scene.start_neighbour(|disk| Ok(xml("", disk))),
+        |scene| scene.start_neighbour(|_| Err("too long")),
+    ];
+    for start_successor in successors {
+        let mut scene = Scene::start();
+        scene.change(None, &[DESTROYED]);
+        assert_eq!(scene.news(), News::Prompt(GENERATION));
+        assert_eq!(scene.answer(), News::Ended(()));
+        start_successor(&scene);
+        assert_eq!(scene.answer(), News::Answer((), Whereabouts::Stayed));
     }
 }

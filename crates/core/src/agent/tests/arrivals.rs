@@ -49,6 +49,20 @@ impl Story {
         self.wait_ms(0);
     }
 
+    /// The questions that the hypervisor has been asked since the last call.
+    fn take_questions(&mut self) -> Vec<Question> {
+        let question = |event| match event {
+            Event::AskIfEnded { question, .. } => question,
+            other => panic!("{other:?} is no question"),
+        };
+        self.events.drain(..).map(question).collect()
+    }
+
+    fn hear_of_end(&mut self, questions: Vec<Question>) {
+        questions.into_iter().for_each(|it| self.agent.handle_end(self.now, it));
+        self.wait_ms(0);
+    }
+
     fn serve_for_ms(&mut self, ms: u64) {
         for _ in 0..ms / 10 {
             self.serve_all();
@@ -264,6 +278,71 @@ fn a_snapshot_at_the_source_fails_no_held_write_of_a_device() {
     assert!(story.is_acknowledged(write));
 }
 
+/// L235.
+#[test]
+fn a_devices_write_fails_if_the_source_writes_soon_after_it() {
+    let mut story = Story::held();
+    story.agent.set_has_devices(true);
+    story.write(1, 4 * KIB, 4 * KIB, 7);
+    story.serve_for_ms(4500);
+    story.write(1, 0, 4 * KIB, 7);
+    story.serve_all();
+    story.source_writes(2);
+    story.hear_of_yield();
+    story.release();
+    story.serve_all();
+    assert_eq!(story.sectors(1, 16), [0; 16], "the dead guest's write has landed");
+}
+
+/// L235. The kernel sends the tail of a long write only when the agent has room for it.
+#[test]
+fn a_devices_writes_fail_once_their_guest_has_ended_and_the_next_guests_do_not() {
+    let mut story = Story::held();
+    story.agent.set_has_devices(true);
+    story.source_writes(1);
+    let head = story.write(1, 0, 4 * KIB, 7);
+    story.serve_for_ms(1000);
+    story.take_questions();
+
+    story.agent.prompt(story.now, GRANT.generation);
+    story.wait_ms(0);
+    let questions = story.take_questions();
+    story.hear_of_end(questions);
+    assert_eq!(story.result(head), Some(Err(IoError::Fenced)));
+
+    let tail = story.write(1, 4 * KIB, 4 * KIB, 7);
+    let answered_late = story.take_questions();
+    let good = story.write(2, 0, 4 * KIB, 8);
+    story.hear_of_end(answered_late);
+    story.hear_of_yield();
+    story.release();
+    story.serve_all();
+    assert_eq!(story.result(tail), Some(Err(IoError::Fenced)));
+    assert!(story.is_acknowledged(good));
+    assert_eq!(story.sectors(1, 16), [0; 16]);
+}
+
+/// L235.
+#[test]
+fn a_hold_of_version_18_fails_an_ended_guests_write_and_asks_no_log_anything_new() {
+    let mut story = Story::unoffered(1);
+    story.commit_on_all(&Record::Offer(GRANT));
+    story.export.holds_writes = true;
+    story.restart();
+    story.agent.set_has_devices(true);
+    story.agent.set_version(Version::OLDEST);
+    story.serve_all();
+    let write = story.write(1, 0, 4 * KIB, 7);
+    story.take_questions();
+    story.agent.prompt(story.now, GRANT.generation);
+    story.wait_ms(0);
+    assert_eq!(story.sent(), ["n1: v1 ask if finished"]);
+    let questions = story.take_questions();
+    story.hear_of_end(questions);
+    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+}
+
+/// No hypervisor tells of the guest's end.
 #[test]
 fn a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last() {
     baton_known_bug::known_bug!("L235" fails with "the dead guest's write has landed");
