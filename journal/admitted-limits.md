@@ -62,7 +62,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | answer 3b | EIO after 30 s for a block or page that a working drive fails to read, or whose outage the target can't see | Open | [W271](bugs/W271-eio-for-a-sector-that-recovers.md), `a_read_waits_for_drives_that_take_writes_and_fail_reads_for_long` |
 | answer 3c | An unreadable page costs blocks that other replicas have | Gone | [W15](bugs/W15-eio-beside-a-good-copy.md), `one_block_that_is_bad_on_the_other_replicas_does_not_cost_all_of_an_unreadable_page` |
 | answer 4a | ENOSPC beside one full node and one away for 3 s | Open | [W319](bugs/W319-enospc-while-a-replica-is-away.md), `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away` |
-| answer 4b | ENOSPC for an overwrite that waited 5 s | Open | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again` |
+| answer 4b | ENOSPC for an overwrite that waited 5 s | Fixed | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again` |
 | answer 4c | ENOSPC on cramped nodes, of unverified cause | Not settled | The record names no seed, and those runs were not repeated. W319 and W317 would each explain it, but that is not shown. It has no test of its own. |
 | answer 5 | Cinder calls an extension failed that then happens | Fixed | [W291](bugs/W291-a-failed-extension-happens-later.md): `test_an_extension_is_not_called_failed_while_it_may_yet_happen` |
 | answer 6a | At version 18, `status` says that a healthy volume has no majority | Fixed | [W296](bugs/W296-no-majority-before-finalising.md): `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` |
@@ -163,7 +163,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | contradiction 5 | The catalog "needs no backup", yet schedules do | Fixed | From version 20 (loss 21). |
 | contradiction 6 | An expelled node's name can, and can't, be used again | Fixed | The guide meant `catalog rebuild --expel`, and the help `node expel --revoke`. ACCESS.md now says "but not revoked". |
 | contradiction 7 | Revoked "for good", yet believed by a member that is cut off | No fix | As security 3a. |
-| contradiction 8b | Full nodes refuse some overwrites | Open | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again`. With only the logs' reserve left, an overwrite would take the room that trims need. |
+| contradiction 8b | Full nodes refuse some overwrites | Fixed in part | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again`. With only the logs' reserve left, an overwrite would take the room that trims need. |
 | contradiction 10 | RECOVERY.md does not warn of a salvage before finalising | Fixed | It does now. The salvage is refused, so it blocks no rollback (loss 22a). |
 | contradiction 11 | An error comes "only where waiting can't help", yet EIO comes after 30 s | Open | True now for an outage of whole drives ([W270](bugs/W270-eio-in-a-long-outage-of-drives.md)). The rest is [W271](bugs/W271-eio-for-a-sector-that-recovers.md) |
 | contradiction 12 | A hung drive costs "up to 5 s", yet a node's only drive is waited for without end | Gone | The node waits, and its volumes don't: `volumes_wait_under_five_seconds_for_a_nodes_only_drive_that_hangs`. They are now rebuilt too ([H284](bugs/H284-a-dead-only-drive-is-never-rebuilt.md)) |

@@ -27,3 +27,6 @@ Deleting the destination's attachments first works, as does `baton migration fin
 ## What a reviewer found
 
 The argument leaves out the commonest case, which the marked test stages: the source dies in pre-copy, and the destination has no guest. If its libvirt has no such domain, and its agent no client or held write, no stale copy exists. `check_finish` could ask that. That fix has not been tried.
+
+A second reading found that those signs prove too little. A stale QEMU has no connection after its agent restarts, until its next request. A device always has a client, and a QEMU outside libvirt has no domain.
+Only libvirt's word that the destination's guest has ended would do, as in [L235](L235-a-dead-guests-write-that-looks-new.md). To pass that to a controller needs a new answer in the protocol, and the marked test has no such word.

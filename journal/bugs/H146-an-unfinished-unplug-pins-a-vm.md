@@ -25,6 +25,7 @@ It may share its generation, and so its export, with the VM. Three things follow
 ## Cost
 
 No format changes, but a controller of 0.2.0 would close a shared export, and would confirm a repeated unplug. So until version 20 only a connection's disk with a generation of its own is set aside.
+`an_unfinished_unplug_does_not_pin_its_vm_in_version_19_either` is expected to fail.
 
 ## What a tester of the fix found
 

@@ -22,7 +22,7 @@ The last step of `a_device_outlives_its_agent_and_ends_with_its_export` has a vo
 
 ## Cost
 
-One more command in version 20, which each host gets once a minute. Until a cluster is finalised such a device still waits, and that has no test.
+One more command in version 20, which each host gets once a minute. Until a cluster is finalised such a device still waits: `a_device_that_a_migration_has_left_behind_is_ended_in_version_19_too` is expected to fail.
 
 ## What a tester of the fix found
 

@@ -22,6 +22,7 @@ A first fix used the highest generation that had been offered, and was undone. A
 ## Cost
 
 A field in the attachment's row, from version 20. Before that, or with `if_generation` alone, the late call still can't be told from a new try.
+`a_late_beginning_does_nothing_in_version_19_either` is expected to fail.
 
 ## What a tester of the fix found
 
