@@ -127,8 +127,10 @@ impl Arrival {
         }
         let lead = &mut disks[0];
         let asks_at = lead.hold.poll(cx.now, waits);
-        if self.is_held_by_export && lead.hold.take_due() {
-            lead.ask_if_finished();
+        if self.is_held_by_export {
+            if lead.hold.take_due() {
+                lead.ask_if_finished();
+            }
         } else if cx.has_devices && asks_at.is_some() && asks_at != self.asks_at {
             // The lead's turn has come.
             self.asks_at = asks_at;

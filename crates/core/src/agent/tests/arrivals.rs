@@ -322,7 +322,7 @@ fn a_devices_writes_fail_once_their_guest_has_ended_and_the_next_guests_do_not()
     assert_eq!(story.sectors(1, 16), [0; 16]);
 }
 
-/// L235.
+/// L235, and H430.
 #[test]
 fn a_hold_of_version_18_fails_an_ended_guests_write_and_asks_no_log_anything_new() {
     let mut story = Story::unoffered(1);
