@@ -124,8 +124,11 @@ impl Domains {
     /// Only a departure needs it. A question about a domain that is being torn down would wait for
     /// that, and so would every other guest's.
     fn confirm(&mut self, uuid: Uuid, heard: Sighting) -> io::Result<Sighting> {
-        if matches!(heard, Sighting::Here | Sighting::Stopped) {
-            return Ok(heard);
+        match heard {
+            Sighting::Here => return Ok(heard),
+            // This answer may overtake the start of another guest. The caller's own then can't.
+            Sighting::Stopped => return self.connection.ping().map(|()| heard),
+            _ => {}
         }
         Ok(match (heard, self.connection.state(uuid)?) {
             (Sighting::Migrated(_), None | Some(State::Migrated)) => heard,
