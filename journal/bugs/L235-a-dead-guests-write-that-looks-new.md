@@ -1,6 +1,6 @@
 # L235: a dead guest's write on a block device can still look new
 
-**Fixed where the destination's libvirt reports the guest's end.** Elsewhere it is narrower, and open.
+**Open.** A fix for hosts with libvirt passes its unit tests, but has not been shown to work on a real device.
 
 ## How it showed
 
@@ -42,7 +42,9 @@ That is so without libvirt, or if the agent or libvirt is away meanwhile. It is 
 - `a_guest_has_ended_only_while_no_domain_can_have_taken_its_place`
 
 `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` has no libvirt, and is expected to fail.
-A real libvirt and a real device have not been tried together.
+
+A killed 24 MiB write was tried on a real device, with a scripted libvirt, in an emulated guest on an overloaded machine. The next guest started 8 s later.
+Without the fix the write landed. With it, one run timed out, and in the other the data still changed. The cause is not known. A real libvirt was not tried.
 
 ## Cost
 

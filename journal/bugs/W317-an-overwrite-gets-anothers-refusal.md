@@ -18,6 +18,7 @@ One session still ends a whole window of writes that need room. A refusal that c
 ## Tests
 
 `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again` and `a_deep_queue_on_full_nodes_is_answered_in_time_and_its_overwrites_land`.
+On the paused nodes no overwrite is refused any more, and the longest wait is 5.6 s.
 
 ## Cost
 
