@@ -1,6 +1,6 @@
 # L235: a dead guest's write on a block device can still look new
 
-**Open.** A fix for hosts with libvirt passes its unit tests, but has not been shown to work on a real device.
+**Open.** A fix narrows it on hosts with libvirt, but doesn't close it.
 
 ## How it showed
 
@@ -34,6 +34,8 @@ The logs are also asked as each write arrives. That narrows the second case to a
 The cases above remain if the agent doesn't hear of the guest's end before the next guest starts, or the hold is lifted.
 That is so without libvirt, or if the agent or libvirt is away meanwhile. It is also so if libvirt fails to destroy a QEMU that waits in the kernel, and the operator runs `finish` all the same.
 
+The agent also takes in only so many writes at once, and the rest wait in the kernel. If the next guest starts before those have all been failed, they look like its own, and land.
+
 ## Tests
 
 - `a_devices_writes_fail_once_their_guest_has_ended_and_the_next_guests_do_not`
@@ -43,8 +45,18 @@ That is so without libvirt, or if the agent or libvirt is away meanwhile. It is 
 
 `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` has no libvirt, and is expected to fail.
 
-A killed 24 MiB write was tried on a real device, with a scripted libvirt, in an emulated guest on an overloaded machine. The next guest started 8 s later.
-Without the fix the write landed. With it, one run timed out, and in the other the data still changed. The cause is not known. A real libvirt was not tried.
+A killed write of 24 MiB, in 192 requests, was tried on a real device with a scripted libvirt. It ran in an emulated guest on an overloaded machine. Each row is one run.
+
+| Build | The next guest started | Requests failed | The dead guest's data |
+| --- | --- | --- | --- |
+| Without the fix | After 8 s | 0 | Landed |
+| With it | At the first failure, with requests in flight | 43 | Landed |
+| With it | After 8 s, with requests in flight | 120 | Landed |
+| With it | After 8 s, with none in flight | 192 | Did not land |
+| With it | Once the killed writer had exited, after 15 s | 192 | Did not land |
+
+The next guest's write succeeded in each. Three more runs with the fix gave no result. Two timed out, and in one `finish` found no majority.
+That build lacked the last wait for libvirt's pending events. A real libvirt was not tried with a device.
 
 ## Cost
 
