@@ -4,7 +4,7 @@
 use baton_core::store::prelude::*;
 use baton_proto::planted::Bug;
 use baton_proto::{MemberRole, Record};
-use baton_sim::{Fault, Kind, Verb, shard_of};
+use baton_sim::{Ailments, Fault, Kind, Verb, shard_of};
 
 use super::*;
 
@@ -222,7 +222,7 @@ fn a_survivor_calls_no_expulsion_harmless_before_it_has_read_all_of_its_copy() {
             if is_rotten {
                 world.spoil(&[TARGET], LEAD, BLOCK.start);
             }
-            let slow = baton_sim::Ailments { read_delay: ms(8000), ..Default::default() };
+            let slow = Ailments { read_delay: ms(8000), ..Default::default() };
             world.inflict(Fault::Disk(TARGET, slow), FOREVER);
             let mut said = Vec::new();
             for _ in 0..100 {
@@ -464,4 +464,71 @@ fn a_reboot_beside_a_demoted_member_needs_no_controller() {
         world.inflict(Fault::PowerOff(SURVIVOR), ms(500));
         ask(world, Verb::Read, ms(10_000))
     });
+}
+
+fn hang(world: &mut World, node: Pid, span: Duration) {
+    world.inflict(Fault::Disk(node, Ailments { is_hung: true, ..Ailments::default() }), span);
+}
+
+/// T165. The VM's other volume is idle, so its replica on that drive has missed nothing.
+#[test]
+fn a_reboot_needs_no_operator_beside_a_node_whose_only_drive_has_long_been_out() {
+    baton_known_bug::known_bug!("T165" fails with "still unanswered");
+    for (rebooted, is_hung) in [(SURVIVOR, false), (SURVIVOR, true), (TARGET, true)] {
+        tell(|world| {
+            rest(world)?;
+            let out = Ailments { is_hung, is_unplugged: !is_hung, ..Ailments::default() };
+            world.inflict(Fault::Disk(ABSENT, out), FOREVER);
+            ask(world, Verb::Write, STALL_MAX)?;
+            world.run_for(ms(33_000))?;
+            world.take_traffic();
+            world.run_for(ms(10_000))?;
+            assert_eq!(
+                world.take_traffic().messages(Kind::MissesToo),
+                0,
+                "its vote comes and goes"
+            );
+            world.inflict(Fault::PowerOff(rebooted), ms(500));
+            world.request(Verb::Write, VolumeId(2), BLOCK);
+            ask(world, Verb::Write, ms(5000))?;
+            world.heal()?;
+            world.demand_three_voters()
+        });
+    }
+}
+
+#[test]
+fn a_drive_that_hangs_for_under_thirty_seconds_costs_no_vote() {
+    tell_of_one(|world| {
+        for _ in 0..2 {
+            hang(world, ABSENT, ms(28_000));
+            rest(world)?;
+            ask(world, Verb::Write, STALL_MAX)?;
+            world.run_for(ms(27_000))?;
+        }
+        assert_eq!(world.take_traffic().messages(Kind::Members), 0);
+        Ok(())
+    });
+}
+
+/// A demotion that was begun meanwhile would need the drive that stays out.
+#[test]
+fn after_several_drives_have_long_hung_any_two_that_work_are_enough() {
+    for (last, second) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
+        for have_all_hung in [false, true] {
+            tell_of_one(|world| {
+                rest(world)?;
+                hang(world, second, ms(50_000));
+                ask(world, Verb::Write, ms(5000))?;
+                world.run_for(ms(15_000))?;
+                hang(world, last, FOREVER);
+                if have_all_hung {
+                    hang(world, 3 - last - second, ms(25_000));
+                }
+                ask(world, Verb::Write, ms(45_000))?;
+                world.run_for(ms(5000))?;
+                ask(world, Verb::Write, STALL_MAX)
+            });
+        }
+    }
 }
