@@ -55,7 +55,7 @@ def stalls(record, turns):
 
 
 def _holds(turn: Turn, sources_changes: Entries, sources_outages: Entries, faults: Entries) -> Entries:
-    """When nothing can tell a held destination from a stale one, as in journal/bugs/T45."""
+    """When nothing can tell a held destination from a stale one, as in journal/bugs/T120."""
     sent, done = min(turn.switch_sent, turn.abort_sent), min(turn.switch_done, turn.abort_done)
     if turn.needs_call and any(it.end > turn.begin_sent for it in sources_changes):
         # The caller's word is on its way only while there is a controller to take it.

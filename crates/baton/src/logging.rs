@@ -206,6 +206,27 @@ mod tests {
     }
 
     #[test]
+    fn a_blocked_log_keeps_the_audit_line_of_a_change() {
+        baton_known_bug::known_bug!("H455" fails with "the audit line was dropped");
+        let (_reader, writer) = io::pipe().unwrap();
+        let queue = Queue::start(writer);
+        // The writer takes the first, which no pipe holds. The second fills the backlog.
+        let noise = vec![0; BACKLOG_BYTES_MAX];
+        (&*queue).write_all(&noise).unwrap();
+        while !queue.lock().bytes.is_empty() {
+            thread::yield_now();
+        }
+        (&*queue).write_all(&noise).unwrap();
+        assert_eq!(queue.lock().dropped, 0);
+        let lines = tracing_subscriber::fmt::layer().with_writer(queue.clone());
+        tracing::subscriber::with_default(tracing_subscriber::registry().with(lines), || {
+            tracing::info!(target: "audit", "a volume was deleted");
+        });
+        let dropped = queue.lock().dropped;
+        assert_eq!(dropped, 0, "the audit line was dropped");
+    }
+
+    #[test]
     fn a_log_that_is_slow_and_never_blocks_is_not_waited_for_line_by_line() {
         /// It counts its writes, each of which has one line if that is waited for.
         struct Slow(Arc<Mutex<u32>>);

@@ -261,15 +261,14 @@ fn an_overwrite_on_full_nodes_waits_for_slow_flushes() {
     });
 }
 
-/// W396. Each write takes a unit, which is sixteen times its length.
-#[test]
-fn a_burst_of_scattered_writes_leaves_room_for_overwrites() {
+/// Each write takes a unit, which is sixteen times its length.
+fn overwrite_after_a_scattered_burst(nearly_full: &[Pid]) {
     let vms = vec![vec![SOURCES]; 2];
     tell_in(&Shape { nodes: 3, racks: 3, size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
         rest(world)?;
         let other = world.volumes()[1];
         world.request(Verb::Write, other, 0..128);
-        world.leave_for_copies(&SOURCES.map(|node| (node, 0)))?;
+        world.leave_for_copies(&Vec::from_iter(nearly_full.iter().map(|&node| (node, 0))))?;
         for first in (0..EXTENTS * EXTENT_SECTORS).step_by(128) {
             world.request(Verb::Write, LEAD, first..first + 8);
         }
@@ -277,11 +276,49 @@ fn a_burst_of_scattered_writes_leaves_room_for_overwrites() {
         drain(world, ms(10_000))?;
         let (refused, spaces) = (world.refused_for_space(), SOURCES.map(|it| space_of(world, it)));
         assert!(refused > 0, "the burst has fitted");
-        assert!(!spaces.contains(&Space::Exhausted), "it has left the nodes {spaces:?}");
         world.request(Verb::Write, other, 0..8);
         world.run_for(ms(1))?;
         drain(world, STALL_MAX)?;
-        assert_eq!(world.refused_for_space(), refused);
+        assert_eq!(world.refused_for_space(), refused, "the overwrite was refused: {spaces:?}");
+        assert!(!spaces.contains(&Space::Exhausted), "it has left the nodes {spaces:?}");
+        Ok(())
+    });
+}
+
+/// W396.
+#[test]
+fn a_burst_of_scattered_writes_leaves_room_for_overwrites() {
+    overwrite_after_a_scattered_burst(&SOURCES);
+}
+
+/// The target knows its followers' room only from heartbeats.
+#[test]
+fn a_burst_of_scattered_writes_leaves_room_on_followers_that_are_fuller_than_their_target() {
+    baton_known_bug::known_bug!("W397" fails with "the overwrite was refused");
+    overwrite_after_a_scattered_burst(&[1, 2]);
+}
+
+/// What the agent does not take waits in the VM's socket.
+#[test]
+fn a_deep_queue_is_answered_in_time_by_full_nodes_with_slow_drives() {
+    baton_known_bug::known_bug!("T175" fails with "the queue was answered after");
+    let vms = vec![vec![SOURCES]];
+    tell_in(&Shape { nodes: 3, racks: 3, size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
+        rest(world)?;
+        let full = Ailments { free_bytes: Some(1 << 20), delay: ms(20), ..Ailments::default() };
+        SOURCES.into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(2500))?;
+        assert!(SOURCES.iter().all(|&node| space_of(world, node) != Space::Ample));
+        let began = world.now();
+        for first in (0..1024).map(|nth| 8 * EXTENT_SECTORS + 64 * nth) {
+            wait(world, ms(10_000), "the agent takes a write", |world| world.accepts(LEAD))?;
+            world.request(Verb::Write, LEAD, first..first + 8);
+            world.run_for(us(200))?;
+        }
+        drain(world, ms(60_000))?;
+        assert_eq!(world.refused_for_space(), 1024);
+        let waited = world.now() - began;
+        assert!(waited <= ms(10_000), "the queue was answered after {waited:?}");
         Ok(())
     });
 }

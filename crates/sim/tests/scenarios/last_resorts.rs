@@ -94,11 +94,15 @@ fn a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying() {
         // The destination's own writes wait for the hold, so only the source's are looked at.
         world.run_for(ms(10))?;
         let ownership = |world: &World, it| world.state(it).expect("it runs").ownership.clone();
-        let before = disks.map(|it| (it, ownership(world, it)));
-        wait(world, ms(100), "the source writes to both", |world| {
-            before.iter().all(|(it, then)| ownership(world, *it).has_written_since(then))
-        })?;
-        world.run_for(ms(1000))?;
+        let end = world.now() + ms(1000);
+        while world.now() < end {
+            let before = disks.map(|it| (it, ownership(world, it)));
+            // The load alone leaves longer gaps between one disk's writes.
+            disks.into_iter().for_each(|it| world.request(Verb::Write, it, 0..8));
+            wait(world, ms(100), "the source writes to both", |world| {
+                before.iter().all(|(it, then)| ownership(world, *it).has_written_since(then))
+            })?;
+        }
         assert_eq!(halts(world), 0);
         world.end_held(End::Abort);
         Ok(())
