@@ -132,6 +132,12 @@ impl Options {
                          of its own. Grow the volume without --domain or --qmp"
                     )));
                 }
+                if disk["ro"] == true {
+                    return Err(Error::Usage(format!(
+                        "that guest has {name} read-only, and QEMU resizes no such disk. Grow the \
+                         volume without --domain or --qmp"
+                    )));
+                }
                 if !monitor.is_active(disk).await? {
                     return Err(Error::Conflict(
                         "that guest has not run since it was migrated, and its QEMU would crash if \

@@ -91,6 +91,18 @@ fn growth_reaches_a_guest_whose_disk_copies_on_read() {
     assert_eq!(size_in_guest(&monitor), 128 * MIB);
 }
 
+/// H440.
+#[test]
+fn growth_refuses_a_read_only_disk_before_it_touches_the_guest() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"];
+    let monitor = folder.path().join("qmp").display().to_string();
+    let top = "-blockdev node-name=top,driver=raw,file=disk,read-only=on";
+    let _qemu = start_qemu(uri, &monitor, top);
+    cluster.baton(&format!("volume grow disk --size 128M --qmp {monitor}")).failed(2, "read-only");
+    assert_eq!(cluster.api.volume("disk").size_bytes, 64 * MIB);
+}
+
 /// A QEMU with no `reconnect-delay`. Its disk is the node `top`, which `nodes` puts on the export `disk`.
 fn start_qemu(uri: &str, monitor: &str, nodes: &str) -> Background {
     let socket = baton_api::socket_of(uri).unwrap();
