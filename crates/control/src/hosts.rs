@@ -7,9 +7,10 @@ use std::time::Duration;
 use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::limits::SILENCE;
-use baton_proto::{Grant, HostId, Identity, Party, Role, Version};
+use baton_proto::{Grant, HostId, Identity, Party, Role, Version, VolumeId};
 use futures_util::future::join_all;
 
+use crate::attachments::last_writes::LastWrites;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Disk, Host};
 use crate::failure::{CONTENDED, Failure, Result};
@@ -37,6 +38,9 @@ part! {
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
         versions: Arc<Versions>,
+    }
+    owns {
+        last_writes: LastWrites,
     }
 }
 
@@ -109,13 +113,25 @@ impl Hosts {
         }
     }
 
-    /// A client may disconnect without waiting for its writes, and a fence would cut those short. This
-    /// waits for as long as the host lives, so its caller must set a limit.
-    pub async fn finish_writes(&self, host: &str, disks: &[Disk]) {
+    /// A client may disconnect without waiting for its writes, and a fence would cut those short. So
+    /// would an export that lacks their disk. This must come before either.
+    pub async fn finish_writes(&self, host: &str, leaving: &[Disk]) {
+        let keys = Vec::from_iter(leaving.iter().map(|it| (it.id, it.generation)));
+        self.last_writes.wait(&keys, self.await_writes(host, leaving)).await;
+    }
+
+    /// The volume's fence is committed.
+    pub fn forget_last_writes(&self, volume: VolumeId) {
+        self.last_writes.forget(volume);
+    }
+
+    /// It waits for as long as the host lives.
+    async fn await_writes(&self, host: &str, disks: &[Disk]) {
         if self.versions.in_force() < Version::ORDERLY_DETACH {
             return;
         }
         let host = Party::Host(HostId::named(host));
+        self.fleet.await_dialling(|| !self.links.is_up(host)).await;
         let ask = |&Disk { id: volume, generation, .. }| {
             self.links.command(host, Command::FinishWrites { volume, generation })
         };

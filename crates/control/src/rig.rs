@@ -45,6 +45,8 @@ pub struct Members {
     /// The next record that this picks gets no answer, and waits in `delayed`.
     pub delay_next: Option<fn(&Record) -> bool>,
     pub delayed: Vec<(VolumeId, Record)>,
+    /// All that hosts have been told, in order.
+    pub commands: Vec<Command>,
 }
 
 fn shards() -> [ShardId; 3] {
@@ -144,6 +146,7 @@ impl Members {
                 Some(ControlMessage::Reply(reply))
             }
             (Party::Host(host), ControlMessage::Admin(AdminMessage::Command { tag, command })) => {
+                self.commands.push(command.clone());
                 let result = match command {
                     Command::Export(export) if !self.refusing_hosts.contains(&host) => {
                         Ok(Done::Exported { socket: format!("/{}.sock", export.grant.generation) })

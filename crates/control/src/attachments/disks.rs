@@ -19,7 +19,6 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
-use crate::attachments::last_writes::LastWrites;
 use crate::backups::guard::StandbyGuard;
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
@@ -53,9 +52,6 @@ part! {
         deletions: Arc<Deletions>,
         exports: Arc<Exports>,
         standby_guard: Arc<StandbyGuard>,
-    }
-    owns {
-        last_writes: LastWrites,
     }
 }
 
@@ -183,7 +179,7 @@ impl Disks {
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;
-        self.finish_writes(&attachment.host, &leaving).await;
+        self.hosts.finish_writes(&attachment.host, &leaving).await;
         let joined = match attachment.is_partial {
             true => Ok(()),
             false => {
@@ -208,12 +204,6 @@ impl Disks {
         }
         transaction.commit().await?;
         Ok((attachment, joined))
-    }
-
-    /// Waits for the writes that the disks' clients have left behind, while their host answers.
-    async fn finish_writes(&self, host: &str, disks: &[Disk]) {
-        let leaving = Vec::from_iter(disks.iter().map(|it| (it.id, it.generation)));
-        self.last_writes.wait(&leaving, self.hosts.finish_writes(host, disks)).await;
     }
 
     /// `shrinking` has the generations that are losing disks.
@@ -356,7 +346,7 @@ impl Disks {
                 }
                 continue;
             }
-            self.last_writes.forget(disk.id);
+            self.hosts.forget_last_writes(disk.id);
             record_owner(
                 transaction,
                 &mut disk,

@@ -78,8 +78,12 @@ impl Exports {
     /// Tells an attachment's hosts its volumes' present sizes, limits and placement.
     pub async fn update(&self, attachment: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        let is_partial =
-            transaction.get(attachment).await?.is_some_and(|it: Attachment| it.is_partial);
+        let row = transaction.get::<Attachment>(attachment).await?;
+        let is_partial = row.as_ref().is_some_and(|it| it.is_partial);
+        if let Some(Attachment { host, mut disks, .. }) = row {
+            disks.retain(|disk| disk.stage == DiskStage::Leaving);
+            self.hosts.finish_writes(&host, &disks).await;
+        }
         let mut exports = self.wanted_exports(&mut transaction, attachment).await?;
         exports.retain(|_| !is_partial);
         let sockets = self.export_unless_fenced(exports).await?;

@@ -41,10 +41,55 @@ impl LastWrites {
 
 #[cfg(test)]
 mod tests {
+    use baton_api::NewAttachment;
+    use baton_proto::admin::Command;
+    use baton_proto::limits::GATEWAY_SILENCE;
     use tokio::time::sleep_until;
 
     use super::*;
+    use crate::attachments::disks::record_unsettled;
+    use crate::catalog::rows::{Attachment, DiskStage};
     use crate::repeat::repeat;
+    use crate::rig::Rig;
+
+    /// Leaves a VM as an unplug of its second disk does, while that waits.
+    async fn begin_unplug(rig: &Rig) -> Attachment {
+        let volumes = vec!["root".to_owned(), "data".to_owned()];
+        for volume in &volumes {
+            rig.add_volume(volume).await;
+        }
+        let new = NewAttachment { name: "vm".into(), host: "h1".into(), volumes };
+        rig.calls.attachments.attach(&new).await.unwrap();
+        let mut transaction = rig.catalog.transaction();
+        let mut vm: Attachment = transaction.get("vm").await.unwrap().unwrap();
+        vm.disks[1].stage = DiskStage::Leaving;
+        record_unsettled(&mut transaction, &vm).await.unwrap();
+        rig.members.lock().commands.clear();
+        vm
+    }
+
+    /// L320.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_update_of_the_vm_closes_no_leaving_disk_before_its_last_writes() {
+        let rig = Rig::new().await;
+        let leaving = begin_unplug(&rig).await.disks[1].id;
+        rig.calls.volume_changes.finish_growth("root").await.unwrap();
+        let step = |command: &Command| match command {
+            Command::FinishWrites { volume, .. } if *volume == leaving => Some("finish"),
+            Command::Export(it) if it.volumes.iter().all(|it| it.id != leaving) => Some("close"),
+            _ => None,
+        };
+        let steps = Vec::from_iter(rig.members.lock().commands.iter().filter_map(step));
+        assert_eq!(steps, ["finish", "close"]);
+    }
+
+    /// L321.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_new_controller_gives_up_on_no_host_that_has_had_no_time_to_dial() {
+        let (started, rig) = (Instant::now(), Rig::new().await);
+        rig.calls.hosts.finish_writes("absent", &begin_unplug(&rig).await.disks[1..]).await;
+        assert!(started.elapsed() >= GATEWAY_SILENCE, "it gave up after {:?}", started.elapsed());
+    }
 
     /// How many seconds a detach waits, over all of its tries, for writes that stand still so long.
     async fn waited_s(last_writes: &LastWrites, generation: u64, stall_s: u64) -> u64 {

@@ -4,7 +4,7 @@ pub mod connections;
 pub mod disks;
 pub mod exports;
 pub mod holds;
-mod last_writes;
+pub mod last_writes;
 pub mod migrations;
 mod writes;
 
