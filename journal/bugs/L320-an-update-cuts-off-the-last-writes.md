@@ -15,6 +15,7 @@ The wait and its limit belong to `Hosts`, and an update waits too.
 ## Tests
 
 `an_update_of_the_vm_closes_no_leaving_disk_before_its_last_writes`.
+The tester's script ended the stall only once the growth had returned, which now gets 503. With the growth in the background, it passes, and fails without the fix.
 
 ## Cost
 
