@@ -10,7 +10,7 @@ A standby knows its cluster from its last backup's manifest. With read-only keys
 
 ## Fix
 
-Pruning leaves a later backup of the same volumes. So the standby goes on only if all the backups after its own are from one cluster. [L277](L277-a-standby-whose-backups-are-deleted.md) remains.
+Pruning leaves a later backup of the same volumes. So the standby goes on only if all the backups after its own are from one cluster. [L277](L277-a-standby-whose-backups-are-deleted.md) needed more.
 
 ## Tests
 

@@ -1,6 +1,4 @@
-# L277: a standby with read-only keys forgets its cluster once its backups are deleted
-
-**Status:** open.
+# L277: a standby with read-only keys forgot its cluster once its backups were deleted
 
 ## How it showed
 
@@ -8,12 +6,16 @@ It was found while fixing [L276](L276-a-standby-without-a-hold.md). The standby'
 
 ## Cause
 
-Nothing in the repository is left to say which cluster the standby has followed.
+Nothing in the repository was left to say which cluster the standby has followed.
 
-## What a fix needs
+## Fix
 
-The standby's record must name the cluster. Controllers of version 19 refuse a record with an unknown field, so that takes version 20. The `baton standby` commands of 0.2.0 would refuse such a record too, so it needs an upgrade step. It has not been tried, for lack of time.
+From version 20, each update stores its backup's cluster in the standby's record, and a backup of any other is refused. Controllers of version 19 refuse a record with an unknown field. So a standby is protected from its first update after finalising.
 
 ## Tests
 
-`a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters` is expected to fail.
+`a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters`, and `a_standbys_record_names_its_cluster_only_once_finalised`.
+
+## Cost
+
+One more field in the record. The `baton standby` commands of 0.2.0 can't read a record that has it.

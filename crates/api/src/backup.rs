@@ -127,6 +127,10 @@ pub struct Standby {
     pub applied: Option<StandbyUpdate>,
     /// One that is being written to the volumes, or was when its follower stopped.
     pub applying: Option<StandbyUpdate>,
+    /// The id of the cluster whose backups it has applied, if that is known. It needs version 20.
+    #[serde(default, skip_serializing_if = "Since::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub cluster: Since<20, Option<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -60,6 +60,8 @@ impl Version {
     pub const REPORTED_BASES: Self = Self(20);
     /// A backup's job has its VM's volumes, and outlasts a detach.
     pub const JOB_HISTORY: Self = Self(20);
+    /// A standby's record names the cluster that it follows.
+    pub const FOLLOWED_CLUSTERS: Self = Self(20);
     /// An invitation's end is also kept by the uptime of each controller's machine.
     pub const UPTIME_DEADLINES: Self = Self(20);
     /// A destination claims its other disks with the lead's key, and may lift an abandoned hold.

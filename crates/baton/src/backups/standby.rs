@@ -17,6 +17,7 @@ use baton_api::{
     is_scaffolding, is_standbys, last_writer,
 };
 use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm, ZerosLast};
+use baton_proto::{Since, Version};
 use futures_util::future::try_join_all;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
@@ -180,6 +181,7 @@ impl Follow {
             volumes: BTreeMap::new(),
             applied: None,
             applying: None,
+            cluster: Since(None),
         });
         if record.state != StandbyState::Following {
             if !self.all {
@@ -217,7 +219,7 @@ impl Follow {
             Some(id) => vm.find_held(id, &holder).await?,
             None => None,
         };
-        check_same_vm(vm, applied, before.as_ref(), &vm.manifest(newest).await?).await?;
+        check_same_vm(vm, &record, before.as_ref(), &vm.manifest(newest).await?).await?;
         let (manifest, hold) = vm.hold(newest, &holder).await?;
         match (Turn { api, record }).apply(vm, &manifest, before.as_ref(), &self.host, out).await {
             Ok(written_bytes) => {
@@ -238,12 +240,16 @@ impl Follow {
 /// Another cluster's backup may be of a namesake, which must not take this VM's place.
 async fn check_same_vm(
     vm: &Vm,
-    applied: Option<BackupId>,
+    record: &Standby,
     held: Option<&Manifest>,
     next: &Manifest,
 ) -> Result<(), Error> {
-    let verdict = match (held, applied) {
+    let clusters = record.cluster.0.as_ref().zip(next.cluster.as_ref());
+    let verdict = match (held, backup_of(&record.applied)) {
         (Some(held), _) if held.is_of_other_cluster_than(next) => "is",
+        (Some(held), _) if held.shares_a_volume_with(next) => return Ok(()),
+        _ if clusters.is_some_and(|(followed, its)| followed != its) => "is",
+        _ if clusters.is_some() => return Ok(()),
         (Some(_), _) => return Ok(()),
         (None, Some(pruned)) if vm.may_be_foreign_to(pruned, next).await? => "may be",
         (None, _) => return Ok(vm.check_only_vm(next).await?),
@@ -313,6 +319,7 @@ impl<'a> Turn<'a> {
         for volume in volumes.iter().filter(|_| self.record.revision == 0) {
             if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
         }
+        let cluster = self.cluster_after(manifest).await?;
         self.check_unused().await?;
         self.record_strays().await?;
         let update = StandbyUpdate {
@@ -355,6 +362,7 @@ impl<'a> Turn<'a> {
 
         let snapshot = api.take_snapshot(&name, &volumes).await?;
         let earlier = std::mem::replace(&mut self.record.applied, self.record.applying.take());
+        self.record.cluster = Since(cluster);
         let saved = self.save().await;
         if is_overtaken(&saved) {
             // A save whose answer was lost is refused too, if another has followed it.
@@ -365,6 +373,15 @@ impl<'a> Turn<'a> {
         saved?;
         self.discard(earlier).await?;
         Ok(written.iter().map(|(bytes, _)| bytes).sum())
+    }
+
+    /// What the record is to say once this backup is applied. Version 19 has no such field.
+    async fn cluster_after(&self, backup: &Manifest) -> Result<Option<String>, Error> {
+        let followed = self.record.cluster.0.clone();
+        if followed.is_none() && self.api.versions().await?.cluster < Version::FOLLOWED_CLUSTERS.0 {
+            return Ok(None);
+        }
+        Ok(backup.cluster.clone().or(followed))
     }
 
     /// Sees that the disk has a volume of its size. Returns whether that is new.

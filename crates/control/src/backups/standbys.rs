@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use baton_api::{Page, Paging, Standby, StandbyState};
+use baton_proto::Version;
 
 use super::deposits::Deposits;
 use super::guard::StandbyGuard;
@@ -28,9 +29,15 @@ impl Standbys {
         [&new.name, &new.id]
             .into_iter()
             .chain(new.volumes.keys())
+            .chain(&new.cluster.0)
             .try_for_each(|it| check_name(it))?;
         check_repository(&new.repository)?;
         check_finalised(&self.versions)?;
+        if new.cluster.0.is_some() && self.versions.in_force() < Version::FOLLOWED_CLUSTERS {
+            return Err(Failure::Malformed(
+                "`cluster` needs `baton upgrade finalise` first".into(),
+            ));
+        }
         let mut transaction = self.catalog.transaction();
         let follows = match transaction.get::<Standby>(&new.name).await? {
             Some(old) => old == *new || (&old.id, old.revision + 1) == (&new.id, new.revision),

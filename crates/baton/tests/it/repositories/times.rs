@@ -144,8 +144,8 @@ fn a_standby_that_is_as_of_the_last_releases_backup_refuses_another_clusters() {
 }
 
 /// The standby is as one with read-only keys, whose backup `remove` is given to take away.
-fn a_standby_with_no_hold_refuses_another_cluster(remove: impl FnOnce(&Pair, &str)) {
-    let (pair, other) = (Pair::new(), TestCluster::start());
+fn a_standby_with_no_hold_refuses_another_cluster(pair: Pair, remove: impl FnOnce(&Pair, &str)) {
+    let other = TestCluster::start();
     pair.update(1);
     remove_holds(&pair);
     remove(&pair, pair.items("standbys")[0]["applied"]["backup"].as_str().unwrap());
@@ -158,21 +158,41 @@ fn a_standby_with_no_hold_refuses_another_cluster(remove: impl FnOnce(&Pair, &st
     pair.boot(1, 2);
 }
 
+fn prune_after_another(pair: &Pair, _: &str) {
+    pair.back_up(2);
+    pair.run("backup prune --keep-last 1").ok();
+}
+
 /// L276.
 #[test]
 fn a_standby_whose_backup_was_pruned_refuses_another_clusters() {
-    a_standby_with_no_hold_refuses_another_cluster(|pair, _| {
-        pair.back_up(2);
-        pair.run("backup prune --keep-last 1").ok();
+    a_standby_with_no_hold_refuses_another_cluster(Pair::new(), prune_after_another);
+}
+
+/// L276. The record can't name the cluster.
+#[test]
+fn a_standby_at_version_19_whose_backup_was_pruned_refuses_another_clusters() {
+    a_standby_with_no_hold_refuses_another_cluster(Pair::at_version_19(), prune_after_another);
+}
+
+/// L277.
+#[test]
+fn a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters() {
+    a_standby_with_no_hold_refuses_another_cluster(Pair::new(), |pair, id| {
+        pair.run(&format!("backup delete vm {id}")).ok();
     });
 }
 
+/// L277. Release 0.2.0 could not read such a record after a rollback.
 #[test]
-fn a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters() {
-    baton_known_bug::known_bug!("L277" fails with "another cluster's backup was applied");
-    a_standby_with_no_hold_refuses_another_cluster(|pair, id| {
-        pair.run(&format!("backup delete vm {id}")).ok();
-    });
+fn a_standbys_record_names_its_cluster_only_once_finalised() {
+    let pair = Pair::at_version_19();
+    pair.upgrade();
+    pair.update(1);
+    assert_eq!(pair.items("standbys")[0].get("cluster"), None);
+    pair.run("upgrade finalise").ok();
+    pair.update(2);
+    assert!(pair.items("standbys")[0]["cluster"].is_string());
 }
 
 fn on_first(pair: &Pair, words: &str) {
