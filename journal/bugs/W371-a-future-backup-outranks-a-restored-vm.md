@@ -1,5 +1,7 @@
 # W371: a backup from the future outranks those of a restored VM
 
+Fixed within a cluster, and **open** between two.
+
 ## How it showed
 
 A tester of backups found it. One backup is made while the clock is ahead. The clock is set right, the VM is restored in place, and three backups are made with `--snapshot`. A restore with no id gives the first of the four, and so does a promoted standby, with no warning (C8, D6). The newest backups are not pruned.
@@ -13,13 +15,14 @@ A tester of backups found it. One backup is made while the clock is ahead. The c
 Within a cluster, a name passes from one volume to the next. So the backups of the volume that has it now are later than those of any other that had it. That needs no clock.
 It also puts a late backup of the replaced volume before the restored VM's.
 
-After a failover the two volumes are in different clusters. The other cluster's backup then counts as older only while its date is still in the future.
+After a failover the two volumes are in different clusters. Only dates compare those. We tried counting a backup as older while its date is in the future, and undid that: see [W382](W382-a-slow-clock-reorders-a-failover.md).
 
 A standby now believes the repository's markers before it turns to dates.
 
 ## Tests
 
-`a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future`, `a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future` and `late_backups_of_a_replaced_volume_are_older_than_the_restored_vms`.
+`a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future` and `late_backups_of_a_replaced_volume_are_older_than_the_restored_vms`.
+`a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future` is expected to fail.
 
 ## Cost
 

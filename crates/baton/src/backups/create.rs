@@ -10,7 +10,6 @@ use baton_backup::{
     BackupId, Late, Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm,
 };
 use baton_net::Trust;
-use jiff::Timestamp;
 
 use super::{Bar, Listed, snapshots};
 use crate::backup::turn_at_snapshot;
@@ -274,10 +273,10 @@ async fn of_earlier_snapshots(
             has_lower_number
         } else {
             // A volume that still has its name has had it since the snapshot. So any other of this
-            // cluster had it before. Another cluster's counts as earlier only if its date can't be true.
+            // cluster had it before. Only the dates order another cluster's.
             live.iter().any(|(disk, _)| backup.disk(&disk.volume).is_some())
                 && (has_lower_number || !its.is_empty())
-                && (is_of_this_cluster || id.instant() > Timestamp::now())
+                && is_of_this_cluster
         };
         earlier.extend(is_earlier.then_some(id));
     }

@@ -298,9 +298,10 @@ fn a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future() {
     pair.boot(2, 3);
 }
 
-/// W371.
+/// This machine's clock must not be what tells: it may be the slow one (W382).
 #[test]
 fn a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future() {
+    baton_known_bug::known_bug!("W371" fails with "left: 1");
     let mut pair = Pair::new();
     back_up_ahead(&pair, 1);
     pair.first = TestCluster::start();
