@@ -98,7 +98,7 @@ enum Verb {
     History { name: String },
     /// Create a volume from an image (raw, qcow2, vmdk, vhdx, vhd or vdi), or from a chain of backups
     Import(image::Import),
-    /// Write a volume that is not attached to a raw or qcow2 image
+    /// Write a volume that is not attached to an image (raw, qcow2, vmdk, vhdx, vhd or vdi)
     ///
     /// With --node, --copy or --of it reads a remnant, which needs no other node. So it does for a salvaged
     /// volume that waits for a second node, and for the old volume while that has no majority.

@@ -60,7 +60,7 @@ enum Verb {
     List,
     /// Make a standby's volumes usable, as of its last whole backup; this needs no repository
     Promote { vm: String },
-    /// Forget a standby. Its volumes are deleted, unless it has been promoted
+    /// Forget a standby. Its volumes are deleted, unless it has been promoted or a VM has used them
     #[command(alias = "rm")]
     Delete { vm: String },
 }
