@@ -1287,7 +1287,7 @@ Model-reviewed: as strict, but that the second no longer had a held source write
 | Test | What was wrong | What it does now | Review |
 | --- | --- | --- | --- |
 | The two that use `tell_of_a_renewed_replica_without_room` | Their set-up had a stale voter dropped, which is [H371](bugs/H371-a-dropped-replica-never-votes.md). It also relied on a restarted replica not yet knowing that it lacked room. | The replica first loses its vote by being away, and its requests for changes are lost. Its last restart is a reboot. The demands are the same. With H86's guard off for the new member, the judge of room still fails the first. | Model-reviewed: the same demands, with a narrower set-up. |
-| `a_full_replica_takes_the_missed_writes_that_let_its_base_go` | It passed only through the request that was [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md). | It is expected to fail, as [H402](bugs/H402-a-full-replica-never-hears-of-trims.md). A twin with a reboot makes the same demand, and passes. | Not yet reviewed. |
+| `a_full_replica_takes_the_missed_writes_that_let_its_base_go` | It passed only through the request that was [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md). | It is expected to fail, as [H402](bugs/H402-a-full-replica-never-hears-of-trims.md). A twin with a reboot makes the same demand, and passes. | Model-reviewed: **weaker.** Its story and limits are the same, but it is now allowed to fail, as H402. The twin's reboot is the easier case, since a rebooted replica is told what it missed. |
 
 ## A reboot beside a demoted member
 
@@ -1307,6 +1307,9 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `a_devices_write_from_a_failed_attempt…` | It tells the agent that it has devices, and also demands EPERM on both disks, and that a good write lands. | Model-reviewed: stricter. |
 | `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` | Reports alone can't tell, so the test now plays the target's answer. | Model-reviewed: stricter, though it would pass if the controller never asked. |
 | `a_host_that_floods_a_controller…` | Its host declines the two questions that every host is asked, where it took them for wrong commands. Its limits are the same. | Model-reviewed: slightly looser, since those questions were not counted. They now are. |
-| `no_deletion_is_confirmed_of_what_an_incomplete_rebuild…`, `an_earlier_history_serves_nobody…` | Each upgrades its controllers while two of three nodes are down. Since W353's fix that takes `catalog trust`, so each makes that call. What they demand is the same. | Not yet reviewed. |
-| `a_volume_outlasts_a_rotten_log_header_on_each…` | It demands its story six times, since one round once missed H257. | Not yet reviewed. |
-| `a_guest_whose_destination_ends_in_post_copy…` | Its set-up's `virsh destroy` may say that the domain is not running. Once in CI it ended QEMU, and the migration's job cleaned up first. What it demands of the script is the same. | Not yet reviewed. |
+| `no_deletion_is_confirmed_of_what_an_incomplete_rebuild…`, `an_earlier_history_serves_nobody…` | Each upgrades its controllers while two of three nodes are down. Since W353's fix that takes `catalog trust`, so each makes that call. What they demand is the same. | Model-reviewed: their assertions are as strict, but they accept a new step of such an upgrade. |
+| `a_volume_outlasts_a_rotten_log_header_on_each…` | It demands its story six times, since one round once missed H257. | Model-reviewed: stricter. The story is unchanged, and a fix must pass it six times. Why one round missed is still a guess. |
+| `a_guest_whose_destination_ends_in_post_copy…` | Its set-up's `virsh destroy` may say that the domain is not running. Once in CI it ended QEMU, and the migration's job cleaned up first. What it demands of the script is the same. | Model-reviewed: as strict about the script's code and message. It no longer notices a destination that dies by itself just before the `destroy`. |
+| `_holds`, in the independent check's judge | It excuses fewer waits of a held destination. | Model-reviewed: stricter. It excuses only writes and reads behind a backlog, and only until the call is sent, or while a controller has a fault. A source's outage now counts for every held style, but the others write only after their call has answered, so that excuses nothing new. |
+| `copy_machine` | Since W350's fix it forges the controller's seal. | Model-reviewed: as strict, and W5's test is stricter. The forged seal keeps the controller from noticing by itself, so the nodes and logs must still find the catalog out. Nothing asserts that the forgery passes, so a new layout would make these tests easier unnoticed. |
+| `backups_are_listed_and_pruned_as_they_were_made…` | Since W381's fix it counts the markers only after a backup with a later date. | Model-reviewed: it still demands that they go, and now also that they stay until then. |

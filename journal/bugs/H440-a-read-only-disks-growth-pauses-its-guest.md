@@ -19,3 +19,7 @@ It refuses such a disk before it changes anything. By reading, any other lasting
 ## Cost
 
 The command, which failed anyway, no longer grows the volume first.
+
+## What a tester of the fix found
+
+The finder's script passed, with no pause.

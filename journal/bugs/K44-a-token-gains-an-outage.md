@@ -21,3 +21,7 @@ From version 20 on, each controller notes in the invitation's row its machine's 
 ## Cost
 
 A field in the row, and one more read whenever that is written.
+
+## What a tester of the fix found
+
+A token expired across an outage with the clock set back, and valid ones outlasted restarts.

@@ -27,3 +27,7 @@ A first try used plain fields, which changed version 18's samples. They are `Sin
 
 Two more reads in each of those commands. Ending a connection from before a salvage lists all attachments. Setting an unchanged schedule needs most nodes, as a change does.
 A cluster that is not finalised has no such guard.
+
+## What a tester of the fix found
+
+Stale ids of connections and schedules got 409. Mixed releases, a rollback, finalising, rebuilds and a salvage all worked. A standby's late deletion was not tried.

@@ -20,3 +20,7 @@ The order is looked at again afterwards, for backups that were listed meanwhile.
 ## Cost
 
 One more listing, and as a rule one more manifest read, with `--snapshot`.
+
+## What a tester of the fix found
+
+Fifteen kills at the manifest misordered nothing. Without the fix, thirteen did.

@@ -21,3 +21,7 @@ If the cluster has none of the later snapshots, nothing ties their backups to th
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+Repeated late backups sorted before those of 0.2.0.

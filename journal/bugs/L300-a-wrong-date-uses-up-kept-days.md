@@ -21,3 +21,7 @@ A wrong clock that passes midnight still counts a day, as a right one would.
 ## Cost
 
 More backups are kept for as long as dates keep going back, and for the rule's length after that.
+
+## What a tester of the fix found
+
+Past dates, and repeated future ones, cost no kept day.

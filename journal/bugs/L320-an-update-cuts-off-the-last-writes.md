@@ -20,3 +20,7 @@ The tester's script ended the stall only once the growth had returned, which now
 ## Cost
 
 For those 20 s at most, a growth or a new limit of another disk may get 503, and the host hears of a replica's move later.
+
+## What a tester of the fix found
+
+All 64 writes landed through a growth, a new limit, a plug, another unplug, a detach and a controller's restart.

@@ -19,3 +19,7 @@ The detach first gives the host the time to dial, as `status` does.
 ## Cost
 
 A dead host's detach takes up to 1.5 s longer, just after a controller's start.
+
+## What a tester of the fix found
+
+The finder's script passed.

@@ -37,3 +37,7 @@ A clone asks its source again many times a second while the read waits, as it al
 
 The six tests in `drive_outages.rs` fail without the fix. None of the cases was run on real processes.
 `a_read_waits_for_drives_that_take_writes_and_fail_reads_for_long` is expected to fail.
+
+## What a tester of the fix found
+
+Reads waited 42 s for a follower's failed or hung drive. They ended at its return, a write-off or an overwrite. Clones, remnants and mixed releases were not tried.

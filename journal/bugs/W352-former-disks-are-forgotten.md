@@ -23,3 +23,7 @@ The test then still failed in 4 runs of 12, for a second cause. Just after a reb
 
 A machine without the file is checked like another when it joins with a new key. That is one whose node last ran 0.2.0, or whose `data` has been full ever since.
 While a volume can't do without it, that needs `--accept-data-loss`, though nothing is lost.
+
+## What a tester of the fix found
+
+A node's own machine joined again, through old and new controllers. A former machine's join was not tried.

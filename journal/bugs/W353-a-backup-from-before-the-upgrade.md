@@ -19,3 +19,7 @@ That exception is gone. The two cases have the same files, so the first start af
 ## Cost
 
 A controller that is upgraded from 0.2.0 or earlier while half of the nodes or more are down holds calls and repairs. That ends when they return, or with `baton catalog trust`. It doesn't wait if another controller is at work.
+
+## What a tester of the fix found
+
+A restored catalog of 0.2.0 answered 503. Upgrades with one node down worked, on etcd too.

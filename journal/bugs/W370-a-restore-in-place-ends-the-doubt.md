@@ -19,3 +19,7 @@ A backup whose volumes are all new is in doubt if the newest before it is. A VM 
 ## Cost
 
 While a name is in doubt, such a backup reads some manifests twice.
+
+## What a tester of the fix found
+
+The doubt outlasted restores and pruning, and a failback raised none.

@@ -1,6 +1,6 @@
 # W371: a backup from the future outranks those of a restored VM
 
-Fixed within a cluster, and **open** between two.
+Fixed for one restore in place. **Open** between two clusters, and in the cases that its tester found.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ A standby now believes the repository's markers before it turns to dates.
 ## Cost
 
 Two more calls of the API for each disk, with `--snapshot`.
+
+## What a tester of the fix found
+
+Single restores held. But a snapshot from the future still wins if the restored volume has since been deleted or restored again, or if 0.2.0 made that volume's backup: only a volume that has its name now is known to be the later one. To order two volumes by their ids has not been tried.

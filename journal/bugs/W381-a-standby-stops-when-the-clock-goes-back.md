@@ -21,3 +21,7 @@ If the backup is deleted before the clock goes back, it gets no marker. That can
 ## Cost
 
 Some empty objects stay longer.
+
+## What a tester of the fix found
+
+A standby with no holds followed 25 rounds of 25. Without the fix, it followed 11.

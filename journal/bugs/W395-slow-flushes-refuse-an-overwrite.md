@@ -24,3 +24,7 @@ Beside a full follower that is behind or exhausted, a slow replica still counts 
 ## Cost
 
 None is known. No format has changed.
+
+## What a tester of the fix found
+
+No overwrite failed on nodes that were 94.8% full, with flushes of 1.3 s, even with a node down.

@@ -23,3 +23,7 @@ By reading, a node can still overshoot by the writes that other nodes' targets h
 ## Cost
 
 Each write reads the store's health once more, and a queued write at least twice. That was not measured. No format has changed.
+
+## What a tester of the fix found
+
+Equal nodes stayed under 93% with six guests, even with a node down. A target that is larger than its followers still exhausts them, which is W397.
