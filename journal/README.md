@@ -222,7 +222,11 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L270](bugs/L270-a-detach-ends-at-a-short-stall.md), [L271](bugs/L271-late-deletions-of-namesakes.md), [L275](bugs/L275-backups-of-given-snapshots.md),
   [L276](bugs/L276-a-standby-without-a-hold.md), [L277](bugs/L277-a-standby-whose-backups-are-deleted.md), [L278](bugs/L278-a-late-backup-from-the-future.md),
   [L280](bugs/L280-a-former-machine-at-the-same-address.md), [L281](bugs/L281-an-expulsion-in-the-quiet-seconds.md), [L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md),
-  [L290](bugs/L290-a-late-backup-that-is-cut-short.md), [L291](bugs/L291-a-late-backup-after-one-of-0.2.0.md).
+  [L290](bugs/L290-a-late-backup-that-is-cut-short.md), [L291](bugs/L291-a-late-backup-after-one-of-0.2.0.md),
+  [L300](bugs/L300-a-wrong-date-uses-up-kept-days.md),
+  [L320](bugs/L320-an-update-cuts-off-the-last-writes.md),
+  [L321](bugs/L321-a-new-controller-fences-at-once.md),
+  [L325](bugs/L325-a-rebuild-expels-beside-unfound-rot.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -281,7 +285,14 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W340](bugs/W340-a-wrong-block-passes-by-chance.md), [W345](bugs/W345-namesakes-at-two-paces.md), [W346](bugs/W346-a-refusal-after-an-unanswered-extension.md),
   [W347](bugs/W347-an-unshelve-on-an-uploads-host.md), [W350](bugs/W350-a-restore-that-the-bookmark-missed.md), [W351](bugs/W351-a-refused-trust-took-effect.md),
   [W352](bugs/W352-former-disks-are-forgotten.md), [W353](bugs/W353-a-backup-from-before-the-upgrade.md), [W355](bugs/W355-a-hung-node-counted-as-room.md),
-  [W370](bugs/W370-a-restore-in-place-ends-the-doubt.md), [W371](bugs/W371-a-future-backup-outranks-a-restored-vm.md).
+  [W370](bugs/W370-a-restore-in-place-ends-the-doubt.md), [W371](bugs/W371-a-future-backup-outranks-a-restored-vm.md),
+  [W380](bugs/W380-a-standby-of-0.2.0-takes-a-namesake.md),
+  [W381](bugs/W381-a-standby-stops-when-the-clock-goes-back.md),
+  [W382](bugs/W382-a-slow-clock-reorders-a-failover.md),
+  [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md),
+  [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
+  [W397](bugs/W397-a-burst-exhausts-the-followers.md),
+  [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
@@ -296,7 +307,9 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [K31](bugs/K31-an-old-controller-makes-an-old-disk-sure.md),
   [K40](bugs/K40-a-revoked-gateway-withholds-the-news.md), [K41](bugs/K41-a-revoked-controller-returns-under-another-name.md), [K42](bugs/K42-a-revoked-controller-plants-an-authority.md),
   [K43](bugs/K43-a-restart-renews-a-join-token.md), [K50](bugs/K50-metrics-need-no-token.md), [K55](bugs/K55-a-held-destination-halts-a-volume.md),
-  [K44](bugs/K44-a-token-gains-an-outage.md).
+  [K44](bugs/K44-a-token-gains-an-outage.md),
+  [K60](bugs/K60-a-token-gains-a-reboot.md),
+  [K66](bugs/K66-a-host-floods-a-shard.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
@@ -366,7 +379,13 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H372](bugs/H372-an-exhausted-store-frees-nothing-in-place.md), [H373](bugs/H373-missed-writes-pass-for-a-copy.md), [H380](bugs/H380-one-volume-keeps-a-node-down.md),
   [H381](bugs/H381-a-hung-drive-stops-a-start.md), [H382](bugs/H382-old-files-on-a-full-btrfs.md), [H390](bugs/H390-a-standby-calls-its-own-cluster-foreign.md),
   [H395](bugs/H395-a-waiting-controller-keeps-its-members.md), [H400](bugs/H400-a-read-waits-for-an-expelled-node.md), [H401](bugs/H401-a-clone-that-frees-under-half.md),
-  [H402](bugs/H402-a-full-replica-never-hears-of-trims.md).
+  [H402](bugs/H402-a-full-replica-never-hears-of-trims.md),
+  [H430](bugs/H430-a-question-that-version-18-lacks.md),
+  [H440](bugs/H440-a-read-only-disks-growth-pauses-its-guest.md),
+  [H445](bugs/H445-a-sick-node-bars-a-second-revert.md),
+  [H446](bugs/H446-a-clone-waits-for-a-dead-node.md),
+  [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
+  [H455](bugs/H455-a-blocked-log-drops-audit-lines.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -389,4 +408,9 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T80](bugs/T80-a-reboot-waits-for-a-silent-node.md),
   [T115](bugs/T115-a-reboot-waits-for-a-dead-destination.md), [T116](bugs/T116-a-clone-knew-only-dead-destinations.md), [T120](bugs/T120-a-hold-with-no-word-from-the-source.md),
   [T126](bugs/T126-the-longest-log-cannot-flush.md), [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), [T128](bugs/T128-a-demotion-that-nobody-seconded.md),
-  [T140](bugs/T140-reads-push-out-each-others-patches.md), [T150](bugs/T150-a-reboot-needs-a-controller.md).
+  [T140](bugs/T140-reads-push-out-each-others-patches.md), [T150](bugs/T150-a-reboot-needs-a-controller.md),
+  [T165](bugs/T165-a-dead-drive-keeps-its-vote.md),
+  [T170](bugs/T170-a-rebooted-destination-waits-for-a-dead-voter.md),
+  [T171](bugs/T171-a-paused-target-demotes-a-voter-that-is-back.md),
+  [T175](bugs/T175-a-deep-queue-on-full-slow-nodes.md),
+  [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md).

@@ -1,6 +1,6 @@
 # The limits that 0.2.0 admitted
 
-**Status:** 61 claims are fixed, in whole or in part, and 12 are gone. 17 have no fix, 25 break no promise, 35 are open, and 3 rows are not settled.
+**Status:** 63 claims are fixed, in whole or in part, and 12 are gone. 17 have no fix, 26 break no promise, and 35 are open.
 
 ## Problem
 
@@ -43,7 +43,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | loss 17a | A mirror of a volume onto itself undoes the guest's writes, with the default hold or the script | Gone in part | A mirror's data is old only if the source has written since `begin`, and its writes are then held: `a_write_or_a_trim_of_any_disk_keeps_the_hold`, `a_hold_outlasts_the_loss_of_the_catalog_and_of_the_destinations_folder`. Those use plain writes, and no real mirror. The script copies no volume: `a_migration_that_copies_storage_loses_no_write`. The reviewer adds that a mirror's held write still lands at `switch` or `finish`, so by hand it is as loss 17b. |
 | loss 17b | The same by hand, with `hold_writes: false` | No fix | A mirror's writes come from the destination's QEMU, on the guest's own connection, so nothing tells them from a guest's. With no hold, the first must switch (A5), and each must be applied (B5). HYPERVISORS.md warns of it. |
 | loss 17c | A host's own write to a destination's device moves the disks | No promise | The destination's first write is the switch (A5), and the kernel does not say who wrote. By default it moves them only from a source that has not written since `begin`, so no acknowledged write is lost by the move. |
-| loss 18a | A late call with no `if_*` acts on whatever has the name | Open in part | The deletion of a connection, a schedule or a standby takes no `if_*`: [L271](bugs/L271-late-deletions-of-namesakes.md), `a_late_deletion_spares_a_later_connection_of_that_name`. Any other call that names nothing has no fix: on a connection that is still open, it is byte for byte a new call. |
+| loss 18a | A late call with no `if_*` acts on whatever has the name | Fixed in part | From version 20, the deletion of a connection, a schedule or a standby takes `if_id`: [L271](bugs/L271-late-deletions-of-namesakes.md). A call that names nothing has no fix: on a connection that is still open, it is byte for byte a new call. |
 | loss 18b | A held-up commit lands after a repeat and a deletion | Fixed | [W290](bugs/W290-a-held-up-creation-lands-late.md): `a_creation_that_is_held_up_through_its_repeat_and_a_deletion_makes_nothing`. The other three calls change a row that exists, whose stamp refuses a late commit. |
 | loss 19a | A detach cuts off, after 1 s, writes that are throttled or still landing | Fixed | [L230](bugs/L230-a-detach-cuts-off-the-last-writes.md): `a_detach_lets_the_writes_before_an_orderly_disconnect_finish_but_does_not_wait_for_long`. It shows the throttled case. The wait for slow writes has no test in the project. |
 | loss 19b | It cuts off those of a host that is silent, lands none for 1 s, or needs over 20 s | Fixed in part | [L270](bugs/L270-a-detach-ends-at-a-short-stall.md), `a_detach_outwaits_the_longest_stall_that_is_allowed`: a host that answers gets 20 s, whether or not writes land. The rest has no fix: a silent host can't be told from a dead one, nor one that needs longer from a hostile one, and a detach must fence those. None of these writes was acknowledged. |
@@ -62,8 +62,8 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | answer 3b | EIO after 30 s for a block or page that a working drive fails to read, or whose outage the target can't see | Open | [W271](bugs/W271-eio-for-a-sector-that-recovers.md), `a_read_waits_for_drives_that_take_writes_and_fail_reads_for_long` |
 | answer 3c | An unreadable page costs blocks that other replicas have | Gone | [W15](bugs/W15-eio-beside-a-good-copy.md), `one_block_that_is_bad_on_the_other_replicas_does_not_cost_all_of_an_unreadable_page` |
 | answer 4a | ENOSPC beside one full node and one away for 3 s | Open | [W319](bugs/W319-enospc-while-a-replica-is-away.md), `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away` |
-| answer 4b | ENOSPC for an overwrite that waited 5 s | Fixed | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again` |
-| answer 4c | ENOSPC on cramped nodes, of unverified cause | Not settled | The record names no seed, and those runs were not repeated. W319 and W317 would each explain it, but that is not shown. It has no test of its own. |
+| answer 4b | ENOSPC for an overwrite that waited 5 s | Fixed | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md) |
+| answer 4c | ENOSPC on cramped nodes, of unverified cause | Open | Which cause that run met can't be known. Testers found [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md) and [W396](bugs/W396-a-burst-exhausts-all-nodes.md), which are fixed. [W319](bugs/W319-enospc-while-a-replica-is-away.md) and [W397](bugs/W397-a-burst-exhausts-the-followers.md) are open. |
 | answer 5 | Cinder calls an extension failed that then happens | Fixed | [W291](bugs/W291-a-failed-extension-happens-later.md): `test_an_extension_is_not_called_failed_while_it_may_yet_happen` |
 | answer 6a | At version 18, `status` says that a healthy volume has no majority | Fixed | [W296](bugs/W296-no-majority-before-finalising.md): `a_leftover_replica_makes_no_volume_unavailable_in_version_18_either` |
 | answer 6b | A 0.1.0 controller answers 200 to a `begin` that it then aborts | No fix | Both sides of that race run in the released binary. Later controllers don't have it, at any version: `no_repeat_begins_a_migration_that_the_reconciler_is_giving_up`. |
@@ -75,14 +75,14 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | answer 11 | A Cinder upload loses its export at an unshelve | Fixed | [W292](bugs/W292-an-unshelve-cuts-an-upload-off.md): `test_an_upload_keeps_its_export_though_its_shelved_server_returns_on_another_host` |
 | security 1a | A hostile destination takes a disk though the migration is aborted | Fixed | [K22](bugs/K22-a-destination-takes-a-disk.md), from version 20 on: `an_abort_leaves_the_source_a_disk_that_the_destination_claimed_out_of_turn` |
 | security 1b | The same at version 18 or 19 | No fix | A released node takes such a claim, and may be any volume's target until the cluster is finalised (U3). K22 stays among the known issues: `an_abort_leaves_the_source_its_disks_in_version_19_too`. |
-| security 2 | A hostile host overloads a node, stops its own volume, uses up its snapshots, or holds up finalising | Fixed in part | [K55](bugs/K55-a-held-destination-halts-a-volume.md), `a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying`. A host that owns a volume or may claim it can still halt it until its node restarts, but could overwrite it anyway. The rest keeps to X2, which promises that a host reaches only what is granted, can't write once fenced, and poses as nobody; revoking the host ends it. U3 requires finalising to wait for a member that says it is older. Not settled: a reviewer holds that overload breaks B7 for other hosts. |
+| security 2 | A hostile host overloads a node, stops its own volume, uses up its snapshots, or holds up finalising | Fixed in part | [K55](bugs/K55-a-held-destination-halts-a-volume.md), `a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying`. A host that owns a volume or may claim it can still halt it until its node restarts, but could overwrite it anyway. The rest keeps to X2, which promises that a host reaches only what is granted, can't write once fenced, and poses as nobody; revoking the host ends it. U3 requires finalising to wait for a member that says it is older. Overload may break D30 for other hosts: [K66](bugs/K66-a-host-floods-a-shard.md). |
 | security 3a | A revoked or replaced member is believed by those who are cut off | No fix | A member that hears from nobody who knows can't tell. It could only stop serving when it is out of touch, which C8 and C9 forbid. One honest peer is enough, and a log refuses a replaced host once its successor has opened it: `nodes_that_are_cut_off_from_all_who_know_do_not_serve_a_replaced_host`. |
 | security 3b | A revoked controller keeps its members for up to 8 minutes | Fixed | [K40](bugs/K40-a-revoked-gateway-withholds-the-news.md); `a_member_leaves_a_revoked_gateway_soon_after_a_peer_has_shown_it_the_revocation`. A member with no informed peer, such as a host with no disk, still waits for its next visit. |
 | security 4 | A thief with the authority's key and a controller's address plants a successor | Open | [K42](bugs/K42-a-revoked-controller-plants-an-authority.md); `the_authoritys_key_alone_plants_no_successor_in_a_member`. |
 | security 5a | An unknown key with a higher serial is let in and reported | Open | [K41](bugs/K41-a-revoked-controller-returns-under-another-name.md); `a_revoked_controller_does_not_get_back_in_under_another_name`. |
 | security 5b | Members accept expired certificates | No promise | X6 and C8 promise just that. A member that has never joined is barred: `expiry_bars_a_member_that_has_never_joined`. |
 | security 5c | A join token can last twice its life | Fixed | [K43](bugs/K43-a-restart-renews-a-join-token.md); `a_restart_with_the_clock_set_back_gives_an_invitation_no_time_back`. |
-| security 5d | It gains the time for which no controller ran, if the clock is set back by as much | Open | [K44](bugs/K44-a-token-gains-an-outage.md), which has no test |
+| security 5d | It gains the time for which no controller ran, if the clock is set back by as much | Open in part | [K44](bugs/K44-a-token-gains-an-outage.md) is fixed from version 20. After a reboot it is [K60](bugs/K60-a-token-gains-a-reboot.md). |
 | security 6a | A node that reports 2^47 has later numbers ignored | No promise | Only a hostile node reports that, and nodes are trusted until revoked: it could as well forge data. A revoked one is not followed ([K5](bugs/K5-revoked-node-and-a-starting-controller.md)). |
 | security 6b | No member can be revoked while the catalog is old | No promise | O6 promises 503 for calls meanwhile, so no revocation is confirmed and then ignored. No host can hold the rebuild up ([K10](bugs/K10-unbounded-answers-of-hosts.md)), and `catalog rebuild --expel` shuts a node out. |
 | security 7a | Any guest's QEMU opens any export of its host | No promise | X7 gives the exports to `socket_group` as a whole. A guest reaches only its disks (X1), unless it first takes over QEMU, which is then one of that group's users. |
@@ -127,7 +127,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | judge 5 | The test of demotions was cut to 5,000 | Fixed | [T46](bugs/T46-demotions-fall-behind.md). The test that was cut, `the_changes_for_a_whole_rack_are_spread_over_less_than_two_seconds`, has 12,000 again, in 2 s and not 28. |
 | judge 6 | `rack-lost-when-full.toml` got twice the room | Fixed | It has its first sizes again. It passed one run at those, and is no part of `make test`. |
 | judge 7 | The store's wide model repairs while it waits | Fixed | Only a row with a bad page, or a bad block that it must copy, may wait for repair. `a_merge_that_waits_for_a_repair_that_it_does_not_need_is_caught` |
-| judge 8 | Any earlier absence excuses a demotion | Fixed | The absence must be the present one, and a lost disk must be lost when the removal is proposed. `a_demotion_for_an_absence_that_is_over_is_caught`. That found [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), which is open, and has a named excuse; and [T128](bugs/T128-a-demotion-that-nobody-seconded.md), which is open too. |
+| judge 8 | Any earlier absence excuses a demotion | Fixed | The absence must be the present one, and a lost disk must be lost when the removal is proposed. `a_demotion_for_an_absence_that_is_over_is_caught`. That found [T127](bugs/T127-a-new-target-removes-a-sound-voter.md), which is open, and has a named excuse; and [T128](bugs/T128-a-demotion-that-nobody-seconded.md), which is fixed. |
 | judge 9 | An old disk need not be found out after a catalog's loss | Fixed | That holds only if neither a peer nor the rebuilt catalog has a later mark, and then nothing can tell it. `an_old_disk_that_its_peers_let_pass_is_caught_though_the_catalog_is_lost`. |
 | judge 10 | A remnant may refuse reads by extent | Fixed | The read must have a damaged block, or its extent a gap, which may hide a later version of any block. `a_remnant_that_refuses_a_rotten_blocks_neighbours_is_caught` |
 | judge 11 | Bounds on a lost drive's cost, and on the page's size | No promise | No promise bounds either. The tests still demand that every block comes back. `an_emptied_drive_with_a_log_costs_…` allows no more than the drive held, and one element for each volume still fails the page's test. |
@@ -137,16 +137,16 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | judge 14 | The benchmark's 10 s leave out the VM's queue | No promise | B7 counts from when a request is sent, and so does the checker. A request that a VM has not sent is unknown to Baton, and under an open load above capacity that queue grows without bound on any system. The reports' latencies and stalls include it. `only_a_fault_that_leaves_no_majority_in_reach_excuses_a_stall` has the doctored histories. |
 | document 1 | "No open bug is known to lose data or give a wrong answer" | Fixed | The README and the known issues list each one that does. |
 | document 2 | "Each was traced" | Fixed | The three seeds are H98 and H101. TESTING.md now says that longer sweeps still find bugs. |
-| document 3, 4 | Limits that broke a promise were not among the known issues | Fixed | Each row here that breaks one now has an id. |
+| document 3, 4 | Limits that broke a promise were not among the known issues | Fixed in part | Each open row has an id. Loss 7c and 7d have none, and are among the known issues' losses that can't be ruled out. Security 3a is in ACCESS.md. |
 | document 5 | "One old disk loses nothing" | Fixed | PROMISES.md links to its exceptions, which loss 4 to 8 settle. |
 | document 6 | `trust-disks` "lets all of them go on" | Open | H101 is fixed. What is left is stall 7. |
 | document 7 | "Kept every promise", beside waits of 66 s | Fixed | The README gives those waits, and the targets that moved twice. |
 | document 8 | The limits sent the reader to a file that is not kept up | Fixed | A reviewer read that file for ways to lose data. The six that no guide stated are now in the guides. |
 | document 9 | Three entries called mended bugs open | Fixed | Each says what became of its bug. |
 | weaker 1, 2; contradiction 2 | A first write may wait for a call, and so for a controller | Open | [T120](bugs/T120-a-hold-with-no-word-from-the-source.md), T45 and [H260](bugs/H260-a-fence-with-no-verdict.md). The stronger statement and P9 can't both hold. |
-| weaker 3 | A volume needs both of the others until a demoted replica has caught up | Not settled | B7 needs two replicas with their data, and that one lacks writes. But C10 says that I/O goes on when one returns. It is among the known issues, with no id. |
-| weaker 4, 6, 7, 15 | A rebuild needs every node; a salvaged volume can't be reverted to older snapshots; deletions and revocations need a majority; an upgrade may have to pass through an earlier release | Not settled | Nobody examined these. |
-| weaker 5 | A rebuild recovers less | Fixed in part | Schedules and standbys: loss 21. Disks' marks: loss 5. Nodes' modes were not examined. |
+| weaker 3 | A volume needs both of the others until a demoted replica has caught up | Open | [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md). The volume waits even if that replica has missed no write, where 0.1.0 went on. |
+| weaker 4, 6, 7, 15 | A rebuild needs every node; a salvaged volume can't be reverted to older snapshots; deletions and revocations need a majority; an upgrade may have to pass through an earlier release | No promise | D15 asks for every node, and a volume's quorum may lie on the absent ones. D14 leaves snapshots with the old volume. D17 and D27 ask for the majorities, and the changelog now lists both. No release has raised `OLDEST`, and VERSIONS.md now forbids it. |
+| weaker 5 | A rebuild recovers less | Fixed in part | Schedules and standbys: loss 21. Disks' marks: loss 5. Nodes' modes are recovered. |
 | weaker 8 | 120 ms of silence replace a target, where it was 250 | No promise | Neither figure promised that a shorter pause is waited out: see stall 14a. The shorter time does not make a glitch move targets: `a_long_calm_does_not_let_a_short_glitch_of_everything_change_a_target` and `cutting_off_all_hosts_for_three_seconds_changes_no_target`. |
 | weaker 9a, contradiction 8a | Full nodes refuse some trims that end within a block | Open | [W315](bugs/W315-a-trim-of-sectors-needs-room.md), `trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots` |
 | weaker 9b | A clone or a revert gets 507 at 87% | No promise | D10 asks for it: a copy must not take the guests' room. |
@@ -163,7 +163,7 @@ A reviewer who had written none of the arguments attacked all 60, by reading, an
 | contradiction 5 | The catalog "needs no backup", yet schedules do | Fixed | From version 20 (loss 21). |
 | contradiction 6 | An expelled node's name can, and can't, be used again | Fixed | The guide meant `catalog rebuild --expel`, and the help `node expel --revoke`. ACCESS.md now says "but not revoked". |
 | contradiction 7 | Revoked "for good", yet believed by a member that is cut off | No fix | As security 3a. |
-| contradiction 8b | Full nodes refuse some overwrites | Fixed in part | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md), `an_overwrite_that_has_long_waited_behind_a_refused_write_is_tried_again`. With only the logs' reserve left, an overwrite would take the room that trims need. |
+| contradiction 8b | Full nodes refuse some overwrites | Open in part | [W317](bugs/W317-an-overwrite-gets-anothers-refusal.md) is fixed. With only the logs' reserve left, an overwrite would take the room that trims need: [W397](bugs/W397-a-burst-exhausts-the-followers.md). |
 | contradiction 10 | RECOVERY.md does not warn of a salvage before finalising | Fixed | It does now. The salvage is refused, so it blocks no rollback (loss 22a). |
 | contradiction 11 | An error comes "only where waiting can't help", yet EIO comes after 30 s | Open | True now for an outage of whole drives ([W270](bugs/W270-eio-in-a-long-outage-of-drives.md)). The rest is [W271](bugs/W271-eio-for-a-sector-that-recovers.md) |
 | contradiction 12 | A hung drive costs "up to 5 s", yet a node's only drive is waited for without end | Gone | The node waits, and its volumes don't: `volumes_wait_under_five_seconds_for_a_nodes_only_drive_that_hangs`. They are now rebuilt too ([H284](bugs/H284-a-dead-only-drive-is-never-rebuilt.md)) |

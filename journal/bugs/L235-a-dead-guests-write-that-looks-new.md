@@ -62,3 +62,7 @@ That build lacked the last wait for libvirt's pending events. A real libvirt was
 
 On a host with devices, each batch of held writes costs a read of each log and a question to libvirt.
 Once a domain has stopped there, another program's held write to its disks fails too, until a new domain starts.
+
+## What a tester of the fix found
+
+By reading alone, no good guest's write can be failed. The mock of libvirt in the older tests takes `Ended` for `Stayed`, so only the new test tells them apart.

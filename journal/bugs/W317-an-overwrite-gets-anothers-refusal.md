@@ -23,3 +23,7 @@ On the paused nodes no overwrite is refused any more, and the longest wait is 5.
 ## Cost
 
 No format changes. A write whose refusal is lost or late takes one more session.
+
+## What a tester of the fix found
+
+No overwrite failed after pauses of 5.5 s, on nodes of 0.2.0 either. A deep queue can still wait for 25 s, as it could before: that is T175.
