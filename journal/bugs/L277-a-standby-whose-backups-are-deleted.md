@@ -14,7 +14,7 @@ From version 20, each update stores its backup's cluster in the standby's record
 
 ## Tests
 
-`a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters`, and `a_standbys_record_names_its_cluster_only_once_finalised`.
+`a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters`, and `a_standbys_record_names_its_cluster_only_once_finalised`. The first has a twin at version 19, which is expected to fail.
 
 ## Cost
 

@@ -183,6 +183,14 @@ fn a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters() 
     });
 }
 
+#[test]
+fn a_standby_at_version_19_whose_clusters_backups_were_all_deleted_refuses_another_clusters() {
+    baton_known_bug::known_bug!("L277" fails with "another cluster's backup was applied");
+    a_standby_with_no_hold_refuses_another_cluster(Pair::at_version_19(), |pair, id| {
+        pair.run(&format!("backup delete vm {id}")).ok();
+    });
+}
+
 /// L277. Release 0.2.0 could not read such a record after a rollback.
 #[test]
 fn a_standbys_record_names_its_cluster_only_once_finalised() {
