@@ -17,3 +17,9 @@ The judge (`Silences::has_missed`) counts any such echo as the end of the absenc
 ## What a fix needs
 
 The judge should not count an echo that is too old to show life. That loosens it, and so needs a review. It was not tried.
+
+## A second seed
+
+9122880 fails in the same way with no pause, and there the judge is at fault. That run demotes with no delay too.
+The target got the agreement and then the restarted voter's heartbeat, in one turn. It demoted the voter on the first, and gave the vote back 2 ms later.
+The judge looks only after the turn, and so took the absence to have ended before the demotion. It should judge by the inputs that came before the entry.

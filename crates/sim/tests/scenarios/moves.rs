@@ -256,3 +256,85 @@ fn a_destination_that_reboots_as_it_gets_its_vote_goes_on_at_an_operators_word()
         drain(world, ms(10_000))
     });
 }
+
+/// The move's source dies once it has lost its vote, and the two voters that know of that reboot.
+fn reboot_as_a_demoted_source_dies(world: &mut World, is_third_behind: bool) -> Verdict {
+    world.place(LEAD, [TARGET, SPARE, THIRD]);
+    assert!(world.run_until(ms(5000), |it| role(it, SPARE) == Some(MemberRole::Incoming))?);
+    if is_third_behind {
+        world.inflict(Fault::Kill(THIRD), ms(2000));
+    }
+    assert!(world.run_until(ms(1000), |it| role(it, SECOND) == Some(MemberRole::Demoted))?);
+    world.inflict(Fault::PowerOff(SECOND), FOREVER);
+    world.run_for(ms(1000))?;
+    [TARGET, SPARE].into_iter().for_each(|it| world.inflict(Fault::PowerOff(it), ms(100)));
+    world.request(Verb::Write, LEAD, 0..8);
+    world.run_for(ms(4000))
+}
+
+#[test]
+fn a_reboot_waits_for_no_demoted_source() {
+    tell_in(&between_racks(), |world| {
+        reboot_as_a_demoted_source_dies(world, false)?;
+        drain(world, ms(10_000))
+    });
+}
+
+#[test]
+fn a_reboot_waits_for_no_demoted_source_though_a_voter_has_missed_the_demotion() {
+    baton_known_bug::known_bug!("T172" fails with "still unanswered after 10s");
+    tell_in(&between_racks(), |world| {
+        reboot_as_a_demoted_source_dies(world, true)?;
+        drain(world, ms(10_000))
+    });
+}
+
+#[test]
+fn a_reboot_beside_a_voter_that_has_missed_a_demotion_ends_with_the_source_or_an_operators_word() {
+    for is_source_back in [true, false] {
+        tell_in(&between_racks(), |world| {
+            reboot_as_a_demoted_source_dies(world, true)?;
+            assert_eq!(world.waiting_in_doubt(), [TARGET, SPARE]);
+            match is_source_back {
+                true => world.heal()?,
+                false => world.trust_disks(),
+            }
+            drain(world, ms(10_000))
+        });
+    }
+}
+
+/// The destination never gets a replica, and can't start without a write-off.
+fn reboot_beside_an_emptied_voter_and_destination(world: &mut World) -> Verdict {
+    rest(world)?;
+    world.wipe_drive(SPARE, 0, ms(2000));
+    world.place(LEAD, [TARGET, SPARE, THIRD]);
+    world.run_for(ms(1000))?;
+    world.inflict(Fault::PowerOff(TARGET), ms(100));
+    world.wipe(THIRD, ms(100));
+    world.request(Verb::Write, LEAD, 0..8);
+    world.run_for(ms(4000))
+}
+
+fn with_two_drives() -> Shape {
+    Shape { drives: Drives { count: 2, ..Drives::ONE }, ..between_racks() }
+}
+
+#[test]
+fn a_destinations_write_off_and_a_reboot_do_not_wait_for_each_other() {
+    baton_known_bug::known_bug!("T173" fails with "still unanswered after 10s");
+    tell_in(&with_two_drives(), |world| {
+        reboot_beside_an_emptied_voter_and_destination(world)?;
+        drain(world, ms(10_000))
+    });
+}
+
+#[test]
+fn a_reboot_ends_once_an_operator_approves_the_destinations_write_off() {
+    tell_in(&with_two_drives(), |world| {
+        reboot_beside_an_emptied_voter_and_destination(world)?;
+        assert_eq!(world.write_off_obstacles(SPARE), [LEAD]);
+        world.write_off(SPARE);
+        drain(world, ms(10_000))
+    });
+}
