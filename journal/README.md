@@ -413,4 +413,6 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T170](bugs/T170-a-rebooted-destination-waits-for-a-dead-voter.md),
   [T171](bugs/T171-a-paused-target-demotes-a-voter-that-is-back.md),
   [T175](bugs/T175-a-deep-queue-on-full-slow-nodes.md),
-  [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md).
+  [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md),
+  [T172](bugs/T172-a-voter-that-missed-a-demotion-holds-up-a-reboot.md),
+  [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md).
