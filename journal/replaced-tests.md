@@ -1313,4 +1313,4 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `_holds`, in the independent check's judge | It excuses fewer waits of a held destination. | Model-reviewed: stricter. It excuses only writes and reads behind a backlog, and only until the call is sent, or while a controller has a fault. A source's outage now counts for every held style, but the others write only after their call has answered, so that excuses nothing new. |
 | `copy_machine` | Since W350's fix it forges the controller's seal. | Model-reviewed: as strict, and W5's test is stricter. The forged seal keeps the controller from noticing by itself, so the nodes and logs must still find the catalog out. Nothing asserts that the forgery passes, so a new layout would make these tests easier unnoticed. |
 | `backups_are_listed_and_pruned_as_they_were_made…` | Since W381's fix it counts the markers only after a backup with a later date. | Model-reviewed: it still demands that they go, and now also that they stay until then. |
-| `a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying` | It wants a write applied on each disk within 100 ms, over and over for a second. | A reviewer found its last form weaker, since that watched for only 110 ms, and asked for this one. It has not been reviewed since. |
+| `a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying` | It wants a write applied on each disk within 100 ms, over and over for a second. | A reviewer found its last form weaker, since that watched for only 110 ms, and asked for this one. Model-reviewed: stricter than that, but **narrower** than the first, which bounded reads and answers too. |

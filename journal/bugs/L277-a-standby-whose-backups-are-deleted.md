@@ -19,3 +19,7 @@ From version 20, each update stores its backup's cluster in the standby's record
 ## Cost
 
 One more field in the record. The `baton standby` commands of 0.2.0 can't read a record that has it.
+
+## What a tester of the fix found
+
+Three standbys followed through an upgrade, rebuilds, replaced authorities, full backups and restores, and then refused another cluster's backup. One that 0.2.0 made is still applied, which is W380.

@@ -23,3 +23,7 @@ So a rebuild needs no flag once the survivor has found its copy whole.
 ## Cost
 
 Without `--accept-data-loss`, such a rebuild is refused until the rereading ends, and may take 3 s longer. No format has changed.
+
+## What a tester of the fix found
+
+The finder's script passed. With three controllers and a sound survivor, the expulsion needed no flag.

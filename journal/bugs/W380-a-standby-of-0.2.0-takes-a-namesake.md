@@ -18,3 +18,7 @@ So the only cure is to refuse both. That would stop sound standbys at the upgrad
 ## Tests
 
 `a_standby_that_is_as_of_the_last_releases_backup_refuses_another_clusters` is expected to fail.
+
+## A second way
+
+The tester of L277's fix showed the same if 0.2.0 made the other cluster's backup, though the standby's record named its cluster.

@@ -19,3 +19,7 @@ W371's marked test fails if that rule returns, since it would then pass.
 ## Cost
 
 W371 stays open between two clusters.
+
+## What a tester of the fix found
+
+The finder's script passed.

@@ -26,3 +26,7 @@ The client now waits out `rebuilding` itself, at the controller that has the job
 ## Cost
 
 No format has changed. `status` still lists no nodes while the catalog is empty.
+
+## What a tester of the fix found
+
+The finder's script passed. On etcd the command gave up in 15 to 18 s, and named the drive.
