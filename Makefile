@@ -41,7 +41,7 @@ quick: lint ## Lint, then run the fast tests of what has changed (since BASE, or
 	scripts/quick-tests $(BASE)
 
 test: lint ## Lint, then run every test, those with real clusters and guests included
-	scripts/last-release 18 & scripts/last-release 19 && wait $$!
+	printf '%s\n' 18 19 20 | xargs -P 3 -n 1 scripts/last-release
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .

@@ -18,7 +18,7 @@ impl Version {
     const FIRST: Self = Self(18);
     /// The oldest that a cluster may be at, for this build to run in it.
     pub const OLDEST: Self = Self(18);
-    pub const NEWEST: Self = Self(20);
+    pub const NEWEST: Self = Self(21);
 
     /// A migration's hold on the destination's writes is in the volume's log.
     pub const LOGGED_HOLDS: Self = Self(19);

@@ -83,7 +83,7 @@ fn clones_that_are_deleted_or_trimmed_give_their_room_back_before_finalising() {
 fn clones_are_rebuilt_on_half_empty_nodes_before_finalising() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
     let flags = "--hosts 1 --nodes 4 --racks 4 --capacity 512M --repair-grace 3";
-    let site = Site::founded_at(LAST, folder.path(), &etcd, flags);
+    let site = Site::founded_at(19, folder.path(), &etcd, flags);
     let cluster = &site.cluster;
     site.install(NEW);
     cluster.with_role(Role::Control).for_each(|it| site.restart(it));
@@ -97,7 +97,7 @@ fn clones_are_rebuilt_on_half_empty_nodes_before_finalising() {
 fn trims_between_snapshots_take_no_more_room_after_a_rollback() {
     baton_known_bug::known_bug!("W329" fails with "the rollback has left");
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::founded_at(LAST, folder.path(), &etcd, "--hosts 1 --nodes 3");
+    let site = Site::founded_at(19, folder.path(), &etcd, "--hosts 1 --nodes 3");
     let (cluster, api) = (&site.cluster, &site.apis[0]);
     // One node is upgraded, and the others show what the last release makes of the same replica.
     site.install(NEW);
@@ -113,7 +113,7 @@ fn trims_between_snapshots_take_no_more_room_after_a_rollback() {
     wait_until("the last release had charged the trims", || used("n2") > used("n1") + 8 * MIB);
     api.wait_healthy("vm");
     let before = used("n1");
-    site.install(LAST);
+    site.install(19);
     cluster.process("n1").stop().unwrap();
     cluster.revive("n1");
     wait_until("the nodes agreed", || used("n1").abs_diff(used("n2")) < 4 * MIB);
