@@ -102,15 +102,15 @@ impl Arrival {
         if !self.is_held() {
             return None;
         }
-        let stale_before = disks.iter_mut().filter_map(|it| it.hold.stale_before.take()).max();
+        let stale_before = disks.iter_mut().filter_map(|it| it.hold.take_stale_before()).max();
         if let Some(question) = stale_before.max(self.ended.take()).filter(|_| cx.has_devices) {
             disks.iter_mut().for_each(|disk| disk.refuse_before(cx, question));
         }
-        let is_over = is_claimed || disks.iter().any(|disk| disk.has_finished);
+        let is_over = is_claimed || disks.iter().any(|disk| disk.ownership.has_finished());
         let wants_to_write = disks.iter().any(Disk::wants_to_write);
         let lead = &mut disks[0];
         if self.stage == Stage::Unknown && (is_over || lead.standing() != Standing::Opening) {
-            self.stage = if lead.was_offered_held { Stage::Held } else { Stage::Free };
+            self.stage = if lead.ownership.was_offered_held() { Stage::Held } else { Stage::Free };
         }
         if self.stage == Stage::Held
             && (is_over || self.has_lifted(lead) && self.has_last_counts(cx, disks))
@@ -186,7 +186,7 @@ impl Arrival {
     fn has_lifted(&self, lead: &Disk) -> bool {
         let hold = lead.hold.report().map(|report| report.hold_on(self.generation));
         let is_yielded = |hold: &Hold| hold.is_yielded(lead.volume());
-        lead.is_decided || hold.is_some_and(|hold| hold.is_none_or(is_yielded))
+        lead.ownership.is_decided() || hold.is_some_and(|hold| hold.is_none_or(is_yielded))
     }
 }
 

@@ -99,7 +99,7 @@ impl Attachment {
             disk.update(cx, &volume);
             // A refusal may have come from a disk that had left. Each volume's own fence still holds.
             if self.claimed {
-                disk.claim = Claim::Committed;
+                disk.ownership.decide(Claim::Committed);
             }
             self.disks.push(disk);
         }
@@ -137,34 +137,38 @@ impl Attachment {
             asks_at = self.arrival.advance(cx, self.claimed, &mut self.disks);
             self.advance_switch(cx);
         }
-        earliest(asks_at, self.disks.advance(|disk| earliest(disk.admits_at(), disk.advance(cx))))
+        earliest(asks_at, self.disks.advance(|disk| disk.advance(cx)))
     }
 
     #[cold]
     fn advance_switch(&mut self, cx: &mut Context) {
         let (disks, is_held) = (&mut *self.disks, self.arrival.is_held());
-        disks.iter_mut().for_each(|disk| disk.is_held = is_held);
+        disks.iter_mut().for_each(|disk| disk.ownership.set_held(is_held));
         let wants_to_write = disks.iter().any(Disk::wants_to_write);
-        if disks.iter().any(|disk| disk.has_finished) {
-            disks.iter_mut().for_each(|disk| disk.claim = Claim::Committed);
+        if disks.iter().any(|disk| disk.ownership.has_finished()) {
+            disks.iter_mut().for_each(|disk| disk.ownership.decide(Claim::Committed));
         }
         let is_held_in_vain = is_held && wants_to_write && disks[0].queue.is_stuck(cx.now);
         if (is_held_in_vain || disks.iter().any(|disk| disk.is_claiming_in_vain(cx.now)))
             && cx.now - self.asked_at >= STUCK_AFTER
         {
             self.asked_at = cx.now;
-            disks.iter_mut().filter(|it| it.claim != Claim::Sent).for_each(Disk::ask_if_finished);
+            disks
+                .iter_mut()
+                .filter(|it| it.ownership.claim() != Claim::Sent)
+                .for_each(Disk::ask_if_finished);
         }
         if is_held {
             return;
         }
         // No disk leaves a VM until its migration has ended on all of them, one way or the other.
-        let is_over = |disk: &Disk| matches!(disk.claim, Claim::Committed | Claim::Forgotten);
-        if disks.iter().any(|disk| disk.claim == Claim::Refused)
-            || disks.iter().all(|disk| disk.claim == Claim::Forgotten)
+        let is_over =
+            |disk: &Disk| matches!(disk.ownership.claim(), Claim::Committed | Claim::Forgotten);
+        if disks.iter().any(|disk| disk.ownership.claim() == Claim::Refused)
+            || disks.iter().all(|disk| disk.ownership.claim() == Claim::Forgotten)
         {
             for disk in disks {
-                disk.claim = Claim::Refused;
+                disk.ownership.decide(Claim::Refused);
                 disk.jobs.void_acknowledgements(cx);
             }
             self.settled = true;
@@ -175,7 +179,7 @@ impl Attachment {
                 cx.events.push_back(Event::ExportChanged(self.grant.generation));
             }
         } else if is_over(&disks[0]) {
-            let key = disks[0].claim_key;
+            let key = disks[0].ownership.claim_key();
             disks.iter_mut().for_each(|disk| disk.send_claim(key));
         } else if wants_to_write {
             disks[0].send_claim(None);

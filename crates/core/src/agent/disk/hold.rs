@@ -1,9 +1,9 @@
 //! What one disk asks and tells its log about a held migration, at either end of it.
 
-use baton_proto::{Answer, Generation, HoldReport, Op, Outcome, OwnerOnOffer, Record, Time};
+use baton_proto::{Answer, Generation, Grant, HoldReport, Op, Time};
 
-use super::{Disk, Errand};
-use crate::agent::{Context, Event, IoError, Standing};
+use super::{Errand, Queue};
+use crate::agent::Context;
 use crate::tuning::{ANSWER_TIME, LASTING, STUCK_AFTER};
 
 #[derive(Default)]
@@ -19,7 +19,7 @@ pub struct HoldView {
     question: u64,
     written_after: u64,
     /// At a destination: the source has written since this question was asked.
-    pub stale_before: Option<u64>,
+    stale_before: Option<u64>,
     /// Since when the log has been asked at intervals, and when it is next.
     polling: Option<(Time, Time)>,
 }
@@ -91,80 +91,40 @@ impl HoldView {
         }
         Some(*next)
     }
-}
 
-impl Disk {
-    /// It waits for the session, since until then a `Yield` of the agent's last run may still land.
+    pub fn take_stale_before(&mut self) -> Option<u64> {
+        self.stale_before.take()
+    }
+
     /// One question is on its way at a time, so no report is older than the one that it replaces.
-    pub(super) fn ask_about_hold(&mut self) {
-        if self.hold.is_due
-            && self.session.standing() != Standing::Opening
-            && !self.queue.flights().any(|it| matches!(it.errand, Errand::AskHold(_)))
-        {
-            self.hold.is_due = false;
-            self.queue.post(Op::Hold(self.grant), Errand::AskHold(self.hold.question));
+    pub(super) fn send_question(&mut self, grant: Grant, queue: &mut Queue) {
+        if self.is_due && !queue.flights().any(|it| matches!(it.errand, Errand::AskHold(_))) {
+            self.is_due = false;
+            queue.post(Op::Hold(grant), Errand::AskHold(self.question));
         }
     }
 
-    pub(super) fn take_report(&mut self, cx: &mut Context, question: u64, answer: Answer) {
+    /// Says whether the offer for which the disk is paused has taken the volume from it.
+    pub(super) fn take_report(
+        &mut self,
+        cx: &mut Context,
+        generation: Generation,
+        question: u64,
+        answer: Answer,
+    ) -> bool {
         let report = match answer {
             Answer::Hold(report) => report,
             _ => HoldReport::Over { successor: None },
         };
-        cx.offers.extend(report.hold().filter(|it| it.offer != self.generation()).cloned());
-        if matches!(report, HoldReport::Over { .. }) && self.hold.paused_for.is_some() {
-            self.fence();
-        }
-        self.hold.paused_for.take_if(|offer| report.has_withdrawn(*offer));
-        let writes = report.writes_since(self.generation());
-        if let Some((asked, before)) = self.hold.report.replace((question, report))
-            && before.writes_since(self.generation()).is_some_and(|it| Some(it) < writes)
+        cx.offers.extend(report.hold().filter(|it| it.offer != generation).cloned());
+        let is_lost = matches!(report, HoldReport::Over { .. }) && self.paused_for.is_some();
+        self.paused_for.take_if(|offer| report.has_withdrawn(*offer));
+        let writes = report.writes_since(generation);
+        if let Some((asked, before)) = self.report.replace((question, report))
+            && before.writes_since(generation).is_some_and(|it| Some(it) < writes)
         {
-            self.hold.stale_before = Some(asked);
+            self.stale_before = Some(asked);
         }
-    }
-
-    /// Fails the held writes that came before this question.
-    pub fn refuse_before(&mut self, cx: &mut Context, question: u64) {
-        for id in self.jobs.unsent_before(question) {
-            if self.cancel(cx, id) {
-                cx.events.push_back(Event::Done { id, result: Err(IoError::Fenced) });
-            }
-        }
-    }
-
-    /// It is not a snapshot's, and is not known to be fenced.
-    pub fn may_own(&self) -> bool {
-        !self.session.is_none() && self.standing() != Standing::Fenced
-    }
-
-    pub fn send_yield(&mut self, offer: Generation) {
-        self.queue.post(Op::Commit(Record::Yield(self.on_offer(offer))), Errand::Yield);
-    }
-
-    pub fn send_lift(&mut self) {
-        self.queue.post(Op::Commit(Record::LiftHold(self.grant)), Errand::LiftHold);
-    }
-
-    pub fn send_withdrawal(&mut self, offer: Generation) {
-        let record = Record::WithdrawAsOwner(self.on_offer(offer));
-        self.queue.post(Op::Commit(record), Errand::Withdraw);
-    }
-
-    pub(super) fn finish_withdrawal(&mut self, answer: &Answer) {
-        self.session.is_fenced |= !matches!(
-            answer,
-            Answer::Committed { outcome: Outcome::Applied | Outcome::NoOffer, .. }
-        );
-        self.hold.ask();
-    }
-
-    /// Refuses every write from now on, though its own log might still take them.
-    pub fn fence(&mut self) {
-        self.session.is_fenced = true;
-    }
-
-    fn on_offer(&self, offer: Generation) -> OwnerOnOffer {
-        OwnerOnOffer { owner: self.grant, session: self.session.id(), offer }
+        is_lost
     }
 }

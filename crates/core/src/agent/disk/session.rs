@@ -13,17 +13,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::{
-    Answer, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Writer,
+    Answer, Generation, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Writer,
 };
 use rand::RngExt;
 
-use super::writes::{Sent, leaves_doubt};
-use super::{Claim, Disk, Errand};
+use super::order::{Order, Sent, leaves_doubt};
+use super::{Errand, Queue};
 use crate::agent::job::{Jobs, Part};
 use crate::agent::{Context, IoError, Standing};
 use crate::tuning::RECENT;
 
 pub struct Session {
+    grant: Grant,
     id: SessionId,
     phase: Phase,
     /// A refused write, and those numbered after it.
@@ -33,7 +34,7 @@ pub struct Session {
     /// The ids of those jobs for which the target has said that it has no room either.
     roomless: BTreeSet<u64>,
     /// No write of this disk's will land again.
-    pub is_fenced: bool,
+    is_fenced: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -49,12 +50,16 @@ enum Phase {
 }
 
 impl Session {
-    pub fn new(cx: &mut Context) -> Self {
-        Self { id: SessionId(cx.rng.random()), phase: Phase::Opening, ..Self::none() }
+    /// Sends its `Open`.
+    pub fn open(id: SessionId, grant: Grant, queue: &mut Queue) -> Self {
+        let session = Self { id, phase: Phase::Opening, ..Self::none(grant) };
+        session.send_open(queue, None);
+        session
     }
 
-    pub fn none() -> Self {
+    pub fn none(grant: Grant) -> Self {
         Self {
+            grant,
             id: SessionId::default(),
             phase: Phase::None,
             abandoned: Vec::new(),
@@ -66,6 +71,14 @@ impl Session {
 
     pub fn id(&self) -> SessionId {
         self.id
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.grant
+    }
+
+    pub fn fence(&mut self) {
+        self.is_fenced = true;
     }
 
     pub fn is_none(&self) -> bool {
@@ -80,16 +93,20 @@ impl Session {
         }
     }
 
+    pub fn is_opening(&self) -> bool {
+        matches!(self.phase, Phase::Opening)
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open { .. }) && !self.is_fenced
     }
 
-    pub fn next_writer(&mut self, grant: Grant) -> Writer {
+    pub fn next_writer(&mut self) -> Writer {
         let Phase::Open { next_sequence } = &mut self.phase else {
             unreachable!("writes are numbered only in an open session");
         };
         *next_sequence += 1;
-        Writer { grant, session: self.id, sequence: *next_sequence - 1 }
+        Writer { grant: self.grant, session: self.id, sequence: *next_sequence - 1 }
     }
 
     /// These come before any that were abandoned earlier, since those were no longer in flight.
@@ -106,96 +123,101 @@ impl Session {
             self.roomless.extend(self.abandoned_jobs.get(&(reply.tag >> ROUND_BITS)));
         }
     }
-}
 
-impl Disk {
-    pub(super) fn send_open(&mut self, previous: Option<SessionId>) {
+    fn send_open(&self, queue: &mut Queue, previous: Option<SessionId>) {
         let record = Record::Open {
             grant: self.grant,
             previous,
-            session: self.session.id,
+            session: self.id,
             serial: Default::default(),
         };
-        self.queue.post(Op::Commit(record), Errand::Open);
+        queue.post(Op::Commit(record), Errand::Open);
     }
 
-    pub(super) fn opened(&mut self, cx: &mut Context, answer: &Answer) {
-        match (self.session.phase, answer) {
+    /// Takes the answer to its `Open`. Returns the held offer that this has met, if any.
+    pub fn opened(
+        &mut self,
+        cx: &mut Context,
+        (jobs, queue, order): (&mut Jobs, &mut Queue, &mut Order),
+        answer: &Answer,
+    ) -> Option<Generation> {
+        match (self.phase, answer) {
             (_, &Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. }) => {
-                self.settle_abandoned(cx, next_sequence);
-                self.session.phase = Phase::Open { next_sequence };
+                self.settle_abandoned(cx, jobs, order, next_sequence);
+                self.phase = Phase::Open { next_sequence };
             }
             (
-                phase,
+                _,
                 &Answer::Committed {
                     outcome: Outcome::OpenedInHandoff { next_sequence, offer },
                     ..
                 },
             ) => {
-                if offer == self.generation() {
-                    self.was_offered_held = true;
-                } else if matches!(phase, Phase::Opening) {
-                    // The agent's last run may have yielded.
-                    self.hold.pause(offer);
-                    self.hold.ask();
-                }
-                self.settle_abandoned(cx, next_sequence);
-                self.session.phase = Phase::Open { next_sequence };
+                self.settle_abandoned(cx, jobs, order, next_sequence);
+                self.phase = Phase::Open { next_sequence };
+                return Some(offer);
             }
             (_, &Answer::Committed { outcome: Outcome::Ended { next_sequence }, .. }) => {
-                self.settle_abandoned(cx, next_sequence);
-                self.session.is_fenced = true;
+                self.settle_abandoned(cx, jobs, order, next_sequence);
+                self.is_fenced = true;
             }
             // That session is from an earlier run of this agent, so we replace it. If ours had been
             // open already, the other would be from a later run, and we would be the one fenced.
             // Ours may have been current unknown to us, and a late `Open` may name it as the one to
             // replace. So no id is used twice.
             (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
-                self.session.id.0 = self.session.id.0.wrapping_add(1);
-                self.send_open(*current);
+                self.id.0 = self.id.0.wrapping_add(1);
+                self.send_open(queue, *current);
             }
             _ => {
                 let error =
                     if leaves_doubt(answer) { IoError::Unconfirmed } else { IoError::Fenced };
-                for Sent { write, .. } in self.session.abandoned.drain(..) {
-                    self.jobs.finish_piece(cx, write.job, Err(error));
+                for Sent { write, .. } in self.abandoned.drain(..) {
+                    jobs.finish_piece(cx, write.job, Err(error));
                 }
-                self.session.is_fenced = true;
+                self.is_fenced = true;
             }
         }
+        None
     }
 
     /// Why a write can't be given a number now, if it can't.
-    pub(super) fn check_writable(&self) -> Result<(), IoError> {
-        match self.session.phase {
-            _ if self.session.is_fenced || self.claim == Claim::Refused => Err(IoError::Fenced),
+    pub fn check_open(&self) -> Result<(), IoError> {
+        match self.phase {
+            _ if self.is_fenced => Err(IoError::Fenced),
             Phase::Open { .. } => Ok(()),
             Phase::Draining(error) | Phase::Reopening(error) => Err(error),
             Phase::None | Phase::Opening => unreachable!("no write starts without a session"),
         }
     }
 
-    pub(super) fn advance_session(&mut self, cx: &mut Context) {
-        if let Phase::Draining(error) = self.session.phase
-            && !self.queue.flights().any(|flight| flight.errand.is_write())
+    pub fn advance(&mut self, cx: &mut Context, queue: &mut Queue) {
+        if let Phase::Draining(error) = self.phase
+            && !queue.flights().any(|flight| flight.errand.is_write())
         {
-            let previous = std::mem::replace(&mut self.session.id, SessionId(cx.rng.random()));
-            self.session.phase = Phase::Reopening(error);
-            self.send_open(Some(previous));
+            let previous = std::mem::replace(&mut self.id, SessionId(cx.rng.random()));
+            self.phase = Phase::Reopening(error);
+            self.send_open(queue, Some(previous));
         }
     }
 
     /// Those numbered below `next_sequence` have landed after all, and the others never will. Those
     /// that were only behind the refused one are tried again: a trim or an overwrite needs no room.
-    fn settle_abandoned(&mut self, cx: &mut Context, next_sequence: u64) {
-        let Phase::Reopening(error) = self.session.phase else { return };
-        let Some(first) = self.session.abandoned.first() else { return };
+    fn settle_abandoned(
+        &mut self,
+        cx: &mut Context,
+        jobs: &mut Jobs,
+        order: &mut Order,
+        next_sequence: u64,
+    ) {
+        let Phase::Reopening(error) = self.phase else { return };
+        let Some(first) = self.abandoned.first() else { return };
         // A refusal that the `Open` has overtaken counts the next time.
-        self.session.abandoned_jobs.retain(|&flight, _| flight > first.flight);
-        let (refused, roomless) = (first.write.job, std::mem::take(&mut self.session.roomless));
-        let refused_issued_at = self.jobs[refused].issued_at;
-        while let Some(Sent { write, sequence, .. }) = self.session.abandoned.pop() {
-            let (was_refused, job) = (self.session.abandoned.is_empty(), &mut self.jobs[write.job]);
+        self.abandoned_jobs.retain(|&flight, _| flight > first.flight);
+        let (refused, roomless) = (first.write.job, std::mem::take(&mut self.roomless));
+        let refused_issued_at = jobs[refused].issued_at;
+        while let Some(Sent { write, sequence, .. }) = self.abandoned.pop() {
+            let (was_refused, job) = (self.abandoned.is_empty(), &mut jobs[write.job]);
             let is_hopeless = match job.is_trim() {
                 // An edge that is itself refused gets one more try: it may have been built on a
                 // write that the target had yet to apply.
@@ -209,12 +231,12 @@ impl Disk {
                 }
             };
             if sequence < next_sequence {
-                self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));
+                jobs.finish_piece(cx, write.job, Ok(Part::Changed));
             } else if is_hopeless {
-                self.jobs.finish_piece(cx, write.job, Err(error));
+                jobs.finish_piece(cx, write.job, Err(error));
             } else {
                 job.is_retried |= was_refused;
-                self.writes.push_front(write);
+                order.retry(write);
             }
         }
     }

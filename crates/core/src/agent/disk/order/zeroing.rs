@@ -11,14 +11,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use baton_proto::{Answer, Blocks, Op, Time};
+use baton_proto::{Answer, Blocks, Op};
 
 use super::writes::Write;
-use super::{Disk, Errand};
-use crate::agent::job::{JobKey, Part};
+use super::{Order, Outlet};
+use crate::agent::IoError;
+use crate::agent::disk::Errand;
+use crate::agent::job::{JobKey, Jobs, Part};
 use crate::agent::limits::IO_BYTES_MAX;
 use crate::agent::piece::{self, Change, Contents, bytes_of, intersection};
-use crate::agent::{Context, IoError};
 
 /// A shorter hole between two allocated runs is written with them, which saves two requests. Nodes
 /// allocate in units of this size, so it takes no more room.
@@ -38,29 +39,32 @@ pub enum Length {
 #[derive(Default)]
 pub struct Zeroings([Option<VecDeque<Write>>; 2]);
 
-impl Disk {
-    pub(super) fn may_begin_zeroing(&self, job: JobKey) -> bool {
-        self.zeroings.0[self.length_of(job) as usize].is_none()
+impl Order {
+    pub(super) fn may_begin_zeroing(&self, jobs: &Jobs, job: JobKey) -> bool {
+        self.zeroings.0[length_of(jobs, job) as usize].is_none()
     }
 
-    pub(super) fn begin_zeroing(&mut self, place: usize) {
+    pub(super) fn begin_zeroing(&mut self, to: &mut Outlet, place: usize) {
         let Write { job, blocks, .. } = self.writes[place];
         self.writes[place].change = Change::RestOfZeroing;
-        self.zeroings.0[self.length_of(job) as usize] = Some(VecDeque::new());
-        self.queue.post(Op::Allocation { grant: self.grant, blocks }, Errand::Zeroing(job, blocks));
+        self.zeroings.0[length_of(to.jobs, job) as usize] = Some(VecDeque::new());
+        to.queue.post(
+            Op::Allocation { grant: to.session.grant(), blocks },
+            Errand::Zeroing(job, blocks),
+        );
     }
 
     /// Makes the writes and trims that zero `blocks`.
-    pub(super) fn finish_allocation(
+    pub fn finish_allocation(
         &mut self,
-        cx: &mut Context,
+        to: &mut Outlet,
         job: JobKey,
         blocks: Blocks,
         answer: Answer,
     ) {
-        let length = self.length_of(job);
-        let place = self.place_of(length);
-        let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
+        let length = length_of(to.jobs, job);
+        let place = self.place_of(to.jobs, length);
+        let bytes = intersection(&to.jobs[job].bytes, &bytes_of(blocks));
         let (pieces, result) = match answer {
             Answer::Allocated(runs) => (cut(job, &runs, &bytes), Ok(Part::Changed)),
             Answer::Refused(refusal) => (Vec::new(), Err(refusal.into())),
@@ -75,27 +79,27 @@ impl Disk {
         }));
         self.zeroings.0[length as usize] = Some(whole).filter(|it| !it.is_empty());
 
-        self.jobs[job].pieces += queued.len() as u32;
+        to.jobs[job].pieces += queued.len() as u32;
         self.writes.remove(place);
         queued.into_iter().rev().for_each(|write| self.writes.insert(place, write));
-        self.jobs.finish_piece(cx, job, result);
+        to.jobs.finish_piece(to.cx, job, result);
     }
 
     /// The zeroing's place in the queue, and its next piece's rank and blocks, if the limit allows that piece.
-    pub(super) fn next_zeros(&self, now: Time, length: Length) -> Option<(usize, usize, Blocks)> {
+    pub(super) fn next_zeros(&self, to: &Outlet, length: Length) -> Option<(usize, usize, Blocks)> {
         let pieces = self.zeroings.0[length as usize].as_ref()?;
-        let place = self.place_of(length);
+        let place = self.place_of(to.jobs, length);
         let awaited = self.writes.range(place + 1..).find_map(|it| first_within(pieces, it.blocks));
         let rank = awaited.unwrap_or(0);
         let next = pieces.get(rank)?;
-        let is_allowed = matches!(next.change, Change::Zero) || self.limit.piece_ready_at() <= now;
+        let is_allowed = matches!(next.change, Change::Zero) || to.flow.allows_zeros(to.cx.now);
         is_allowed.then_some((place, rank, next.blocks))
     }
 
     /// Whether this is the rest of a zeroing that has no piece left in these blocks.
-    pub(super) fn has_zeroed(&self, write: &Write, blocks: Blocks) -> bool {
+    pub(super) fn has_zeroed(&self, jobs: &Jobs, write: &Write, blocks: Blocks) -> bool {
         matches!(write.change, Change::RestOfZeroing)
-            && self.zeroings.0[self.length_of(write.job) as usize]
+            && self.zeroings.0[length_of(jobs, write.job) as usize]
                 .as_ref()
                 .is_some_and(|it| !it.is_empty() && first_within(it, blocks).is_none())
     }
@@ -103,7 +107,7 @@ impl Disk {
     /// Takes that piece. The last one takes over the place's part in the job's count of pieces.
     pub(super) fn take_zeros(
         &mut self,
-        now: Time,
+        to: &mut Outlet,
         length: Length,
         place: usize,
         rank: usize,
@@ -112,40 +116,38 @@ impl Disk {
         let piece = pieces.remove(rank).expect("it has a next piece");
         if let Some(rest) = span(pieces) {
             self.writes[place].blocks = rest;
-            self.jobs[piece.job].pieces += 1;
+            to.jobs[piece.job].pieces += 1;
         } else {
             self.writes.remove(place);
             self.zeroings.0[length as usize] = None;
         }
         if matches!(piece.change, Change::WriteZeros) {
-            self.limit.charge_piece(now, piece.blocks.bytes() as u64, !self.throttled.is_empty());
+            to.flow.charge_zeros(to.cx.now, piece.blocks.bytes() as u64);
         }
         piece
     }
 
-    /// When the limit will allow more zeros, if they are waiting for it.
-    pub(super) fn zeros_throttled_until(&self, now: Time) -> Option<Time> {
-        self.zeroings.0.iter().flatten().next()?;
-        Some(self.limit.piece_ready_at()).filter(|&at| at > now)
+    pub fn is_zeroing(&self) -> bool {
+        self.zeroings.0.iter().any(Option::is_some)
     }
 
     /// The caller empties the queue of writes.
-    pub(super) fn drop_zeroings(&mut self) {
-        self.queue.recall(0..u64::MAX, |it| matches!(it, Errand::Zeroing(..)));
+    pub(super) fn drop_zeroings(&mut self, to: &mut Outlet) {
+        to.queue.recall(0..u64::MAX, |it| matches!(it, Errand::Zeroing(..)));
         self.zeroings = Zeroings::default();
     }
 
-    fn length_of(&self, job: JobKey) -> Length {
-        let bytes = &self.jobs[job].bytes;
-        if bytes.end - bytes.start > IO_BYTES_MAX { Length::Long } else { Length::Short }
-    }
-
-    fn place_of(&self, length: Length) -> usize {
+    fn place_of(&self, jobs: &Jobs, length: Length) -> usize {
         let is_it = |it: &Write| {
-            matches!(it.change, Change::RestOfZeroing) && self.length_of(it.job) == length
+            matches!(it.change, Change::RestOfZeroing) && length_of(jobs, it.job) == length
         };
         self.writes.iter().position(is_it).expect("a zeroing that is under way keeps its place")
     }
+}
+
+fn length_of(jobs: &Jobs, job: JobKey) -> Length {
+    let bytes = &jobs[job].bytes;
+    if bytes.end - bytes.start > IO_BYTES_MAX { Length::Long } else { Length::Short }
 }
 
 fn cut(job: JobKey, allocated: &[Blocks], bytes: &Range<u64>) -> Vec<Write> {

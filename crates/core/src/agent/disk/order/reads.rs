@@ -3,11 +3,12 @@
 
 use baton_proto::{Answer, Op};
 
-use super::{Disk, Errand};
+use super::{Order, Outlet};
+use crate::agent::disk::Errand;
 use crate::agent::job::{JobKey, Part};
 use crate::agent::limits::READ_TRIES_MAX;
 use crate::agent::piece::Partial;
-use crate::agent::{Context, IoError, Standing};
+use crate::agent::{IoError, Standing};
 
 /// Why blocks are read, and how often they have arrived damaged.
 #[derive(Default)]
@@ -17,21 +18,21 @@ pub struct Purpose {
     pub failures: u8,
 }
 
-impl Disk {
+impl Order {
     /// Reads wait until the session is open, since until then writes from the agent's last run may
     /// still land. A fenced disk need not wait: the target decides whether it may still read.
-    pub(super) fn start_read(&mut self) -> bool {
-        if self.session.standing() == Standing::Opening {
+    pub(super) fn start_read(&mut self, to: &mut Outlet) -> bool {
+        if to.session.standing() == Standing::Opening {
             return false;
         }
         let Some((job, op)) = self.reads.pop_front() else { return false };
-        self.queue.post(op, Errand::Read(job, Purpose::default()));
+        to.queue.post(op, Errand::Read(job, Purpose::default()));
         true
     }
 
-    pub(super) fn finish_read(
+    pub fn finish_read(
         &mut self,
-        cx: &mut Context,
+        to: &mut Outlet,
         job: JobKey,
         op: Op,
         mut purpose: Purpose,
@@ -44,10 +45,10 @@ impl Disk {
         };
         let data = match answer {
             Answer::Allocated(runs) if matches!(op, Op::Changes { .. }) => {
-                return self.jobs.finish_piece(cx, job, Ok(Part::Differing(runs)));
+                return to.jobs.finish_piece(to.cx, job, Ok(Part::Differing(runs)));
             }
             Answer::Allocated(runs) => {
-                return self.jobs.finish_piece(cx, job, Ok(Part::Allocated(runs)));
+                return to.jobs.finish_piece(to.cx, job, Ok(Part::Allocated(runs)));
             }
             Answer::Refused(refusal) => Err(refusal.into()),
             Answer::Data(payload)
@@ -56,17 +57,17 @@ impl Disk {
                 Ok(payload.data)
             }
             _ => {
-                cx.stats.corrupt_reads += 1;
+                to.cx.stats.corrupt_reads += 1;
                 purpose.failures += 1;
                 if purpose.failures < READ_TRIES_MAX {
-                    return self.queue.post(op, Errand::Read(job, purpose));
+                    return to.queue.post(op, Errand::Read(job, purpose));
                 }
                 Err(IoError::Damaged)
             }
         };
         match purpose.partial {
-            Some(partial) => self.finish_read_modify_write(cx, job, blocks, partial, data),
-            None => self.jobs.finish_piece(cx, job, data.map(|data| Part::Data(blocks, data))),
+            Some(partial) => self.finish_read_modify_write(to, job, blocks, partial, data),
+            None => to.jobs.finish_piece(to.cx, job, data.map(|data| Part::Data(blocks, data))),
         }
     }
 }
