@@ -16,7 +16,7 @@ so allocating the whole range would make volumes thick.
 
 ## Decision
 
-The second, in `agent/disk/zeroing.rs`. The holes are trimmed and not skipped. So the whole range is fenced, ordered and marked as changed like any write, and a stale answer can't change what is read.
+The second, in `agent/disk/order/zeroing.rs`. The holes are trimmed and not skipped. So the whole range is fenced, ordered and marked as changed like any write, and a stale answer can't change what is read.
 
 A hole is still not given space, as a thick disk would give it. Block status shows that.
 

@@ -95,7 +95,8 @@ impl Metrics {
 
     pub fn observe(&self, request: &Request, error: Option<Errno>, latency: Duration) {
         if let Some(errno) = error {
-            self.errors.get_or_create(&label(errno)).inc();
+            // A client that is told ENOTSUP has only asked, and goes on to write.
+            self.errors.get_or_create(&label(errno)).inc_by((errno != Errno::NotSup).into());
             return;
         }
         let series = match request.command {
@@ -129,6 +130,7 @@ fn label(errno: Errno) -> Label {
         Errno::Io => "EIO",
         Errno::Inval => "EINVAL",
         Errno::NoSpc => "ENOSPC",
+        Errno::NotSup => "ENOTSUP",
     };
     [("errno", name)]
 }

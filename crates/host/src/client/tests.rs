@@ -13,6 +13,7 @@ const READ: u16 = 0;
 const WRITE: u16 = 1;
 const DISCONNECT: u16 = 2;
 const TRIM: u16 = 4;
+const WRITE_ZEROES: u16 = 6;
 const BLOCK_STATUS: u16 = 7;
 
 #[derive(Default)]
@@ -169,6 +170,20 @@ fn a_write_past_the_end_is_out_of_space_and_other_bad_requests_are_invalid() {
     }
     let expected = [Errno::NoSpc, Errno::Inval, Errno::Inval, Errno::Inval, Errno::Inval];
     assert_eq!(pair.ios(), expected.map(Err));
+}
+
+/// W462.
+#[test]
+fn a_fast_zeroing_is_refused_if_it_must_keep_its_space() {
+    let (no_hole, fast) = (1 << 1, 1 << 4);
+    let mut pair = Pair::transmitting();
+    for flags in [fast | no_hole, fast, no_hole] {
+        let mut zeroing = request(WRITE_ZEROES, 0, 4096);
+        zeroing[5] = flags;
+        pair.say(&zeroing).unwrap();
+    }
+    let zero = |keeps_space| Ok(Io::Zero { offset: 0, length: 4096, keeps_space });
+    assert_eq!(pair.ios(), [Err(Errno::NotSup), zero(false), zero(true)]);
 }
 
 #[test]

@@ -27,11 +27,12 @@ const SEND_DF: u16 = 1 << 7;
 const CAN_MULTI_CONN: u16 = 1 << 8;
 const SEND_FAST_ZERO: u16 = 1 << 11;
 
-/// FUA, NO_HOLE, DF, REQ_ONE and FAST_ZERO. Every write is durable, every reply one chunk and no
-/// zeroing slower than a write, so only NO_HOLE and REQ_ONE change anything.
+/// FUA, NO_HOLE, DF, REQ_ONE and FAST_ZERO. Every write is durable and every reply one chunk, so
+/// FUA and DF change nothing.
 const COMMAND_FLAGS: u16 = 0b1_1111;
 const COMMAND_FLAG_NO_HOLE: u16 = 1 << 1;
 const COMMAND_FLAG_REQ_ONE: u16 = 1 << 3;
+const COMMAND_FLAG_FAST_ZERO: u16 = 1 << 4;
 
 const CHUNK_FLAG_DONE: u16 = 1 << 0;
 const CHUNK_DATA: u16 = 1;
@@ -132,6 +133,7 @@ pub enum Errno {
     Io = 5,
     Inval = 22,
     NoSpc = 28,
+    NotSup = 95,
 }
 
 impl From<IoError> for Errno {
@@ -182,6 +184,10 @@ impl Terms {
             Command::Trim => Ok(Io::Zero { offset, length, keeps_space: false }),
             Command::WriteZeroes => {
                 let keeps_space = request.flags & COMMAND_FLAG_NO_HOLE != 0;
+                // To keep the space, the zeros are written, which is no quicker than a write.
+                if keeps_space && request.flags & COMMAND_FLAG_FAST_ZERO != 0 {
+                    return Err(Errno::NotSup);
+                }
                 Ok(Io::Zero { offset, length, keeps_space })
             }
             Command::BlockStatus if self.changes => {
