@@ -16,8 +16,8 @@ All of this ran on the release's code, on one busy machine, with data in memory.
 
 ## What the fixes cost
 
-**The longest stall of a drain rose from about 14 ms to 1 s.** Latency and CPU show no cost.
-The stall is the same in every run, so it is probably a timer. In one run on a busy machine, held migrations' handoffs were the slowest. It has not been traced.
+Latency and CPU show no cost. **The stalls of 1 s in the table are the benchmark's own, and not Baton's** ([H500](bugs/H500-the-benchmarks-libvirt-names-no-disk.md)).
+We released with them untraced, and wrongly told users that 0.3.0 stalls for that long.
 
 2786687e and 2745920d ran in turns on a quiet machine of 32 cores, as `baton bench workloads/NAME.toml --dir /dev/shm`. The runs are in order, with the worst in bold. None had a violation or an error.
 

@@ -76,7 +76,7 @@ async fn serve(
 }
 
 fn definition(socket: &str) -> Vec<u8> {
-    let xml = format!("<domain><disk><host socket='{socket}'/></disk></domain>");
+    let xml = format!("<domain><devices><disk><host socket='{socket}'/></disk></devices></domain>");
     let length = xml.len().next_multiple_of(4);
     [words(&[length as u32]), format!("{xml:length$}").into_bytes()].concat()
 }

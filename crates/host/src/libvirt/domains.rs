@@ -180,9 +180,14 @@ impl Domains {
         Ok(match (self.connection.xml(uuid)?, known) {
             // A definition may have other disks than the guest had.
             (Ok(xml), Some(known)) if !is_active(&xml) => known,
-            (Ok(xml), _) => {
-                generations(&xml, &self.sockets).map_or(Disks::Garbled(xml), Disks::Listed)
-            }
+            (Ok(xml), _) => match generations(&xml, &self.sockets) {
+                Some(generations) => Disks::Listed(generations),
+                None => {
+                    let domain = format!("{uuid:032x}");
+                    warn!(domain, "can't read a domain's disks, so its departure lifts no hold");
+                    Disks::Garbled(xml)
+                }
+            },
             (Err(Refusal::NoDomain), known) => known.unwrap_or(Disks::Listed(BTreeSet::new())),
             (Err(_), Some(Disks::Hidden)) => Disks::Hidden,
             (Err(error), _) => {

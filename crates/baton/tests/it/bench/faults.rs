@@ -115,6 +115,14 @@ fn a_pileup_is_done_within_ten_seconds_and_changes_no_target() {
     assert!(run.get("events/0/to_s") - run.get("events/0/from_s") <= 10.0);
 }
 
+/// H500. An idle VM's agent lets go with no word from libvirt, so these VMs all write.
+#[test]
+fn the_sources_of_busy_vms_let_go_when_libvirt_says_that_they_have_left() {
+    let run = survives("busy-moves", 0..=0);
+    let (held, yielded) = (run.get("moves/held"), run.get("moves/yielded"));
+    assert!(held > 0.0 && yielded > held / 2.0, "{yielded} of {held} held moves were let go");
+}
+
 #[test]
 fn a_slow_disk_costs_each_volume_at_most_one_change_of_target() {
     survives("slow-disk", 0..=1);
