@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, but for the cases below.
+Fixed. [L401](L401-a-node-restored-in-place.md) has since closed the two copies that this left.
 
 ## How it showed
 

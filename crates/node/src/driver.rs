@@ -16,7 +16,7 @@ use mio::{Events, Interest, Registry, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{Span, info, info_span};
 
-use crate::bookmark::BookmarkFile;
+use crate::bookmark::BookmarkSlot;
 use crate::cpu_clock::CpuClock;
 use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
@@ -36,7 +36,7 @@ pub const NICE: i32 = -10;
 pub struct Driver {
     id: ShardId,
     cpu: Option<usize>,
-    bookmark: Option<BookmarkFile>,
+    bookmark: Option<BookmarkSlot>,
     disk_ids: Option<SyncSender<DiskId>>,
     trusts_flushes: bool,
     poll: Poller,
@@ -130,9 +130,9 @@ impl Driver {
             .map_err(|error| Error::Listen { address, error })?;
         endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &[]);
-        let bookmark = config.runtime.as_ref().map(|folder| BookmarkFile::open(folder, index));
+        let bookmark = config.runtime.as_ref().map(|folder| BookmarkSlot::open(folder, index));
         Ok(Self {
-            bookmark: bookmark.transpose()?,
+            bookmark: bookmark.transpose()?.flatten(),
             disk_ids: None,
             trusts_flushes: config.trust_flushes,
             id: ShardId { node: NodeId::named(&config.name), index },
@@ -187,7 +187,7 @@ impl Driver {
         let queue = store.queue().as_raw_fd();
         self.poll.registry().register(&mut SourceFd(&queue), DISK, Interest::READABLE)?;
         info!(id = %self.id, recovery = ?store.recovery(), "opened the store");
-        let bookmark = self.bookmark.as_ref().and_then(BookmarkFile::kept);
+        let bookmark = self.bookmark.as_ref().and_then(BookmarkSlot::kept);
         let mut shard = Shard::resume(self.id, store, bookmark, entropy(), now(), Memory::DEFAULT);
         shard.set_trusts_flushes(self.trusts_flushes);
         Ok(shard)
@@ -208,10 +208,10 @@ impl Driver {
                 event => self.handle(shard, now, event),
             }
             // One read can bring thousands of requests, and each must find room for its answer.
-            self.take_outputs(shard)?;
+            self.take_outputs(shard);
         }
         shard.begin_turn(now);
-        self.take_outputs(shard)?;
+        self.take_outputs(shard);
         for (controller, answer) in self.answers.1.try_iter() {
             self.uplink.send(controller, Message::Admin(answer));
         }
@@ -221,9 +221,9 @@ impl Driver {
         Ok(())
     }
 
-    fn take_outputs(&mut self, shard: &mut Shard) -> Result<(), Error> {
-        if let Some((file, bookmark)) = self.bookmark.as_mut().zip(shard.bookmark()) {
-            file.keep(bookmark)?;
+    fn take_outputs(&mut self, shard: &mut Shard) {
+        if let Some((slot, bookmark)) = self.bookmark.as_mut().zip(shard.bookmark()) {
+            slot.keep(bookmark);
         }
         while let Some(output) = shard.poll_output() {
             match output {
@@ -247,7 +247,6 @@ impl Driver {
             }
         }
         self.endpoint.pause_hosts(!shard.accepts_host_input());
-        Ok(())
     }
 
     fn handle(&mut self, shard: &mut Shard, now: Time, event: Event) {

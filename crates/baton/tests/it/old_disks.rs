@@ -7,14 +7,15 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use baton_api::{Doubts, Status};
-use baton_local::{Program, Shape};
+use baton_local::{Program, Shape, Signal};
 use baton_nbd_client::Client;
 use baton_proto::limits::REPORT_INTERVAL;
 use serde_json::json;
 
 use crate::control_edges::nodes_of;
 use crate::failure_domains::delay_disk;
-use crate::harness::{BATON, GIB, MIB, PATIENCE, TestCluster, noise, post, wait_until};
+use crate::harness::{BATON, GIB, MIB, PATIENCE, Ran, TestCluster, noise, post};
+use crate::harness::{temporary_folder, wait_until};
 
 /// P4's bound.
 pub const IN_TIME: Duration = Duration::from_secs(10);
@@ -200,6 +201,33 @@ fn a_disk_that_goes_back_in_a_restart_loses_nothing() {
 #[test]
 fn a_disk_that_goes_back_in_a_reboot_loses_nothing() {
     go_back_beside_a_laggard(true);
+}
+
+/// L401. As above, but `runtime` goes back too, and both folders are written over in place.
+#[test]
+fn a_node_whose_files_are_all_restored_in_place_loses_nothing() {
+    let cluster = TestCluster::start();
+    let (uri, n1) = (attach(&cluster), cluster.process("n1"));
+    let folders = [n1.entry().data, n1.entry().runtime.unwrap()].map(|it| (it, temporary_folder()));
+    let copy = |from: &Path, to: &Path| {
+        let mut cp = Command::new("cp");
+        Ran::from(cp.args(["-a", "--sparse=always"]).arg(from.join(".")).arg(to)).ok();
+    };
+    kill(&cluster, &["c1", "n3"]);
+    write(&uri, 1);
+    n1.signal(Signal::STOP).unwrap();
+    folders.iter().for_each(|(folder, backup)| copy(folder, backup.path()));
+    n1.signal(Signal::CONT).unwrap();
+    write(&uri, 2);
+    kill(&cluster, &["n2", "n1", "h1"]);
+    folders.iter().for_each(|(folder, backup)| copy(backup.path(), folder));
+    ["c1", "n1", "n3", "h1"].into_iter().for_each(|name| cluster.process(name).start().unwrap());
+    cluster.process("h1").wait_ready(PATIENCE).unwrap();
+
+    let read = begin_read(&uri);
+    assert_eq!(read.recv_timeout(Duration::from_secs(4)).ok(), None, "it was answered too soon");
+    cluster.revive("n2");
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(2)));
 }
 
 /// Every node reboots, and n3 comes back without one of its drives.
