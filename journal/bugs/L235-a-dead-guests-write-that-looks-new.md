@@ -1,68 +1,64 @@
 # L235: a dead guest's write on a block device can still look new
 
-**Open.** A fix narrows it on hosts with libvirt, but doesn't close it.
+**Fixed** wherever Baton decides. `switch` and `finish` remain the caller's word: see the end.
 
 ## How it showed
 
 It is what remained of [L234](L234-a-device-keeps-a-dead-guests-write.md), and was found while fixing that. A second attempt on the same connections applied the first guest's write (P9) if:
 
 - the source wrote nothing after the write reached the agent, or after the kernel sent it again to a restarted one;
-- the write and the source's last fell between two of the agent's questions, which were a second apart (a tester of L234's fix found this);
-- `switch` or `finish` came within a second of the source's first later write; or
-- the migration began at version 18 or 19.
+- the write and the source's last fell between two of the agent's questions; or
+- `switch` or `finish` came within a second of the source's first later write.
 
 ## Cause
 
-In the first case, both agents and every log see just what they see in a good migration: the source's writes, then the destination's, then a yield.
+The kernel's client outlives its guest, and does not say whose a request is. In the first case, both agents and every log see just what they see in a good migration: the source's writes, then the destination's, then a yield.
 
 ## Fix
 
-A host with devices asks its own libvirt as each held write arrives, and whenever a domain stops.
-If the domain that had the disks has stopped, and no other can have them, every write from before the question gets EPERM.
-libvirt reports an incoming domain long before it runs, so the next guest's writes are kept. This works at every version.
+One device, one guest.
 
-The logs are also asked as each write arrives. That narrows the second case to a round trip.
+- When libvirt says that a domain with a held generation's disks has stopped, the agent hangs up on that generation's devices, disconnects them, and makes new ones under the same links. That also ends what waits in the kernel.
+- Before any hold on devices is lifted, the agent takes in all of libvirt's earlier events.
+- The yield of a source that has written lifts the hold only if this agent made the devices, and has watched libvirt ever since. A domain that stops with unknown disks counts as a break.
+
+Three details of the kernel shaped it:
+
+- A disconnect takes the lock of the socket, which a sender holds while it waits for the agent to read. So the agent hangs up first, and goes on doing so until the disconnect is done.
+- A disconnected device keeps its backend's name until its last user closes it. Its successor waits for that. A name with a suffix would not need to, but 0.3.0 would not find such a device after a rollback.
+- The count of requests in flight leaves out those that wait for a connection. So it can't show that an inherited device is empty.
 
 | Rejected | Why |
 | --- | --- |
 | A time limit on held writes | It would fail a good guest's whenever the source is slow to yield |
 | An abort by the source, once its libvirt has no migration job | It fences the next attempt too, and a wrong guess stops a good guest for good |
 | Failing writes while the incoming domain is paused | A guest can write before libvirt has seen it resume |
+| Failing each write that came before libvirt said that the guest had ended | 0.3.0 did this. The agent takes in only so many writes, and the rest look like the next guest's: see below |
+| Renewing the devices after any break in the watch | An agent's restart would fail all I/O of a good guest |
+| Renewing only devices that have had a write | The write may still be unread when the event is handled |
 
-## What remains
+0.3.0's fix was tried with a killed write of 24 MiB, in 192 requests. Each row is one run.
 
-The cases above remain if the agent doesn't hear of the guest's end before the next guest starts, or the hold is lifted.
-That is so without libvirt, or if the agent or libvirt is away meanwhile. It is also so if libvirt fails to destroy a QEMU that waits in the kernel, and the operator runs `finish` all the same.
-
-The agent also takes in only so many writes at once, and the rest wait in the kernel. If the next guest starts before those have all been failed, they look like its own, and land.
+| The next guest started | Requests failed | The dead guest's data |
+| --- | --- | --- |
+| At the first failure, with requests in flight | 43 | Landed |
+| After 8 s, with requests in flight | 120 | Landed |
+| After 8 s, with none in flight | 192 | Did not land |
 
 ## Tests
 
-- `a_devices_writes_fail_once_their_guest_has_ended_and_the_next_guests_do_not`
-- `a_devices_write_fails_if_the_source_writes_soon_after_it`
-- `a_hold_of_version_18_fails_an_ended_guests_write_and_asks_no_log_anything_new`
-- `a_guest_has_ended_only_while_no_domain_can_have_taken_its_place`
-
-`a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` has no libvirt, and is expected to fail.
-
-A killed write of 24 MiB, in 192 requests, was tried on a real device with a scripted libvirt. It ran in an emulated guest on an overloaded machine. Each row is one run.
-
-| Build | The next guest started | Requests failed | The dead guest's data |
-| --- | --- | --- | --- |
-| Without the fix | After 8 s | 0 | Landed |
-| With it | At the first failure, with requests in flight | 43 | Landed |
-| With it | After 8 s, with requests in flight | 120 | Landed |
-| With it | After 8 s, with none in flight | 192 | Did not land |
-| With it | Once the killed writer had exited, after 15 s | 192 | Did not land |
-
-The next guest's write succeeded in each. Three more runs with the fix gave no result. Two timed out, and in one `finish` found no majority.
-That build lacked the last wait for libvirt's pending events. A real libvirt was not tried with a device.
+- `a_device_outlives_its_agent_and_ends_with_its_export` kills such a write on a real device, and starts the next guest at once. Its libvirt is scripted. A real one has not been tried with a device.
+- `a_busy_sources_yield_frees_a_device_only_once_it_is_known_to_have_had_one_guest`
+- `a_switch_frees_a_device_once_the_driver_has_caught_up_or_the_hypervisor_has_hung`
+- `a_guests_end_is_told_before_the_answer_though_another_has_taken_its_place`
+- `the_watch_begins_anew_whenever_a_guest_may_have_ended_unseen`
 
 ## Cost
 
-On a host with devices, each batch of held writes costs a read of each log and a question to libvirt.
-Once a domain has stopped there, another program's held write to its disks fails too, until a new domain starts.
+- On a host with devices, a switch takes two round trips to libvirt. If that hangs, `switch` and `finish` free the writes 3 s later.
+- If that host's agent or libvirt restarts during a migration, a busy guest's writes wait for `switch`, `finish`, or the end of the source's connections.
+- A guest that opens a device before the agent has heard of its predecessor's end gets EIO, and must be started again.
 
-## What a tester of the fix found
+## What Baton can't tell
 
-By reading alone, no good guest's write can be failed. The mock of libvirt in the older tests takes `Ended` for `Stayed`, so only the new test tells them apart.
+With no word from a hypervisor, a dead guest's write and a good one's are the same bytes on the same connection. `switch` and `finish` must free a good guest's, with or without libvirt. So they are the caller's word that no earlier guest has had these devices unseen. A new migration, or new connections ([L402](L402-a-retry-disk-by-disk.md)), make that true.

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
-use baton_core::agent::{Agent, DiskKey, Standing};
+use baton_core::agent::{Agent, DiskKey, Guests, Standing};
 use baton_proto::admin::{Command, CommandError, Done, Export, HeldExport};
 use baton_proto::{Generation, HostId, Party, Time, VolumeId};
-use tracing::error;
+use tracing::{error, info};
 
 use crate::archive::{Archive, News, Revision};
 use crate::devices::Devices;
@@ -201,6 +201,9 @@ impl Exports {
 
     /// Answers the commands that need wait no longer.
     pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
+        for &generation in self.devices.iter().flat_map(Devices::retiring) {
+            frontend.hang_up_on_devices(generation);
+        }
         if !(self.untried.is_empty() && self.waiting.is_empty() && self.finishing.is_empty()) {
             self.review_waiting(agent, frontend);
         }
@@ -243,11 +246,28 @@ impl Exports {
     }
 
     pub fn poll_answer(&mut self) -> Option<(Caller, Result<Done, CommandError>)> {
-        self.answers.pop_front().or_else(|| self.devices.as_ref()?.poll_answer())
+        self.answers.pop_front().or_else(|| self.devices.as_mut()?.poll_answer())
     }
 
-    fn present(&self, generation: Generation, agent: &Agent) {
-        if let Some(devices) = &self.devices {
+    /// A guest that had the generation's disks has ended.
+    pub fn note_ended(&mut self, generation: Generation, agent: &Agent, frontend: &mut Frontend) {
+        if let Some(devices) = self.devices.as_mut().filter(|_| agent.is_held(generation)) {
+            info!(%generation, "a guest has ended while its writes were held: renewing its devices");
+            devices.renew(generation);
+            frontend.hang_up_on_devices(generation);
+        }
+    }
+
+    /// `watched_since` is the time since which every guest's end has been [noted](Self::note_ended).
+    pub fn guests(&self, generation: Generation, watched_since: Option<Time>) -> Guests {
+        match self.devices.as_ref().zip(watched_since) {
+            Some((devices, time)) if devices.are_made_since(generation, time) => Guests::One,
+            _ => Guests::Unknown,
+        }
+    }
+
+    fn present(&mut self, generation: Generation, agent: &Agent) {
+        if let Some(devices) = &mut self.devices {
             devices.present(&agent.exported(generation).expect("it is exported"));
         }
     }
@@ -295,7 +315,7 @@ impl Exports {
         agent.unexport(generation);
         self.unconfirmed.remove(&generation);
         frontend.close(generation);
-        self.devices.iter().for_each(|devices| devices.remove(generation));
+        self.devices.iter_mut().for_each(|devices| devices.remove(generation));
         self.archive.note(generation, None);
     }
 }

@@ -9,7 +9,7 @@ use baton_core::agent::{self, Agent};
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, NEVER, Place, Poller};
 use baton_proto::admin::{AdminMessage, Command, Done, Whereabouts};
-use baton_proto::{HostId, Link, Message, Party, Time};
+use baton_proto::{Generation, HostId, Link, Message, Party, Time};
 use mio::{Events, Token, Waker};
 use tracing::{info, warn};
 
@@ -29,10 +29,10 @@ const EVENTS_PER_TURN: usize = 256;
 /// How often the list of nodes is brought up to date while the agent searches for a volume.
 const CENSUS_INTERVAL: Duration = Duration::from_millis(150);
 
-/// Who wants to know where a guest is.
+/// Who has a question for libvirt.
 enum Asker {
     Source(agent::Question),
-    Destination(agent::Question),
+    Destination(Generation, agent::Question),
     Controller(Caller),
 }
 
@@ -173,14 +173,15 @@ impl Server {
             agent::Event::AskHypervisor { generation, question } => {
                 self.libvirt.ask(Asker::Source(question), generation)
             }
-            agent::Event::AskIfEnded { generation, question } => {
-                self.libvirt.ask(Asker::Destination(question), generation)
+            agent::Event::AskAboutGuests { generation, question } => {
+                self.libvirt.ask_about_ends(Asker::Destination(generation, question))
             }
             agent::Event::HeldLong(generation) => warn!(
                 %generation,
                 attachment = self.agent.exported(generation).map(|it| it.attachment),
-                "writes are held, since the source has not let go: if the guest is to run here, \
-                 use `baton migration switch` or `finish`, and otherwise `abort`"
+                "writes are held, since the source has not let go, or libvirt was not watching these \
+                 block devices throughout: if the guest is to run here, and is the first to have had \
+                 them, use `baton migration switch` or `finish`, and otherwise `abort`"
             ),
             agent::Event::Marked { id } => self.exports.note_marked(id),
             agent::Event::ExportChanged(generation) => {
@@ -198,8 +199,13 @@ impl Server {
         ) {
             match news {
                 News::Prompt(generation) => self.agent.prompt(now, generation),
-                News::Ended(Asker::Destination(question)) => self.agent.handle_end(now, question),
-                News::Ended(asker) => self.tell(now, asker, Whereabouts::Stayed),
+                News::Ended(generation) => {
+                    self.exports.note_ended(generation, &self.agent, &mut self.frontend)
+                }
+                News::WatchedSince(Asker::Destination(generation, question), time) => {
+                    self.agent.handle_guests(now, question, self.exports.guests(generation, time))
+                }
+                News::WatchedSince(..) => {}
                 News::Answer(asker, whereabouts) => self.tell(now, asker, whereabouts),
             }
         }
@@ -210,7 +216,7 @@ impl Server {
             Asker::Source(question) => {
                 self.agent.handle_answer(now, question, whereabouts == Whereabouts::Left);
             }
-            Asker::Destination(_) => {}
+            Asker::Destination(..) => {}
             Asker::Controller((controller, tag)) => {
                 let result = Ok(Done::Whereabouts(whereabouts));
                 self.endpoint.send(controller, Message::Admin(AdminMessage::Done { tag, result }));

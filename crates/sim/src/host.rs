@@ -181,7 +181,7 @@ impl Host {
                         ));
                     }
                 }
-                Event::HeldLong(_) | Event::AskIfEnded { .. } => {}
+                Event::HeldLong(_) | Event::AskAboutGuests { .. } => {}
                 Event::Marked { id: tag } => {
                     self.marking.remove(&tag);
                     let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };

@@ -58,6 +58,15 @@ impl<'a> Stay<'a> {
         self.try_connect(disk).ok::<Connected>().export
     }
 
+    /// The agents here present no devices, so the call fails at its last step. Returns the export's socket.
+    #[track_caller]
+    fn connect_device(&self, disk: &str) -> String {
+        let mut body = self.body();
+        body["device"] = true.into();
+        self.api.post(&format!("volumes/{disk}/connections"), body).refused(409, "devices = true");
+        baton_api::socket_of(&self.connect(disk)).unwrap().to_owned()
+    }
+
     fn path(&self, disk: &str) -> String {
         format!("volumes/{disk}/connections/{}", self.name)
     }
@@ -497,7 +506,6 @@ fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
     }
 }
 
-/// The agents here present no devices, so the calls that ask for one fail at their last step.
 #[test]
 fn each_attempt_through_a_block_device_has_a_generation_of_its_own() {
     let cluster = TestCluster::start();
@@ -505,15 +513,41 @@ fn each_attempt_through_a_block_device_has_a_generation_of_its_own() {
     Stay::first(api);
     let attempt = |name: &str| {
         let stay = Stay::new(api, name, "h2");
-        DISKS.map(|disk| {
-            let body = json!({ "name": name, "attachment": "vm", "host": "h2", "device": true });
-            api.post(&format!("volumes/{disk}/connections"), body).refused(409, "devices = true");
-            baton_api::socket_of(&stay.connect(disk)).unwrap().to_owned()
-        })
+        DISKS.map(|disk| stay.connect_device(disk))
     };
     let [first, second] = ["failed", "again"].map(attempt);
     assert!(first[0] != second[0] && second.iter().all(|socket| *socket == second[0]));
     assert_eq!([&first[0], &second[0]].map(|it| writes(&baton_api::uri("a", it))), [false, true]);
+}
+
+/// L402. The source is idle, so the end of one connection does not end the first attempt.
+#[test]
+fn an_attempt_that_replaces_its_connections_disk_by_disk_has_a_generation_of_its_own() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    Stay::first(api);
+    let mut last = Stay::new(api, "failed", "h2");
+    let mut stale = DISKS.map(|disk| last.connect_device(disk));
+    for (name, loses_catalog) in [("second", false), ("third", true)] {
+        let next = Stay::new(api, name, "h2");
+        let sockets = DISKS.map(|disk| {
+            last.disconnect(disk);
+            if loses_catalog && disk == DISKS[0] {
+                rebuild_catalog(&cluster);
+            }
+            next.connect_device(disk)
+        });
+        assert!(sockets.iter().all(|it| *it == sockets[0] && *it != stale[0]), "{name} attempt");
+        (last, stale) = (next, sockets);
+    }
+}
+
+fn rebuild_catalog(cluster: &TestCluster) {
+    let controller = cluster.process("c1");
+    controller.kill().and_then(|()| controller.empty_data()).unwrap();
+    cluster.revive("c1");
+    wait_until("the catalog was found out", || cluster.api.get("status").body["catalog"] == "old");
+    cluster.baton("catalog rebuild").ok();
 }
 
 /// The catalog is lost after each of the calls of two stories in which nothing says where the VM is.
@@ -522,13 +556,7 @@ fn an_idle_vm_keeps_its_disks_on_whichever_host_it_is_through_rebuilds() {
     let story = |has_moved: bool| {
         let cluster = TestCluster::start();
         let api = &cluster.api;
-        let rebuild = || {
-            let controller = cluster.process("c1");
-            controller.kill().and_then(|()| controller.empty_data()).unwrap();
-            cluster.revive("c1");
-            wait_until("the catalog was found out", || api.get("status").body["catalog"] == "old");
-            cluster.baton("catalog rebuild").ok();
-        };
+        let rebuild = || rebuild_catalog(&cluster);
         let (source, exports) = Stay::first(api);
         let destination = Stay::new(api, "second", "h2");
         let arrived = ["b", "c"].map(|disk| destination.connect(disk));

@@ -21,7 +21,10 @@ fn a_device_outlives_its_agent_and_ends_with_its_export() {
         copied.unwrap_or_else(|error| panic!("{from:?}: {error}; run `make setup`"));
     };
     add(Path::new("/bin/busybox"), "bin/busybox");
-    add(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/it/guest/hypervisor.sh"), "init");
+    let sources = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/guest");
+    add(&Path::new(sources).join("hypervisor.sh"), "init");
+    run(&format!("rustc --edition 2024 --out-dir {}/bin {sources}/libvirtd.rs", root.display()))
+        .ok();
     add(&kernel_folder().join("nbd.ko"), "nbd.ko");
     run(&format!("strip -o {}/bin/baton {BATON}", root.display())).ok();
     for word in run(&format!("ldd {BATON}")).ok().split_whitespace() {

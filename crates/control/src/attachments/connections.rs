@@ -10,7 +10,7 @@
 //! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
 //! | The last on the source ends | The migration is finished, unless the destination may be stale. If it turns stale during the call, the migration is aborted, and the source stays fenced until its next connection. |
 //! | One on another host, while all others are closed | The disks move there at once. |
-//! | A volume's second device on a held destination | It is another attempt, so the migration is aborted and another begins. |
+//! | A volume's second device on a held destination, even after the first has ended | It is another attempt, so the migration is aborted and another begins. |
 //! | Any begins or ends after the switch | The migration is finished. |
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
 //!
@@ -152,6 +152,12 @@ impl Connections {
                 Wish::Finish => return self.leave_source(transaction, before, &migration).await,
                 wish => self.stay_open(&migration, wish).await?,
             };
+            // This is all that is left to show that the volume's device has been given out.
+            let siblings = rest.iter().filter(|it| it.volume == volume);
+            if is_open_on([&ended], &migration.to) && !is_open_on(siblings, &migration.to) {
+                migration.may_have_moved = true;
+                transaction.put(&migration);
+            }
         }
         let is_needed = attachment.connections.iter().any(|it| it.volume == volume);
         if is_needed || attachment.migration.is_some() {
@@ -263,11 +269,10 @@ impl Connections {
                 return Err(Failure::Migrating(id));
             }
             // The kernel's client outlives QEMU, and may still have a write of the last attempt's guest.
-            let earlier = attachment.connections.iter().filter(|it| it.volume == new.volume);
             if asked.device
                 && migration.is_hold_logged.0
                 && open.held
-                && is_open_on(earlier, &new.host)
+                && self.may_have_arrived_before(&attachment, &migration, &new.volume).await?
                 && self.migration_holds.whereabouts(&migration).await != Some(Whereabouts::Left)
             {
                 return self.stay_open(&migration, Wish::Abort).await.and(Err(CONTENDED));
@@ -297,6 +302,20 @@ impl Connections {
         attachment.connections.push(new);
         transaction.put(&attachment);
         Ok(transaction.commit().await?)
+    }
+
+    /// Whether the volume has, or may have had, a connection on this migration's destination.
+    async fn may_have_arrived_before(
+        &self,
+        attachment: &Attachment,
+        migration: &Migration,
+        volume: &str,
+    ) -> Result<bool> {
+        let (all, to) = (&attachment.connections, &migration.to);
+        // A rebuilt catalog knows nothing of connections that had ended.
+        let is_rebuilt = migration.generation.0 <= self.catalog.era().await?;
+        Ok(is_open_on(all.iter().filter(|it| it.volume == volume), to)
+            || is_open_on(all, to) && (migration.may_have_moved || is_rebuilt))
     }
 
     /// Ends a migration whose source has no use for the disks any more. The call then starts again.

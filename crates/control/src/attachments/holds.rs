@@ -123,7 +123,19 @@ impl MigrationHolds {
             arrivals.extend(migrations.filter(|it| HostId::named(&it.to) == *host));
         }
         let shown = join_all(arrivals.into_iter().map(|it| self.migrations.glance_at(it))).await;
-        let problem = |baton_api::Migration { id, attachment, from, to, .. }| {
+        let problem = |baton_api::Migration { id, attachment, from, to, held, .. }| {
+            if !held {
+                return warning(
+                    format!(
+                        "migration {id} has not switched, though {from} has let go. If {to} has block \
+                         devices and has not watched its libvirt throughout, it holds the writes of {attachment}"
+                    ),
+                    format!(
+                        "If no earlier guest has run on those devices: `baton migration switch {id}`. \
+                         Otherwise `baton migration abort {id}`, and start the guest again on {from}."
+                    ),
+                );
+            }
             warning(
                 format!(
                     "migration {id} holds the writes of {attachment} on {to}, until {from} lets go"
@@ -134,6 +146,9 @@ impl MigrationHolds {
                 ),
             )
         };
-        Ok(shown.into_iter().filter(|it| it.held).take(NAMED_MAX).map(problem).collect())
+        let may_hold = |it: &baton_api::Migration| {
+            it.hold_writes && it.state == MigrationState::Open && !it.unconfirmed
+        };
+        Ok(shown.into_iter().filter(may_hold).take(NAMED_MAX).map(problem).collect())
     }
 }

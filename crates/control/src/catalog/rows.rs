@@ -487,7 +487,7 @@ pub struct Migration {
     pub state: baton_api::MigrationState,
     /// Zero once the beginning has been given up, which version 18 takes for too long ago.
     pub begun_ms: u64,
-    /// The source was silent when a connection ended, so the VM may have left it unannounced.
+    /// A connection has ended without ending the migration, since the VM may have left the source unannounced.
     pub may_have_moved: bool,
     /// It has a hold of version 18, which only the destination's agent enforces, and only a call lifts.
     pub holds_writes: bool,

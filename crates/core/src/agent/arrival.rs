@@ -10,13 +10,14 @@
 //! and with it the write of a guest that has long been destroyed.
 //!
 //! A block device never hangs up. So a host that has them fails each held write after which the source has
-//! written to any disk, which a source that has handed its guest over never does. It also fails those that
-//! came before its own hypervisor said that their guest had ended.
+//! written to any disk, which a source that has handed its guest over never does. Its driver drops those of
+//! each guest that it sees end. One may have ended unseen, so a busy source's yield lifts the hold only if
+//! the driver says that none has.
 
 use baton_proto::{Generation, Hold, Time};
 
 use super::disk::Disk;
-use super::{Context, Event, Question, Standing, earliest};
+use super::{Context, Event, Guests, Question, Standing};
 use crate::tuning::STUCK_AFTER;
 
 pub struct Arrival {
@@ -32,10 +33,27 @@ pub struct Arrival {
     asks_at: Option<Time>,
     /// What every log was asked once the hold was lifted.
     last_question: Option<u64>,
-    /// What the logs and the hypervisor were asked after the latest held write. 0 if the hypervisor has had news since.
+    /// What the logs were asked after the latest held write.
     asked_after_write: u64,
-    /// The latest question to which the hypervisor has answered that the guest has ended.
-    ended: Option<u64>,
+    inquiry: Option<Inquiry>,
+}
+
+/// How a hold has ended in the logs.
+#[derive(Clone, Copy, PartialEq)]
+enum Lift {
+    /// By the yield of a source that has written. That speaks only for the guest that left it last.
+    ForOneGuest,
+    /// By a caller's word or an abort, or with no write of the source's that a guest could lack.
+    Outright,
+}
+
+/// The driver's latest [`Event::AskAboutGuests`], which makes it catch up with the guests that have ended.
+struct Inquiry {
+    lift: Lift,
+    question: u64,
+    answer: Option<Guests>,
+    /// When an outright lift waits no longer for the answer, and any other asks again.
+    due_at: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -59,7 +77,7 @@ impl Arrival {
             asks_at: None,
             last_question: None,
             asked_after_write: 0,
-            ended: None,
+            inquiry: None,
         }
     }
 
@@ -83,12 +101,10 @@ impl Arrival {
         }
     }
 
-    pub fn prompt(&mut self) {
-        self.asked_after_write = 0;
-    }
-
-    pub fn note_ended(&mut self, question: Question) {
-        self.ended = self.ended.max(Some(question.number));
+    pub fn note_guests(&mut self, question: Question, guests: Guests) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.question == question.number) {
+            inquiry.answer = Some(guests);
+        }
     }
 
     /// Says when to call again. `is_claimed` is a controller's word, or that of the agent's last run.
@@ -103,7 +119,7 @@ impl Arrival {
             return None;
         }
         let stale_before = disks.iter_mut().filter_map(|it| it.hold.take_stale_before()).max();
-        if let Some(question) = stale_before.max(self.ended.take()).filter(|_| cx.has_devices) {
+        if let Some(question) = stale_before.filter(|_| cx.has_devices) {
             disks.iter_mut().for_each(|disk| disk.refuse_before(cx, question));
         }
         let is_over = is_claimed || disks.iter().any(|disk| disk.ownership.has_finished());
@@ -113,7 +129,8 @@ impl Arrival {
             self.stage = if lead.ownership.was_offered_held() { Stage::Held } else { Stage::Free };
         }
         if self.stage == Stage::Held
-            && (is_over || self.has_lifted(lead) && self.has_last_counts(cx, disks))
+            && let Some(lift) = self.lift(cx, is_over, disks)
+            && (!cx.has_devices || self.may_devices_write(cx, lift))
         {
             self.stage = Stage::Lifted;
             cx.events.push_back(Event::HoldLifted(self.generation));
@@ -139,7 +156,43 @@ impl Arrival {
         if cx.has_devices && waits {
             self.ask_about_new_writes(cx, disks);
         }
-        earliest(earliest(asks_at, self.overdue_at), self.lift_if_abandoned(cx.now, waits, disks))
+        let inquiry = self.inquiry.as_ref().filter(|_| self.stage == Stage::Held);
+        let due_at = inquiry.filter(|it| waits || it.lift == Lift::Outright).map(|it| it.due_at);
+        let lifts_at = self.lift_if_abandoned(cx.now, waits, disks);
+        [asks_at, self.overdue_at, due_at.filter(|at| *at > cx.now), lifts_at]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn lift(&mut self, cx: &mut Context, is_over: bool, disks: &mut [Disk]) -> Option<Lift> {
+        if !(is_over || self.has_lifted(&disks[0]) && self.has_last_counts(cx, disks)) {
+            return None;
+        }
+        let offer = self.generation;
+        let is_open =
+            !is_over && disks[0].hold.report().is_some_and(|it| it.hold_on(offer).is_some());
+        let is_idle =
+            |disk: &Disk| disk.hold.report().and_then(|it| it.writes_since(offer)) == Some(0);
+        Some(if is_open && !disks.iter().all(is_idle) { Lift::ForOneGuest } else { Lift::Outright })
+    }
+
+    fn may_devices_write(&mut self, cx: &mut Context, lift: Lift) -> bool {
+        match self.inquiry.as_ref().filter(|it| it.lift == lift) {
+            Some(Inquiry { answer: Some(Guests::One), .. }) => return true,
+            Some(it) if lift == Lift::Outright => {
+                return it.answer.is_some() || it.due_at <= cx.now;
+            }
+            Some(it) if cx.now < it.due_at => return false,
+            _ => {}
+        }
+        cx.last_question += 1;
+        let (generation, number) = (self.generation, cx.last_question);
+        let question = Question { offer: generation, number };
+        cx.events.push_back(Event::AskAboutGuests { generation, question });
+        self.inquiry =
+            Some(Inquiry { lift, question: number, answer: None, due_at: cx.now + STUCK_AFTER });
+        false
     }
 
     /// Only the answer to a question that follows a write can show that it is stale.
@@ -149,9 +202,6 @@ impl Arrival {
         }
         let logs = if self.is_held_by_export { &mut [] } else { disks };
         self.asked_after_write = ask_all(cx, logs);
-        let generation = self.generation;
-        let question = Question { offer: generation, number: self.asked_after_write };
-        cx.events.push_back(Event::AskIfEnded { generation, question });
     }
 
     /// The source may have written since the logs were last asked, so they are asked once more.

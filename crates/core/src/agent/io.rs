@@ -94,9 +94,9 @@ pub enum Event {
         generation: Generation,
         question: Question,
     },
-    /// Find out whether this destination's guest has ended, with none in its place. If so, tell
-    /// [`handle_end`](super::Agent::handle_end). The hypervisor must be asked after this event.
-    AskIfEnded {
+    /// Find out whose writes this destination's block devices may hold, and tell
+    /// [`handle_guests`](super::Agent::handle_guests). The hypervisor must be asked after this event.
+    AskAboutGuests {
         generation: Generation,
         question: Question,
     },
@@ -112,6 +112,14 @@ pub enum Event {
 pub struct Question {
     pub(super) offer: Generation,
     pub(super) number: u64,
+}
+
+/// Whose writes a held destination's block devices may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guests {
+    /// Only the present guest's. The driver has seen each earlier one end, and has dropped its writes.
+    One,
+    Unknown,
 }
 
 /// Where an attachment's sessions stand.

@@ -6,6 +6,9 @@
 //! `/dev/nbdN` goes to another volume later. So users are given a link, whose name is never reused.
 //! The kernel remembers that name as the device's backend, and is the only record of which is which.
 //!
+//! The kernel keeps a dead guest's writes, and can't say whose they are. So when a guest ends while its writes
+//! are held, its devices are *renewed*: they are disconnected, and new ones take their links.
+//!
 //! These calls wait for the kernel, which may be waiting for the agent. So they have their own thread.
 
 mod kernel;
@@ -18,8 +21,8 @@ use std::time::Duration;
 use std::{fs, io, iter, thread};
 
 use baton_nbd_client::Client;
-use baton_proto::Generation;
 use baton_proto::admin::{CommandError, Done, Export};
+use baton_proto::{Generation, Time};
 use tracing::{info, warn};
 
 use self::kernel::{Index, Kernel};
@@ -27,6 +30,8 @@ use crate::sockets::Sockets;
 
 /// How often each device is offered a new connection, in case it has lost its own.
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
+/// The first interval after a renewal, when the old devices are about to be closed. It then doubles.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A generation, and the name of one of its volumes.
 type Disk = (Generation, String);
@@ -37,35 +42,69 @@ enum Order<Caller> {
     Present(Generation, Vec<String>),
     Locate(Caller, Disk),
     EndStrays(Caller, Vec<Disk>),
+    Renew(Generation),
+}
+
+enum Report<Caller> {
+    Answer(Answer<Caller>),
+    /// The devices that the generation had at an [`Order::Renew`] are disconnected.
+    Retired(Generation),
 }
 
 pub struct Devices<Caller> {
     orders: Sender<Order<Caller>>,
-    answers: Receiver<Answer<Caller>>,
+    reports: Receiver<Report<Caller>>,
+    /// None of the generation's devices is older. It is zero if an earlier run made any.
+    made_at: BTreeMap<Generation, Time>,
+    /// Once for each renewal whose old devices may still be connected.
+    retiring: Vec<Generation>,
 }
 
 impl<Caller: Send + 'static> Devices<Caller> {
     /// `wake` is called whenever there is more for [`poll_answer`](Self::poll_answer).
     pub fn start(sockets: Sockets, wake: impl Fn() + Send + 'static) -> io::Result<Self> {
         let keeper = Keeper::new(sockets)?;
-        let ((orders, inbox), (outbox, answers)) = (mpsc::channel(), mpsc::channel());
-        let answer = move |answer| drop(outbox.send(answer).map(|()| wake()));
+        let inherited = kernel::devices()?.into_keys();
+        let inherited = inherited.filter_map(|link| keeper.sockets.generation_at(&link));
+        let made_at = inherited.map(|generation| (generation, Time(0))).collect();
+        let ((orders, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
+        let report = move |report| drop(outbox.send(report).map(|()| wake()));
         thread::Builder::new()
             .name("devices".to_owned())
-            .spawn(move || keeper.run(&inbox, answer))?;
-        Ok(Self { orders, answers })
+            .spawn(move || keeper.run(&inbox, report))?;
+        Ok(Self { orders, reports, made_at, retiring: Vec::new() })
     }
 
     /// Takes in an export whose socket is listening, or its new disks and sizes.
-    pub fn present(&self, export: &Export) {
+    pub fn present(&mut self, export: &Export) {
         if export.snapshot.is_none() {
+            self.made_at.entry(export.grant.generation).or_insert_with(baton_net::now);
             let volumes = export.volumes.iter().map(|volume| volume.name.clone()).collect();
             self.send(Order::Present(export.grant.generation, volumes));
         }
     }
 
-    pub fn remove(&self, generation: Generation) {
+    pub fn remove(&mut self, generation: Generation) {
+        self.made_at.remove(&generation);
         self.send(Order::Present(generation, Vec::new()));
+    }
+
+    /// Fails all I/O of the generation's devices. Each gets a successor once nobody has it open.
+    pub fn renew(&mut self, generation: Generation) {
+        self.made_at.insert(generation, baton_net::now());
+        self.retiring.push(generation);
+        self.send(Order::Renew(generation));
+    }
+
+    /// Their devices must not be served. The kernel would send the old writes again, and can't
+    /// disconnect a device while it waits to send one.
+    pub fn retiring(&self) -> &[Generation] {
+        &self.retiring
+    }
+
+    /// Whether nobody can have used the generation's devices before this time.
+    pub fn are_made_since(&self, generation: Generation, time: Time) -> bool {
+        self.made_at.get(&generation).is_some_and(|made_at| *made_at >= time)
     }
 
     /// It is answered with the device's link, once that can be used.
@@ -79,8 +118,16 @@ impl<Caller: Send + 'static> Devices<Caller> {
         self.send(Order::EndStrays(caller, over));
     }
 
-    pub fn poll_answer(&self) -> Option<Answer<Caller>> {
-        self.answers.try_recv().ok()
+    pub fn poll_answer(&mut self) -> Option<Answer<Caller>> {
+        loop {
+            match self.reports.try_recv().ok()? {
+                Report::Answer(answer) => return Some(answer),
+                Report::Retired(generation) => {
+                    let index = self.retiring.iter().position(|it| *it == generation);
+                    self.retiring.remove(index.expect("it was ordered"));
+                }
+            }
+        }
     }
 
     fn send(&self, order: Order<Caller>) {
@@ -96,6 +143,11 @@ struct Keeper {
     /// the agent may have lost its data folder, and a controller then sends the export anew,
     /// or says that it is over.
     ended: BTreeSet<Disk>,
+    /// Once for each order.
+    renewals: Vec<Generation>,
+    /// The backends of devices that a renewal has disconnected, and that somebody still has open. They get no
+    /// successors yet, since nothing would tell two devices of one backend apart.
+    retired: BTreeSet<PathBuf>,
     /// Why a device that is wanted can't be used.
     problems: BTreeMap<Disk, String>,
 }
@@ -103,13 +155,15 @@ struct Keeper {
 impl Keeper {
     fn new(sockets: Sockets) -> io::Result<Self> {
         fs::create_dir_all(sockets.links())?;
-        let (wanted, ended, problems) = Default::default();
-        Ok(Self { kernel: Kernel::open()?, sockets, wanted, ended, problems })
+        let (wanted, ended, renewals, retired, problems) = Default::default();
+        Ok(Self { kernel: Kernel::open()?, sockets, wanted, ended, renewals, retired, problems })
     }
 
-    fn run<Caller>(mut self, inbox: &Receiver<Order<Caller>>, answer: impl Fn(Answer<Caller>)) {
+    fn run<Caller>(mut self, inbox: &Receiver<Order<Caller>>, report: impl Fn(Report<Caller>)) {
+        let answer = |answer| report(Report::Answer(answer));
+        let mut interval = ROUND_INTERVAL;
         loop {
-            let first = match inbox.recv_timeout(ROUND_INTERVAL) {
+            let first = match inbox.recv_timeout(interval) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
@@ -122,7 +176,18 @@ impl Keeper {
                         self.ended.extend(over.into_iter().filter(|it| !self.wanted.contains(it)));
                         sweeps.push(caller);
                     }
+                    Order::Renew(generation) => self.renewals.push(generation),
                 }
+            }
+            interval = ROUND_INTERVAL.min(2 * interval);
+            while let Some(&generation) = self.renewals.last() {
+                if let Err(error) = self.retire(generation) {
+                    warn!(%generation, %error, "can't disconnect the devices of a guest that has ended");
+                    break;
+                }
+                self.renewals.pop();
+                report(Report::Retired(generation));
+                interval = RENEWAL_INTERVAL;
             }
             if let Err(error) = self.round() {
                 warn!(%error, "can't look after the devices");
@@ -137,6 +202,21 @@ impl Keeper {
         self.ended.extend(self.wanted.extract_if(.., |disk| disk.0 == generation));
         self.wanted.extend(volumes.into_iter().map(|volume| (generation, volume)));
         self.ended.retain(|disk| !self.wanted.contains(disk));
+    }
+
+    fn retire(&mut self, generation: Generation) -> io::Result<()> {
+        for (link, index) in kernel::devices()? {
+            if self.sockets.generation_at(&link) == Some(generation)
+                && !self.retired.contains(&link)
+            {
+                if link.is_symlink() {
+                    fs::remove_file(&link)?;
+                }
+                self.kernel.disconnect(index)?;
+                self.retired.insert(link);
+            }
+        }
+        Ok(())
     }
 
     fn locate(&self, disk: &Disk) -> Result<Done, CommandError> {
@@ -159,7 +239,8 @@ impl Keeper {
 
     /// Brings the kernel and the links in line with what is wanted.
     fn round(&mut self) -> io::Result<()> {
-        let devices = kernel::devices()?;
+        let mut devices = kernel::devices()?;
+        self.retired.retain(|link| devices.remove(link).is_some());
         // In case it has been removed. If that fails, so does the reading below.
         fs::create_dir(self.sockets.links()).ok();
         let device = |disk: &Disk| devices.get(&self.link(disk)).copied();
@@ -191,6 +272,9 @@ impl Keeper {
 
     fn serve(&self, disk: &Disk, device: Option<Index>) -> io::Result<()> {
         let link = self.link(disk);
+        if self.retired.contains(&link) || self.renewals.contains(&disk.0) {
+            return Err(io::Error::other("the device of a guest that has ended is still open"));
+        }
         let uri = format!("nbd+unix:///{}?socket={}", disk.1, self.sockets.path(disk.0).display());
         let client = Client::connect(&uri).map_err(io::Error::other)?;
         let (size_bytes, socket) = (client.size(), client.into_stream());

@@ -178,6 +178,12 @@ impl Frontend {
         clients.filter(|it| it.grown_volume() == Some(key.volume)).for_each(Client::hang_up);
     }
 
+    /// Their held writes end with them.
+    #[cold]
+    pub fn hang_up_on_devices(&mut self, generation: Generation) {
+        self.clients.retain(|_, it| it.generation != generation || !it.is_device);
+    }
+
     fn clients_of(&self, generation: Generation) -> impl Iterator<Item = &Client> {
         let tokens = self.doors.get(&generation).into_iter().flat_map(|door| &door.clients);
         tokens.filter_map(|it| self.clients.get(it))

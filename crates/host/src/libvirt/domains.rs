@@ -61,13 +61,18 @@ pub struct Domains {
     /// Those that were there at first. They are kept, since a new agent may have yet to get its exports.
     surveyed: BTreeSet<Uuid>,
     prompts: BTreeSet<Generation>,
+    /// Those that a domain had as it stopped.
+    ends: BTreeSet<Generation>,
+    /// No domain has stopped since then whose disks are unknown.
+    watched_since: Time,
 }
 
 impl Domains {
     pub fn survey(mut connection: Connection, sockets: Sockets) -> io::Result<Self> {
-        let (domains, prompts) = Default::default();
+        let ((domains, prompts, ends), watched_since) = (Default::default(), baton_net::now());
         let surveyed = connection.domains()?.into_iter().collect();
-        let mut this = Self { connection, sockets, domains, surveyed, prompts };
+        let mut this =
+            Self { connection, sockets, domains, surveyed, prompts, ends, watched_since };
         for uuid in this.surveyed.clone() {
             if let Some(state) = this.connection.state(uuid)? {
                 this.note(uuid, Some(state))?;
@@ -91,6 +96,23 @@ impl Domains {
         self.prompts.pop_first()
     }
 
+    /// A generation whose guest has ended. Another may have taken its place by now.
+    pub fn poll_end(&mut self) -> Option<Generation> {
+        self.ends.pop_first()
+    }
+
+    /// Returns a time. [`poll_end`](Self::poll_end) has had, or now has, every end between that and this call.
+    pub fn catch_up(&mut self) -> io::Result<Time> {
+        self.connection.ping()?;
+        self.take_in_earlier_events().map(|()| self.watched_since)
+    }
+
+    /// Call after an answer. That may overtake the events from before its question, but the next one can't.
+    fn take_in_earlier_events(&mut self) -> io::Result<()> {
+        self.connection.ping()?;
+        self.take_in_events()
+    }
+
     /// Where the generation's guest was at some moment of this call.
     pub fn locate(&mut self, generation: Generation) -> io::Result<Sighting> {
         self.hidden().into_iter().try_for_each(|uuid| self.note(uuid, None))?;
@@ -99,15 +121,12 @@ impl Domains {
             for &(uuid, sighting) in &heard {
                 found = found.min(self.confirm(uuid, sighting)?);
             }
-            // An answer may overtake the events from before its question, but the next one can't.
-            self.connection.ping()?;
-            self.take_in_events()?;
+            self.take_in_earlier_events()?;
             if self.users(generation) == heard {
                 return Ok(match found {
                     _ if self.hidden().is_empty() => found,
                     Sighting::PostCopy => Sighting::None,
                     Sighting::Migrated(at) => Sighting::MigratedUnlessOpen(at),
-                    Sighting::Stopped => Sighting::Here,
                     _ => found,
                 });
             }
@@ -124,11 +143,8 @@ impl Domains {
     /// Only a departure needs it. A question about a domain that is being torn down would wait for
     /// that, and so would every other guest's.
     fn confirm(&mut self, uuid: Uuid, heard: Sighting) -> io::Result<Sighting> {
-        match heard {
-            Sighting::Here => return Ok(heard),
-            // This answer may overtake the start of another guest. The caller's own then can't.
-            Sighting::Stopped => return self.connection.ping().map(|()| heard),
-            _ => {}
+        if matches!(heard, Sighting::Here | Sighting::Stopped) {
+            return Ok(heard);
         }
         Ok(match (heard, self.connection.state(uuid)?) {
             (Sighting::Migrated(_), None | Some(State::Migrated)) => heard,
@@ -166,7 +182,26 @@ impl Domains {
             (Some(State::Migrated), _) => Sighting::Migrated(baton_net::now()),
             (None, Some(known)) => known.sighting,
         };
-        let disks = self.ask_for_disks(uuid, known.map(|it| it.disks))?;
+        let is_start = known.as_ref().is_none_or(|it| it.sighting != Sighting::Here)
+            && sighting == Sighting::Here;
+        let disks = match known.map(|it| it.disks) {
+            // By now libvirt may describe the next guest.
+            Some(disks) if state == Some(State::Stopped) => disks,
+            known => {
+                let xml = self.connection.xml(uuid)?;
+                let has_gone = matches!(xml, Err(Refusal::NoDomain))
+                    || xml.as_ref().is_ok_and(|it| !is_active(it));
+                if is_start && has_gone {
+                    self.watched_since = baton_net::now();
+                }
+                self.disks_from(uuid, xml, known)
+            }
+        };
+        match (state, &disks) {
+            (Some(State::Stopped), Disks::Listed(all)) => self.ends.extend(all),
+            (Some(State::Stopped), _) => self.watched_since = baton_net::now(),
+            _ => {}
+        }
         if sighting != Sighting::Here
             && let Disks::Listed(all) = &disks
         {
@@ -176,8 +211,8 @@ impl Domains {
         Ok(())
     }
 
-    fn ask_for_disks(&mut self, uuid: Uuid, known: Option<Disks>) -> io::Result<Disks> {
-        Ok(match (self.connection.xml(uuid)?, known) {
+    fn disks_from(&self, uuid: Uuid, xml: Result<String, Refusal>, known: Option<Disks>) -> Disks {
+        match (xml, known) {
             // A definition may have other disks than the guest had.
             (Ok(xml), Some(known)) if !is_active(&xml) => known,
             (Ok(xml), _) => match generations(&xml, &self.sockets) {
@@ -194,7 +229,7 @@ impl Domains {
                 warn!(domain = format!("{uuid:032x}"), %error, "libvirt won't describe a domain");
                 Disks::Hidden
             }
-        })
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! Asks this machine's libvirt whether a guest has left, so that its destination may write. At a
-//! destination, asks whether it has ended, so that its held writes never land.
+//! destination, hears of each guest that ends, so that its held writes never land.
 //!
 //! libvirt may be absent, restart, or hang for any time. So one thread does all the talking, and the
 //! agent never waits for it. An answer that doesn't come only leaves the destination's writes held.
@@ -21,7 +21,7 @@ use prometheus_client::metrics::gauge::Gauge;
 
 pub use self::address::{Address, addresses};
 use self::domains::Sighting;
-use self::watcher::{Report, Watcher};
+use self::watcher::{Question, Report, Watcher};
 use crate::sockets::Sockets;
 
 /// libvirt reports post-copy as QEMU stops the guest, which is just before QEMU sends the last writes
@@ -34,8 +34,10 @@ pub enum News<Asker> {
     /// This generation's guest is worth asking about.
     Prompt(Generation),
     Answer(Asker, Whereabouts),
-    /// The answer if the guest has ended here, and no other domain can have its disks.
-    Ended(Asker),
+    /// A guest that had this generation's disks has stopped, and has not migrated.
+    Ended(Generation),
+    /// Each guest that ended between this time and the question has been told of by now.
+    WatchedSince(Asker, Option<Time>),
 }
 
 pub struct Libvirt<Asker> {
@@ -58,7 +60,12 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
 
     /// There is no answer while libvirt hangs.
     pub fn ask(&mut self, asker: Asker, generation: Generation) {
-        self.watcher.ask(asker, generation);
+        self.watcher.ask(asker, Question::Whereabouts(generation));
+    }
+
+    /// It leads to a [`News::WatchedSince`], unless libvirt hangs.
+    pub fn ask_about_ends(&mut self, asker: Asker) {
+        self.watcher.ask(asker, Question::WatchedSince);
     }
 
     /// `written_at` says when a generation was last sent a write, and `is_open` whether it has a client.
@@ -71,6 +78,8 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         while let Some(report) = self.watcher.poll_report() {
             let (asker, generation, sighting) = match report {
                 Report::Prompt(generation) => return Some(News::Prompt(generation)),
+                Report::Ended(generation) => return Some(News::Ended(generation)),
+                Report::WatchedSince(asker, time) => return Some(News::WatchedSince(asker, time)),
                 Report::Answer(asker, generation, sighting) => (asker, generation, sighting),
             };
             let whereabouts = match sighting {
@@ -88,8 +97,7 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                     }
                 }
                 Sighting::None => Whereabouts::Unknown,
-                Sighting::Here => Whereabouts::Stayed,
-                Sighting::Stopped => return Some(News::Ended(asker)),
+                Sighting::Here | Sighting::Stopped => Whereabouts::Stayed,
             };
             return Some(News::Answer(asker, whereabouts));
         }

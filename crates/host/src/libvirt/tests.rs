@@ -161,15 +161,24 @@ impl Scene {
         }
     }
 
-    fn answer(&mut self) -> News<()> {
+    fn ask(&mut self) -> Whereabouts {
         self.libvirt.ask((), GENERATION);
-        std::iter::repeat_with(|| self.news()).find(|it| !matches!(it, News::Prompt(_))).unwrap()
+        loop {
+            if let News::Answer((), whereabouts) = self.news() {
+                return whereabouts;
+            }
+        }
     }
 
-    fn ask(&mut self) -> Whereabouts {
-        match self.answer() {
-            News::Answer((), whereabouts) => whereabouts,
-            _ => Whereabouts::Stayed,
+    /// Whether the guest is said to have ended before the answer, and the answer.
+    fn ask_about_ends(&mut self) -> (bool, Option<Time>) {
+        self.libvirt.ask_about_ends(());
+        let mut has_ended = false;
+        loop {
+            match self.news() {
+                News::WatchedSince((), time) => return (has_ended, time),
+                news => has_ended |= news == News::Ended(GENERATION),
+            }
         }
     }
 
@@ -346,18 +355,32 @@ fn a_neighbour_that_libvirt_will_not_describe_may_be_whoever_has_the_disk_open()
 
 /// L235.
 #[test]
-fn a_guest_has_ended_only_while_no_domain_can_have_taken_its_place() {
-    let successors: [fn(&Scene); 3] = [
-        |scene| scene.daemon.lock().unwrap().late = vec![STARTED],
-        |scene| scene.start_neighbour(|disk| Ok(xml("", disk))),
-        |scene| scene.start_neighbour(|_| Err("too long")),
+fn a_guests_end_is_told_before_the_answer_though_another_has_taken_its_place() {
+    let mut scene = Scene::start();
+    let (_, since) = scene.ask_about_ends();
+    assert!(since.is_some());
+    scene.daemon.lock().unwrap().late = vec![DESTROYED, STARTED];
+    assert_eq!(scene.ask_about_ends(), (true, since));
+    assert_eq!(scene.ask_about_ends(), (false, since));
+}
+
+/// L235.
+#[test]
+fn the_watch_begins_anew_whenever_a_guest_may_have_ended_unseen() {
+    let lapses: [fn(&Scene); 3] = [
+        Scene::hang_up,
+        // It has gone before it could be asked for its disks.
+        |scene| scene.change(None, &[DESTROYED, STARTED, DESTROYED]),
+        |scene| {
+            scene.start_neighbour(|_| Err("too long"));
+            let event = [words(&[0]), Daemon::neighbour(), words(&DESTROYED)].concat();
+            scene.daemon.lock().unwrap().send([318, 2, 0], &event);
+        },
     ];
-    for start_successor in successors {
+    for lapse in lapses {
         let mut scene = Scene::start();
-        scene.change(None, &[DESTROYED]);
-        assert_eq!(scene.news(), News::Prompt(GENERATION));
-        assert_eq!(scene.answer(), News::Ended(()));
-        start_successor(&scene);
-        assert_eq!(scene.answer(), News::Answer((), Whereabouts::Stayed));
+        let before = baton_net::now();
+        lapse(&scene);
+        assert!(scene.ask_about_ends().1.is_none_or(|since| since >= before));
     }
 }

@@ -2,9 +2,9 @@
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
-use std::{io, thread};
+use std::{io, iter, thread};
 
-use baton_proto::Generation;
+use baton_proto::{Generation, Time};
 use prometheus_client::metrics::gauge::Gauge;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tracing::{info, warn};
@@ -18,13 +18,20 @@ const REDIAL_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// While libvirt hangs, further questions are dropped. Those that still matter are asked again.
 const QUESTIONS_MAX: usize = 1024;
 
+pub enum Question {
+    Whereabouts(Generation),
+    WatchedSince,
+}
+
 pub enum Report<Asker> {
     Prompt(Generation),
+    Ended(Generation),
     Answer(Asker, Generation, Sighting),
+    WatchedSince(Asker, Option<Time>),
 }
 
 pub struct Watcher<Asker> {
-    questions: SyncSender<(Asker, Generation)>,
+    questions: SyncSender<(Asker, Question)>,
     bell: OwnedFd,
     reports: Receiver<Report<Asker>>,
 }
@@ -49,8 +56,8 @@ impl<Asker: Send + 'static> Watcher<Asker> {
         Ok(Self { questions, bell, reports })
     }
 
-    pub fn ask(&self, asker: Asker, generation: Generation) {
-        if self.questions.try_send((asker, generation)).is_ok() {
+    pub fn ask(&self, asker: Asker, question: Question) {
+        if self.questions.try_send((asker, question)).is_ok() {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes())
                 .expect("an eventfd can always be written");
         }
@@ -72,21 +79,22 @@ struct Link {
 }
 
 impl Link {
-    fn run<Asker>(mut self, inbox: &Receiver<(Asker, Generation)>, report: impl Fn(Report<Asker>)) {
+    fn run<Asker>(mut self, inbox: &Receiver<(Asker, Question)>, report: impl Fn(Report<Asker>)) {
         loop {
             if self.domains.is_none() {
                 self.domains = self.connect();
                 self.is_connected.set(self.domains.is_some().into());
-            }
-            while let Some(generation) = self.domains.as_mut().and_then(Domains::poll_prompt) {
-                report(Report::Prompt(generation));
+                self.pass_on(&report);
             }
             match inbox.try_recv() {
-                Ok((asker, generation)) => {
-                    let sighting = self.talk(|domains| domains.locate(generation));
+                Ok((asker, Question::WatchedSince)) => {
+                    report(Report::WatchedSince(asker, self.talk(Domains::catch_up, &report)));
+                }
+                Ok((asker, Question::Whereabouts(generation))) => {
+                    let sighting = self.talk(|domains| domains.locate(generation), &report);
                     report(Report::Answer(asker, generation, sighting.unwrap_or(Sighting::None)));
                 }
-                Err(TryRecvError::Empty) => self.wait(),
+                Err(TryRecvError::Empty) => self.wait(&report),
                 Err(TryRecvError::Disconnected) => return,
             }
         }
@@ -118,7 +126,7 @@ impl Link {
     }
 
     /// For a question, for an event, or until it is time to dial again.
-    fn wait(&mut self) {
+    fn wait<Asker>(&mut self, report: &impl Fn(Report<Asker>)) {
         let socket = self.domains.as_ref().map(|it| it.connection().as_fd());
         let timeout = socket.is_none().then_some(&REDIAL_INTERVAL);
         let files = socket.into_iter().chain([self.bell.as_fd()]);
@@ -127,12 +135,24 @@ impl Link {
         let has_event = poll(&mut files, timeout).is_ok() && !files[0].revents().is_empty();
         _ = rustix::io::read(&self.bell, &mut [0; 8]);
         if has_event {
-            self.talk(Domains::receive);
+            self.talk(Domains::receive, report);
         }
     }
 
-    fn talk<T>(&mut self, talk: impl FnOnce(&mut Domains) -> io::Result<T>) -> Option<T> {
+    fn pass_on<Asker>(&mut self, report: &impl Fn(Report<Asker>)) {
+        let Some(domains) = &mut self.domains else { return };
+        iter::from_fn(|| domains.poll_end()).map(Report::Ended).for_each(report);
+        iter::from_fn(|| domains.poll_prompt()).map(Report::Prompt).for_each(report);
+    }
+
+    /// What it hears meanwhile is reported before it returns.
+    fn talk<T, Asker>(
+        &mut self,
+        talk: impl FnOnce(&mut Domains) -> io::Result<T>,
+        report: &impl Fn(Report<Asker>),
+    ) -> Option<T> {
         let result = talk(self.domains.as_mut()?);
+        self.pass_on(report);
         if let Err(error) = &result {
             warn!(%error, "lost libvirt");
             self.domains = None;

@@ -27,8 +27,13 @@ agent() { ps -o pid,args | awk "/[h]ost run .*$1.toml/ { print \$1 }"; }
 is_gone() { [ "$(ls "/proc/$1/task" 2>/dev/null | wc -l)" -le 1 ]; }
 crash() { pid=$(agent "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"; }
 # Descriptor 3 holds a device open, and an agent must not inherit that.
-start() { baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- & }
+start() {
+    LIBVIRT_DEFAULT_URI="qemu:///system?socket=/tmp/$1.libvirt" \
+        baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- &
+}
 for host in h1 h2; do
+    mkfifo "/tmp/$host.domain"
+    libvirtd "/tmp/$host.libvirt" <>"/tmp/$host.domain" &
     crash $host
     echo 'devices = true' >>"$(config $host)"
     start $host
@@ -149,6 +154,28 @@ start h2
 wait_until are_devices 2
 wait $fenced
 [ -z "$(ls /cluster/rebooted/devices)" ]
+
+echo "A dead guest's held write ends with it, though most of that waits in the kernel (L235)"
+connect_held() { baton attachment connect vm b "on-$1" --host "$1" --device --dir /cluster; }
+b=$(connect_held h1)
+echo "start $b" >/tmp/h1.domain
+there=$(connect_held h2)
+echo "start $there" >/tmp/h2.domain
+put "$b" 7
+dd if=/dev/zero of="$there" bs=24M count=1 oflag=direct conv=notrunc status=none & dead=$!
+wait_until grep -q 'writes are held' /cluster/logs/h2.log
+kill -KILL $dead
+printf 'destroy\nstart %s\n' "$there" >/tmp/h2.domain
+has_exited() { ! grep -q '^State:.[^Z]' "/proc/$1/status" 2>/dev/null; }
+wait_until has_exited $dead
+
+echo "The next guest has a new device under that link, which the source's yield frees"
+wait_until has "$there" 7
+put "$there" 6 & held=$!
+wait_until is_sent "$there"
+echo migrate >/tmp/h1.domain
+wait $held
+has "$there" 1; has "$there" 6; has "$there" 7
 trap - EXIT
 echo passed.
 poweroff -f

@@ -49,18 +49,25 @@ impl Story {
         self.wait_ms(0);
     }
 
-    /// The questions that the hypervisor has been asked since the last call.
-    fn take_questions(&mut self) -> Vec<Question> {
-        let question = |event| match event {
-            Event::AskIfEnded { question, .. } => question,
-            other => panic!("{other:?} is no question"),
-        };
-        self.events.drain(..).map(question).collect()
+    /// Answers what the driver has been asked since the last call, and says whether it was asked anything.
+    fn tell_of_guests(&mut self, guests: Guests) -> bool {
+        let asked = self.events.extract_if(.., |it| matches!(it, Event::AskAboutGuests { .. }));
+        let Some(Event::AskAboutGuests { question, .. }) = asked.last() else { return false };
+        self.agent.handle_guests(self.now, question, guests);
+        self.wait_ms(0);
+        true
     }
 
-    fn hear_of_end(&mut self, questions: Vec<Question>) {
-        questions.into_iter().for_each(|it| self.agent.handle_end(self.now, it));
-        self.wait_ms(0);
+    /// With block devices, that have a write waiting.
+    fn held_on_devices(is_source_busy: bool) -> (Self, u64) {
+        let mut story = Story::held();
+        story.agent.set_has_devices(true);
+        if is_source_busy {
+            story.source_writes(2);
+        }
+        let write = story.write(1, 0, 4 * KIB, 7);
+        story.serve_for_ms(1000);
+        (story, write)
     }
 
     fn serve_for_ms(&mut self, ms: u64) {
@@ -254,6 +261,7 @@ fn a_devices_write_from_a_failed_attempt_is_not_applied_when_the_next_attempt_su
         assert_eq!(story.result(stale).is_some(), pause_ms > 0, "it fails before any switch");
         let good = story.write(2, 0, 4 * KIB, 8);
         story.hear_of_yield();
+        story.tell_of_guests(Guests::One);
         story.release();
         story.serve_all();
         assert_eq!(story.result(stale), Some(Err(IoError::Fenced)));
@@ -273,6 +281,7 @@ fn a_snapshot_at_the_source_fails_no_held_write_of_a_device() {
     story.volumes.values_mut().for_each(|it| _ = it.state.ownership.write(writer));
     story.serve_for_ms(500);
     story.hear_of_yield();
+    story.tell_of_guests(Guests::One);
     story.release();
     story.serve_all();
     assert!(story.is_acknowledged(write));
@@ -289,70 +298,54 @@ fn a_devices_write_fails_if_the_source_writes_soon_after_it() {
     story.serve_all();
     story.source_writes(2);
     story.hear_of_yield();
+    story.tell_of_guests(Guests::One);
     story.release();
     story.serve_all();
     assert_eq!(story.sectors(1, 16), [0; 16], "the dead guest's write has landed");
 }
 
-/// L235. The kernel sends the tail of a long write only when the agent has room for it.
+/// L235. The write came after the source's last, so it may as well be a dead guest's as a good one's.
 #[test]
-fn a_devices_writes_fail_once_their_guest_has_ended_and_the_next_guests_do_not() {
-    let mut story = Story::held();
-    story.agent.set_has_devices(true);
-    story.source_writes(1);
-    let head = story.write(1, 0, 4 * KIB, 7);
-    story.serve_for_ms(1000);
-    story.take_questions();
-
-    story.agent.prompt(story.now, GRANT.generation);
-    story.wait_ms(0);
-    let questions = story.take_questions();
-    story.hear_of_end(questions);
-    assert_eq!(story.result(head), Some(Err(IoError::Fenced)));
-
-    let tail = story.write(1, 4 * KIB, 4 * KIB, 7);
-    let answered_late = story.take_questions();
-    let good = story.write(2, 0, 4 * KIB, 8);
-    story.hear_of_end(answered_late);
+fn a_busy_sources_yield_frees_a_device_only_once_it_is_known_to_have_had_one_guest() {
+    let (mut story, write) = Story::held_on_devices(true);
     story.hear_of_yield();
+    for _ in 0..3 {
+        assert!(!story.events.contains(&LIFTED), "the dead guest's write may land");
+        assert!(story.tell_of_guests(Guests::Unknown));
+        story.serve_for_ms(3000);
+    }
+    story.tell_of_guests(Guests::One);
     story.release();
     story.serve_all();
-    assert_eq!(story.result(tail), Some(Err(IoError::Fenced)));
-    assert!(story.is_acknowledged(good));
-    assert_eq!(story.sectors(1, 16), [0; 16]);
+    assert!(story.is_acknowledged(write));
 }
 
-/// L235, and H430.
 #[test]
-fn a_hold_of_version_18_fails_an_ended_guests_write_and_asks_no_log_anything_new() {
-    let mut story = Story::unoffered(1);
-    story.commit_on_all(&Record::Offer(GRANT));
-    story.export.holds_writes = true;
-    story.restart();
-    story.agent.set_has_devices(true);
-    story.agent.set_version(Version::OLDEST);
-    story.serve_all();
-    let write = story.write(1, 0, 4 * KIB, 7);
-    story.take_questions();
-    story.agent.prompt(story.now, GRANT.generation);
-    story.wait_ms(0);
-    assert_eq!(story.sent(), ["n1: v1 ask if finished"]);
-    let questions = story.take_questions();
-    story.hear_of_end(questions);
-    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+fn a_switch_frees_a_device_once_the_driver_has_caught_up_or_the_hypervisor_has_hung() {
+    for hangs in [false, true] {
+        let (mut story, write) = Story::held_on_devices(true);
+        story.hear_of_yield();
+        story.tell_of_guests(Guests::Unknown);
+        story.commit_on_all(&Record::Switch(GRANT));
+        story.serve_for_ms(100);
+        assert!(!story.events.contains(&LIFTED), "news of a guest's end may be on its way");
+        if hangs {
+            story.serve_for_ms(3000);
+        } else {
+            story.tell_of_guests(Guests::Unknown);
+        }
+        story.release();
+        story.serve_all();
+        assert!(story.is_acknowledged(write));
+    }
 }
 
-/// No hypervisor tells of the guest's end.
 #[test]
-fn a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last() {
-    baton_known_bug::known_bug!("L235" fails with "the dead guest's write has landed");
-    let mut story = Story::held();
-    story.agent.set_has_devices(true);
-    story.source_writes(1);
-    let stale = story.write(1, 0, 4 * KIB, 7);
-    story.serve_for_ms(1000);
+fn an_idle_sources_yield_frees_a_device_that_no_hypervisor_watches() {
+    let (mut story, write) = Story::held_on_devices(false);
     story.hear_of_yield();
+    story.tell_of_guests(Guests::Unknown);
     story.release();
     story.serve_all();
-    assert!(!story.is_acknowledged(stale), "the dead guest's write has landed");
+    assert!(story.is_acknowledged(write));
 }
