@@ -67,6 +67,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [One budget](one-budget.md) for a store's background work, after [short turns](short-turns.md) for write-back.
 - [A fast MAC](fast-sums.md) for stored sums, made once for each block.
+- [Sums of 64 bits](long-sums.md), which the scrub gives to old blocks.
 - [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
 - [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.

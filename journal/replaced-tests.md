@@ -1321,3 +1321,8 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | --- | --- | --- |
 | `a_devices_writes_fail_once_their_guest_has_ended…`, `a_hold_of_version_18_fails_an_ended_guests_write…`, `a_guest_has_ended_only_while_no_domain…` | Their mechanism is gone ([L235](bugs/L235-a-dead-guests-write-that-looks-new.md)). `hypervisor.sh` tells the first one's story on a real device. An end now counts even if another guest has started. | Not yet reviewed. |
 | `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` | It is `a_busy_sources_yield_frees_a_device_only_once…`, which demands that the hold stays. The other tests of devices' writes answer the agent's new question. | Not yet reviewed. |
+## Seeds that a new format has moved
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep` | It runs all four seeds that H286's file names, and not only 40, which no longer shows the bug now that sums are longer. | Not yet reviewed. |

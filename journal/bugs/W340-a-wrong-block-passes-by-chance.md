@@ -1,17 +1,22 @@
 # W340: a wrong block passes its checksum one time in 2^31
 
+Fixed from version 21 on. What is left is a chance of one in 2^64, which is a [limit](../../docs/LIMITS.md).
+
 ## How it showed
 
-**Open.** A reviewer of the admitted limits found it by reading. A block that a drive has got wrong, without saying so, is then served (C5).
+A reviewer of the admitted limits found it by reading. A block that a drive had got wrong, without saying so, was then served (C5).
 
 ## Cause
 
-A stored sum has 32 bits. Nothing records which of two kinds it is, so a check tries both.
+A stored sum had 32 bits. Nothing recorded which of two kinds it was, so a check tried both.
+The records in a frame that a later one attests were guarded by a CRC of 32 bits alone.
 
 ## Fix
 
-Not tried. Sums of 128 bits would do, and change the format of every unit and frame. To record the kind would only halve the odds.
+[Sums of 64 bits](../long-sums.md) for blocks, pages, direct units, frames and their records. The scrub replaces the old ones.
 
 ## Tests
 
-`no_block_passes_for_another_by_chance`, which is expected to fail. It finds two short blocks with one sum.
+`no_block_passes_for_another_by_chance`, which had been marked as failing, and the store's `long_sums.rs`.
+Those put a block with the same short sum in the log, in a unit and at home, and change a record under a right CRC.
+Each also runs at version 20, and demands that the store is fooled there.

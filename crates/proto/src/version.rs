@@ -74,6 +74,8 @@ impl Version {
     pub const DISKS_ASIDE: Self = Self(20);
     /// A store frees the extents of a base that no heir needs.
     pub const SHRINKING_BASES: Self = Self(20);
+    /// A store's sums have 64 bits.
+    pub const LONG_SUMS: Self = Self(21);
 }
 
 thread_local! {
@@ -129,6 +131,11 @@ impl Version {
         let result = code();
         CODING.set(outer);
         result
+    }
+
+    /// The one that this thread is [coding](Self::coding) in, for a type whose layout has changed.
+    pub fn being_coded() -> Self {
+        CODING.get()
     }
 
     fn known() -> String {

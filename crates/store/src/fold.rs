@@ -16,6 +16,7 @@ use crate::index::{Change, ExtentRef, Page, PagePointer, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::ExtentKey;
+use crate::sums::Sum;
 use crate::unfold::{Search, unfold};
 
 /// A large store holds this many deltas for each extent, apart from those of blocks in the log.
@@ -235,7 +236,7 @@ impl Draft {
             return None;
         }
         let mut slots: [_; 256] = std::array::from_fn(|block| {
-            old_page.as_ref().map_or((base.1, 0), |it| it.slot(block as u8))
+            old_page.as_ref().map_or((base.1, Sum::NONE), |it| it.slot(block as u8))
         });
         deltas
             .iter()

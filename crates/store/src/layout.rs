@@ -15,7 +15,8 @@ pub const UNIT_BYTES: usize = UNIT_BLOCKS as usize * BLOCK_BYTES;
 pub const EXTENT_UNITS: usize = (EXTENT_BLOCKS / UNIT_BLOCKS) as usize;
 /// A drive writes this much whole or not at all.
 pub const SECTOR_BYTES: usize = 512;
-const SUM_BYTES: usize = size_of::<u32>();
+/// Of the CRC with which [sealed](seal) bytes begin.
+pub const SUM_BYTES: usize = size_of::<u32>();
 
 /// The number of a block in a shard's log. It only grows.
 pub type Address = u64;
@@ -188,11 +189,15 @@ pub const fn blocks(bytes: u64) -> u64 {
     bytes / BLOCK_BYTES as u64
 }
 
-/// Fills zeroed bytes with their own checksum, `value` and `tail`.
-pub fn seal(bytes: &mut [u8], value: &impl Serialize, tail: &[u8]) {
+/// Fills zeroed bytes with their own checksum and `value`.
+pub fn seal(bytes: &mut [u8], value: &impl Serialize) {
+    seal_with(bytes, |body| _ = postcard::to_slice(value, body).expect("it fits"));
+}
+
+/// The same, with whatever `fill` writes.
+pub fn seal_with(bytes: &mut [u8], fill: impl FnOnce(&mut [u8])) {
     let (sum, body) = bytes.split_at_mut(SUM_BYTES);
-    let taken = postcard::to_slice(value, body).expect("a header fits").len();
-    body[taken..][..tail.len()].copy_from_slice(tail);
+    fill(body);
     sum.copy_from_slice(&checksum(body).to_le_bytes());
 }
 

@@ -68,7 +68,7 @@ pub use space::{
 };
 pub use stats::{DriveCounts, Stats};
 pub use store::ShardStore;
-pub use sums::SumKey;
+pub use sums::{Sum, SumKey};
 
 /// Where a drive has the two copies of its label.
 pub const LABEL_BLOCKS: [u64; 2] = layout::header::LABELS;

@@ -1,6 +1,7 @@
 //! Walks over every extent, each for its own reason:
 //!
-//! - The scrub reads the data, slowly, to find damage before a second copy has it too.
+//! - The scrub reads the data, slowly, to find damage before a second copy has it too. It also
+//!   replaces the [short sums](crate::sums) of blocks and pages with long ones.
 //! - Verification reads it at full speed, after the log has gone back in time. Homes and pages may
 //!   then be newer than the index, or be another's.
 //! - A reread checks one copy at full speed, before it is relied on as the only one.
@@ -9,12 +10,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_proto::{Time, VolumeId};
+use baton_proto::{Time, Version, VolumeId};
 
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
+use crate::index::Change;
 use crate::jobs::{Jobs, Permit, Route, Task};
 use crate::layout::{ExtentKey, RowId, Unit, blocks, bytes};
 
@@ -32,6 +34,10 @@ pub struct Scrub {
     cursor: (ExtentKey, u8),
     check_at: Time,
     checking: Permit,
+    /// The extent whose last piece is being checked, or has just been.
+    ending: Option<ExtentKey>,
+    /// The store's count of lengthened sums, as of the extent before that.
+    lengthened_sums: u64,
     /// The next extent to verify. `None` when there are none.
     unverified: Option<ExtentKey>,
     verifying: Permit,
@@ -74,6 +80,7 @@ impl Scrub {
         fold: &mut Fold,
     ) -> Option<Time> {
         if self.checking.lent() == 0 && now >= self.check_at {
+            self.renew_page(engine, fold);
             self.check_next(now, engine, jobs);
         }
         let check_at = (self.checking.lent() == 0).then_some(self.check_at);
@@ -84,6 +91,18 @@ impl Scrub {
             .min()
     }
 
+    /// Has the extent that was just checked get a new page, if the old one has any short sum.
+    fn renew_page<Q: Queue>(&mut self, engine: &Engine<Q>, fold: &mut Fold) {
+        let Some(key) = self.ending.take().filter(|_| engine.sum_key().is_long()) else { return };
+        let count = engine.stats().lengthened_sums;
+        let has_new_sums = std::mem::replace(&mut self.lengthened_sums, count) < count;
+        let page = engine.index().extent(key).and_then(|it| it.row.page);
+        let is_due = page.is_some_and(|it| has_new_sums || !{ it.sum }.is_long());
+        if is_due && engine.takes_data() && fold.takes_requests() {
+            fold.request(key);
+        }
+    }
+
     fn check_next<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, jobs: &mut Jobs) {
         let (from, first) = self.cursor;
         let Some((key, data)) =
@@ -92,12 +111,14 @@ impl Scrub {
             (self.cursor, self.check_at) = (Default::default(), now + engine.config().scrub_rest);
             return;
         };
+        raise_format(engine, key);
         let in_time = bytes(engine.index().tally().data_blocks) / ROUND_MAX.as_secs();
         let blocks_per_s = blocks(engine.config().scrub_bytes_per_s.max(in_time)).max(1);
         self.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
         let mut rest = data.iter().skip_while(|block| key == from && *block < first);
         let piece = rest.by_ref().take(PIECE_BLOCKS).collect();
         self.cursor = rest.next().map_or(((key.0, key.1.next()), 0), |next| (key, next));
+        self.ending = (self.cursor.0 != key).then_some(key);
         jobs.start(engine, key, Task::Check(self.checking.clone(), piece));
     }
 
@@ -181,5 +202,15 @@ impl Scrub {
             }
         }
         Some(now)
+    }
+}
+
+/// The log makes long sums only once a record of their version is settled, and an idle shard has none.
+fn raise_format<Q: Queue>(engine: &mut Engine<Q>, key: ExtentKey) {
+    let is_due = engine.lease().version() >= Version::LONG_SUMS && !engine.sum_key().is_long();
+    if is_due && engine.takes_data() {
+        engine.record(Change::Put { key, homes: Vec::new(), slots: Vec::new() });
+        let last = engine.log().last();
+        engine.log_mut().settle(last);
     }
 }

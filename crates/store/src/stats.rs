@@ -41,6 +41,8 @@ pub struct Stats {
     /// Direct writes that failed, and were logged instead.
     pub rescues: u64,
     pub scrubbed_blocks: u64,
+    /// Blocks whose sums of 32 bits the scrub has replaced with ones of 64.
+    pub lengthened_sums: u64,
     pub damaged_blocks: u64,
     pub damaged_pages: u64,
     /// Pages included.

@@ -122,7 +122,7 @@ impl Operation {
 
     pub(crate) fn sector(block: u64, value: &impl Serialize, durable: bool) -> Self {
         let mut buffer = Buffer::zeroed(BLOCK_BYTES);
-        seal(&mut buffer[..SECTOR_BYTES], value, &[]);
+        seal(&mut buffer[..SECTOR_BYTES], value);
         Self::Write { offset: bytes(block), buffer: buffer.into(), durable }
     }
 }

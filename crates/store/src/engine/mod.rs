@@ -15,7 +15,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::Space;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    BaseId, Entry, Index as EntryIndex, Outcome, Position, Record, Time, Version, VolumeId,
+    BaseId, Entry, Index as EntryIndex, Outcome, Position, Record, Since, Time, Version, VolumeId,
 };
 use bytes::Bytes;
 
@@ -38,7 +38,7 @@ use crate::layout::{
 use crate::layout::{COLD_START, EXTENT_UNITS, Geometry, blocks, bytes};
 use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
 use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
-use crate::sums::{BlockSum, SumKey};
+use crate::sums::{Sum, SumKey};
 use crate::{Config, Stats};
 
 /// A checkpoint is due once the log since the last is this many times its size.
@@ -79,7 +79,7 @@ pub struct Engine<Q: Queue> {
     stats: Stats,
     /// Kept for their memory.
     record: Vec<u8>,
-    sums: Vec<BlockSum>,
+    sums: Vec<Sum>,
 }
 
 enum Freed {
@@ -235,14 +235,17 @@ impl<Q: Queue> Engine<Q> {
     /// The units that a write covers whole go straight to fresh homes, and the rest to the log.
     pub fn append(&mut self, volume: VolumeId, mut entry: Entry) {
         let Record::Write { blocks, payload, .. } = &mut entry.record else {
-            self.record(Change::Append { volume, entry, units: Vec::new(), data: Bytes::new() });
+            let (units, upper_sums, data) = Default::default();
+            self.record(Change::Append { volume, entry, units, upper_sums, data });
             return;
         };
         // This is the one time that a block is summed on its way to the drive.
         let (sum_key, mut sums) = (self.sum_key(), std::mem::take(&mut self.sums));
         sums.clear();
         sums.extend(sum_key.block_sums(&payload.data));
-        payload.sums.iter_mut().zip(&sums).for_each(|(crc, sum)| *crc ^= u32::from_le_bytes(*sum));
+        payload.sums.iter_mut().zip(&sums).for_each(|(crc, sum)| *crc = sum.with_crc(*crc).lower());
+        let upper_sums =
+            Since(sums.iter().filter(|it| it.is_long()).map(|it| it.upper()).collect());
         let (blocks, data) = (*blocks, std::mem::take(&mut payload.data));
         self.stats.appended_blocks += u64::from(blocks.count);
         let key = (volume, self.index.volume(volume).row_for(blocks.extent(), EntryIndex::MAX));
@@ -263,7 +266,7 @@ impl<Q: Queue> Engine<Q> {
         let direct = direct.collect();
         let payloads = [head, rest].into_iter().filter(|part| !part.is_empty()).collect();
         self.record_with(
-            Change::Append { volume, entry, units, data },
+            Change::Append { volume, entry, units, upper_sums, data },
             Some((volume, RowId::new(BOTTOM, blocks.extent()))),
             Data { payloads, sums: [head_sums, rest_sums], direct },
         );
@@ -585,7 +588,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// A place for a page, on the same drive as its extent's data if there is room there.
-    pub fn take_page(&mut self, key: ExtentKey, sum: u32) -> Option<PagePointer> {
+    pub fn take_page(&mut self, key: ExtentKey, sum: Sum) -> Option<PagePointer> {
         let near = self.drive_of(key);
         let usable = self
             .lease

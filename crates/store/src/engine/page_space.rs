@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::index::{Loss, PagePointer};
 use crate::layout::{DriveNumber, Unit};
+use crate::sums::Sum;
 
 #[derive(Default)]
 pub struct PageSpace {
@@ -19,7 +20,7 @@ impl PageSpace {
             .range(Unit { drive, number: 0 }..=Unit { drive, number: u32::MAX })
             .next()?;
         let within = self.used[&unit].trailing_ones() as u8;
-        self.claim(PagePointer { unit, within, sum: 0 });
+        self.claim(PagePointer { unit, within, sum: Sum::NONE });
         Some((unit, within))
     }
 

@@ -2,7 +2,7 @@
 
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
-use baton_proto::{Blocks, Entry, Extent, Index, Position, ReplicaId, State, VolumeId};
+use baton_proto::{Blocks, Entry, Extent, Index, Position, ReplicaId, Since, State, VolumeId};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;
 use crate::layout::{Address, DriveId, DriveNumber, ExtentKey, RowId, Slab, Unit};
+use crate::sums::UpperHalves;
 
 /// Some changes have a payload: blocks that follow their frame's header.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +42,7 @@ pub enum Change {
         volume: VolumeId,
         entry: Entry,
         units: Vec<Unit>,
+        upper_sums: Since<21, UpperHalves>,
         #[serde(skip)]
         data: Bytes,
     },

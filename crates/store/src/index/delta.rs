@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::runs::Run;
 use crate::layout::Address;
+use crate::sums::Sum;
 
 /// Among random blocks, a [`guess`] is seldom off by more deltas than this.
 pub const GUESS_ERROR: usize = 8;
@@ -18,7 +19,7 @@ pub const GUESS_ERROR: usize = 8;
 pub struct Slot {
     pub version: Index,
     pub place: Place,
-    pub sum: u32,
+    pub sum: Sum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +33,7 @@ pub enum Place {
 
 impl Slot {
     pub fn zeros(version: Index) -> Self {
-        Self { version, place: Place::Zeros, sum: 0 }
+        Self { version, place: Place::Zeros, sum: Sum::NONE }
     }
 
     pub fn at(self, place: Place) -> Self {
@@ -40,15 +41,14 @@ impl Slot {
     }
 }
 
-/// A slot in 20 bytes.
+/// A slot in 24 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[repr(C, packed(4))]
 pub struct Delta {
     version: Index,
     /// Its first block's number in its extent, and above that its place.
     block_and_place: u64,
     /// Zeros have no sum. For them it counts the blocks after the first, which is 0 on the drives.
-    sum: u32,
+    sum: Sum,
 }
 
 impl Delta {
@@ -61,7 +61,7 @@ impl Delta {
     /// Damage is kept apart from the map, so a damaged block counts as one at home.
     pub fn new(block: u8, Slot { version, place, sum }: Slot) -> Self {
         let (place, sum) = match place {
-            Place::Zeros => (Self::ZEROS, 0),
+            Place::Zeros => (Self::ZEROS, Sum::NONE),
             Place::Home | Place::Damaged => (Self::HOME, sum),
             Place::Log(address) => (address, sum),
         };
@@ -126,17 +126,21 @@ impl Delta {
 
     /// About what it takes in a checkpoint.
     pub fn image_bytes(&self) -> u64 {
-        if self.is_zeros() { 8 } else { 16 }
+        match self.sum.is_long() {
+            _ if self.is_zeros() => 8,
+            true => 21,
+            false => 16,
+        }
     }
 
     pub fn blocks(&self) -> Range<u32> {
         let first = u32::from(self.block());
-        first..first + 1 + if self.is_zeros() { self.sum.min(u8::MAX.into()) } else { 0 }
+        first..first + 1 + if self.is_zeros() { self.sum.lower().min(u8::MAX.into()) } else { 0 }
     }
 
     /// Zeros of its version in these blocks, unless there are none.
     fn zeros(&self, blocks: Range<u32>) -> Option<Self> {
-        let sum = blocks.end.checked_sub(blocks.start + 1)?;
+        let sum = Sum::short(blocks.end.checked_sub(blocks.start + 1)?);
         Some(Self { sum, ..Self::new(blocks.start as u8, Slot::zeros(self.version)) })
     }
 }

@@ -612,7 +612,7 @@ mod tests {
             assert_eq!(map.tally(), expected);
             map.tally().logged
         };
-        let slot = |version, place| Slot { version, place, sum: 0 };
+        let slot = |version, place| Slot { version, place, sum: crate::sums::Sum::NONE };
         assert_eq!(logged_after(&|it| _ = it.put(0, slot(1, Place::Log(10)))), 1);
         assert_eq!(logged_after(&|it| _ = it.put(1, slot(2, Place::Log(11)))), 2);
         assert_eq!(logged_after(&|it| _ = it.put(1, slot(3, Place::Log(12)))), 2);

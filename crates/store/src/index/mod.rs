@@ -167,8 +167,8 @@ impl Index {
                 let volume = self.remove(from, self.get(from)?.replica().vote.me)?;
                 self.insert(to, volume);
             }
-            Change::Append { volume, entry, units, data } => {
-                let logged = Logged { entry, units, address, owed_units: 0, data };
+            Change::Append { volume, entry, units, upper_sums, data } => {
+                let logged = Logged { entry, units, address, owed_units: 0, upper_sums, data };
                 self.edit(volume, |it| it.append(logged, garbage))??;
             }
             Change::MoveEntry { volume, index } => {

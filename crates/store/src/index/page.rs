@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{Location, Unit};
-use crate::sums::SumKey;
+use crate::sums::{Sum, SumKey};
 
 const SLOT_BYTES: usize = 16;
 
@@ -17,7 +17,7 @@ const SLOT_BYTES: usize = 16;
 pub struct PagePointer {
     pub unit: Unit,
     pub within: u8,
-    pub sum: u32,
+    pub sum: Sum,
 }
 
 impl PagePointer {
@@ -30,11 +30,11 @@ impl PagePointer {
 pub struct Page(Bytes);
 
 impl Page {
-    pub fn new(slots: impl Iterator<Item = (Index, u32)>) -> Self {
+    pub fn new(slots: impl Iterator<Item = (Index, Sum)>) -> Self {
         let mut bytes = vec![0; BLOCK_BYTES];
         for (slot, (version, sum)) in bytes.chunks_mut(SLOT_BYTES).zip(slots) {
             slot[..8].copy_from_slice(&version.to_le_bytes());
-            slot[8..12].copy_from_slice(&sum.to_le_bytes());
+            slot[8..].copy_from_slice(&sum.to_bytes());
         }
         Self(bytes.into())
     }
@@ -49,9 +49,9 @@ impl Page {
     }
 
     /// The block's version and checksum.
-    pub fn slot(&self, block: u8) -> (Index, u32) {
+    pub fn slot(&self, block: u8) -> (Index, Sum) {
         let slot = &self.0[usize::from(block) * SLOT_BYTES..];
         let (version, rest) = slot.split_first_chunk().expect("a page has a slot for each block");
-        (Index::from_le_bytes(*version), u32::from_le_bytes(*rest.first_chunk().expect("likewise")))
+        (Index::from_le_bytes(*version), Sum::from_bytes(*rest.first_chunk().expect("likewise")))
     }
 }

@@ -10,6 +10,7 @@ use super::page::PagePointer;
 use super::runs::Run;
 use crate::bits::Bits;
 use crate::layout::{DriveNumber, EXTENT_UNITS, Unit};
+use crate::sums::Sum;
 
 pub const CHUNK_EXTENTS: Extent = u16::BITS;
 
@@ -35,7 +36,7 @@ struct StoredRow {
 }
 
 /// The rows of one chunk, each with the blocks that it holds. They are [packed](super::packing): a full
-/// extent takes 35 bytes if its units lie in order and 110 if none does, and a single block takes 39.
+/// extent takes 39 bytes if its units lie in order and 114 if none does, and a single block takes 43.
 #[derive(Clone, Debug, Default)]
 pub struct Rows {
     bytes: Box<[u8]>,
@@ -63,7 +64,7 @@ impl Rows {
         let mut from = self.unpacker(within)?;
         let version = Index::from_ne_bytes(from.take());
         let page = from.take_unit().map(|unit| {
-            let (within, sum) = (u8::from_ne_bytes(from.take()), u32::from_ne_bytes(from.take()));
+            let (within, sum) = (u8::from_ne_bytes(from.take()), Sum::from_bytes(from.take()));
             PagePointer { unit, within, sum }
         });
         let row = Row { version, page, data: from.take_blocks(), homes: from.take_homes() };
@@ -130,7 +131,7 @@ fn pack(row: &Row, held: &Bits) -> Packer {
     to.put_unit(row.page.map(|page| page.unit));
     if let Some(PagePointer { within, sum, .. }) = row.page {
         to.put([within]);
-        to.put(sum.to_ne_bytes());
+        to.put(sum.to_bytes());
     }
     to.put_blocks(&row.data);
     to.put_homes(&row.homes);
@@ -190,10 +191,11 @@ mod tests {
     }
 
     fn row() -> impl Strategy<Value = Row> {
-        let parts = (any::<(Index, u8, u32)>(), unit(), blocks(), prop::array::uniform16(unit()));
+        let parts =
+            (any::<(Index, u8, [u8; 8])>(), unit(), blocks(), prop::array::uniform16(unit()));
         parts.prop_map(|((version, within, sum), unit, data, homes)| Row {
             version,
-            page: unit.map(|unit| PagePointer { unit, within, sum }),
+            page: unit.map(|unit| PagePointer { unit, within, sum: Sum::from_bytes(sum) }),
             data,
             homes,
         })
@@ -223,13 +225,13 @@ mod tests {
         let unit = |number| Unit { drive: DriveNumber::MIN, number };
         let bytes = |data: Bits, step: usize| {
             let home = |at| data.has_any_of_group(at).then(|| unit((at * step) as u32));
-            let page = Some(PagePointer { unit: unit(0), within: 0, sum: 0 });
+            let page = Some(PagePointer { unit: unit(0), within: 0, sum: Sum::NONE });
             let row = Row { version: 1, page, data, homes: std::array::from_fn(home) };
             pack(&row, &data).bytes().len()
         };
         assert_eq!(
             [bytes(Bits::ALL, 1), bytes(Bits::ALL, 2), bytes(Bits::below(1), 1)],
-            [35, 110, 39]
+            [39, 114, 43]
         );
     }
 }

@@ -32,7 +32,7 @@ use super::missing_blocks::MissingBlocks;
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
-use crate::sums::SumKey;
+use crate::sums::{Sum, SumKey, UpperHalves};
 
 pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
 const ALL_EXTENTS: Range<Extent> = 0..Extent::MAX;
@@ -76,6 +76,7 @@ pub struct Logged {
     pub address: Address,
     /// How many homes those will need.
     pub owed_units: u64,
+    pub upper_sums: Since<21, UpperHalves>,
     #[serde(skip)]
     pub data: Bytes,
 }
@@ -406,13 +407,13 @@ impl Volume {
         let (version, outcome) =
             (logged.entry.stamp.index, self.replica.state.apply(&logged.entry));
         match (&logged.entry.record, outcome) {
-            (Record::Write { blocks, payload, .. }, Outcome::Applied) => {
+            (Record::Write { blocks, .. }, Outcome::Applied) => {
                 let homes =
                     whole_units(*blocks).zip(&logged.units).map(|(at, unit)| (at, Some(*unit)));
                 let slots = logged
                     .places()
-                    .zip(&payload.sums)
-                    .map(|((block, place), &sum)| (block, Slot { version, place, sum }));
+                    .zip(logged.sums())
+                    .map(|((block, place), sum)| (block, Slot { version, place, sum }));
                 self.put(self.row_for(blocks.extent(), version), homes, slots, garbage);
             }
             (Record::Zero { blocks, .. }, Outcome::Applied) => self.zero(*blocks, version, garbage),
@@ -718,9 +719,19 @@ impl Logged {
         let mut entry = self.entry.clone();
         if let Record::Write { payload, .. } = &mut entry.record {
             payload.data = self.data.clone();
-            key.restore_crcs(payload);
+            key.restore_crcs(payload, self.sums());
         }
         entry
+    }
+
+    /// The stored sum of each of its blocks.
+    fn sums(&self) -> impl Iterator<Item = Sum> {
+        let lower = match &self.entry.record {
+            Record::Write { payload, .. } => &payload.sums[..],
+            _ => &[],
+        };
+        let upper = self.upper_sums.0.iter().copied().chain(std::iter::repeat(0));
+        lower.iter().copied().zip(upper).map(|(lower, upper)| Sum::from_halves(lower, upper))
     }
 
     fn tally(&self) -> Tally {
@@ -792,7 +803,7 @@ impl View<'_> {
         let row = self.extent.row;
         let slot = self.extent.delta(block).unwrap_or_else(|| {
             let blank = if row.page.is_some() { 0 } else { row.version };
-            let (version, sum) = self.page.map_or((blank, 0), |page| page.slot(block));
+            let (version, sum) = self.page.map_or((blank, Sum::NONE), |page| page.slot(block));
             match row.data.contains(block) {
                 true => Slot { version, place: Place::Home, sum },
                 false => Slot::zeros(version),
@@ -814,7 +825,7 @@ impl View<'_> {
     /// Whether the block is marked as damaged, but is still where it was, and may yet read right.
     pub fn may_read_right(&self, block: u8) -> bool {
         let has_place = self.in_log(block).is_some() || self.home(block).is_some();
-        self.damaged.contains(block) && self.slot(block).sum != 0 && has_place
+        self.damaged.contains(block) && self.slot(block).sum != Sum::NONE && has_place
     }
 
     pub fn slots(&self) -> impl Iterator<Item = (u8, Slot)> {

@@ -49,7 +49,7 @@ use crate::index::{
 use crate::io::{Finished, Purpose, run_length};
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, Location, RowId, Unit, header};
 use crate::space::DriveLabel;
-use crate::sums::SumKey;
+use crate::sums::{Sum, SumKey};
 
 /// A large store keeps one page in memory for this many units. Snapshots multiply its rows, but not those.
 const UNITS_PER_CACHED_PAGE: u64 = 96 * EXTENT_UNITS as u64;
@@ -68,6 +68,8 @@ pub enum Task {
     Merge(Ticket, Patch),
     /// Reads these blocks for the sake of finding damage. All of them verify the extent.
     Check(Permit, Bits),
+    /// The second half of that, if some of them have short sums: it gives those long ones.
+    Lengthen(Permit),
     /// Moves the blocks out of these homes, and lets the homes go.
     Vacate(Permit, Vec<Unit>, Route),
     /// The second half of that, once the blocks have been read.
@@ -560,7 +562,8 @@ impl Jobs {
             },
             Task::Merge(ticket, _) => StoreEvent::Merged { ticket, volume },
             Task::Check(_, blocks) => return self.note_checked(engine, key, blocks),
-            Task::Vacate(..)
+            Task::Lengthen(_)
+            | Task::Vacate(..)
             | Task::Rewrite(..)
             | Task::MergeDown(_)
             | Task::MergedDown(_)
@@ -598,6 +601,16 @@ impl Jobs {
             Task::Load(_) => {
                 self.loaded.push((key, engine.index().extent(key).and_then(|it| it.row.page), page))
             }
+            Task::Lengthen(_) if engine.takes_data() && engine.space() != Space::Exhausted => {
+                let sum_key = engine.sum_key();
+                let slots =
+                    Vec::from_iter(job.blocks.iter().filter_map(|it| it.lengthened(sum_key)));
+                if !slots.is_empty() {
+                    engine.stats_mut().lengthened_sums += slots.len() as u64;
+                    engine.record(Change::Put { key, homes: Vec::new(), slots });
+                }
+            }
+            Task::Lengthen(_) => {}
             Task::Rewrite(_, homes, route) => {
                 for (at, blocks) in movable(engine, key, page.as_ref(), &homes, job.blocks) {
                     match route {
@@ -736,7 +749,11 @@ impl Jobs {
                 Some(below) => vec![(row, merging::copied(volume, row, below))],
                 None => return,
             },
-            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::MergedDown(_) => {
+            Task::Merge(..)
+            | Task::Load(_)
+            | Task::Lengthen(_)
+            | Task::Rewrite(..)
+            | Task::MergedDown(_) => {
                 unreachable!("they read no blocks")
             }
         };
@@ -773,7 +790,7 @@ impl Jobs {
                     }
                 }
                 // Repair and drains ask again and again for a block that is lost, and its sum vouches for it.
-                if slot.place == Place::Damaged && slot.sum != 0 && tries_damaged {
+                if slot.place == Place::Damaged && slot.sum != Sum::NONE && tries_damaged {
                     let source = engine.source(&view, number, view.last_place(number));
                     let block = Block::new(engine.sum_key(), row, number, slot, source);
                     return Block { is_marked: true, ..block };
@@ -926,9 +943,13 @@ impl Jobs {
                 }
                 self.events.push_back(StoreEvent::Gathered { ticket, volume, patch });
             }
-            Task::Check(_, blocks) => {
+            Task::Check(permit, blocks) => {
                 engine.stats_mut().scrubbed_blocks += job.blocks.len() as u64;
                 self.note_checked(engine, key, blocks);
+                if engine.sum_key().is_long() && job.blocks.iter().any(Block::has_short_sum_at_home)
+                {
+                    self.resume(engine, Job { task: Task::Lengthen(permit), ..job })
+                }
             }
             Task::Vacate(permit, homes, route) => {
                 self.resume(engine, Job { task: Task::Rewrite(permit, homes, route), ..job })
@@ -936,7 +957,11 @@ impl Jobs {
             Task::MergeDown(permit) => {
                 self.resume(engine, Job { task: Task::MergedDown(permit), ..job })
             }
-            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::MergedDown(_) => {
+            Task::Merge(..)
+            | Task::Load(_)
+            | Task::Lengthen(_)
+            | Task::Rewrite(..)
+            | Task::MergedDown(_) => {
                 unreachable!("they read no blocks")
             }
         }
@@ -1084,6 +1109,17 @@ impl Block {
 
     fn location(&self) -> Option<Location> {
         if let Source::Drive(location) = self.source { Some(location) } else { None }
+    }
+
+    /// One in the log keeps its short sum until it has gone home.
+    fn has_short_sum_at_home(&self) -> bool {
+        self.slot.place == Place::Home && !self.slot.sum.is_long()
+    }
+
+    /// Its slot with the sum that `key` makes, if it has been read and that is to replace a short one.
+    fn lengthened(&self, key: SumKey) -> Option<(u8, Slot)> {
+        let data = self.data.as_ref().filter(|_| self.has_short_sum_at_home())?;
+        Some((self.number, Slot { sum: key.convert(data, self.crc), ..self.slot }))
     }
 
     /// Whether it should have data, and what was found fails its checksum.

@@ -15,6 +15,7 @@ use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::index::{Change, Page, Place, Slot, Volume, difference, unit_of};
 use crate::layout::{ExtentKey, RowId};
+use crate::sums::Sum;
 
 /// The blocks of each row that go into a patch, and the first version that there is no room for.
 ///
@@ -83,7 +84,7 @@ pub fn hidden(volume: &Volume, row: RowId) -> Bits {
         return damaged;
     }
     let extent = volume.map().extent(row);
-    let may_have = |slot: Slot| slot.sum == 0 && slot.version <= extent.row.version;
+    let may_have = |slot: Slot| slot.sum == Sum::NONE && slot.version <= extent.row.version;
     let is_hidden = |block: &u8| extent.row.page.and(extent.delta(*block)).is_some_and(may_have);
     damaged.iter().filter(is_hidden).collect()
 }
@@ -95,7 +96,7 @@ pub fn uncover<Q: Queue>(engine: &mut Engine<Q>, key @ (id, row): ExtentKey, pag
     let found = blocks.iter().filter_map(|block| {
         let (version, sum) = page.slot(block);
         let is_there = extent.delta(block)?.version == version
-            && sum != 0
+            && sum != Sum::NONE
             && extent.row.homes[unit_of(block)].is_some();
         is_there.then_some((block, Slot { version, place: Place::Home, sum }))
     });
@@ -232,7 +233,7 @@ fn merge_row<Q: Queue>(
     better.sort_by_key(|(block, slot, _)| (*block, !slot.version));
     better.dedup_by_key(|(block, ..)| *block);
     for (_, slot, data) in better.iter_mut().filter(|(.., data)| !data.is_empty()) {
-        slot.sum = engine.sum_key().convert(data, slot.sum);
+        slot.sum = engine.sum_key().convert(data, slot.sum.lower());
     }
     // A copy that goes to a fresh home has the very slot of the one that it replaces.
     better.iter().for_each(|(block, ..)| unreadable.remove_block(key, *block));
@@ -280,7 +281,7 @@ fn from_patch(&PatchBlock { block, version, ref content }: &PatchBlock) -> (u8, 
     match content {
         Content::Data(payload) if payload.blocks() == 1 && payload.is_intact() => (
             block,
-            Slot { version, place: Place::Home, sum: payload.sums[0] },
+            Slot { version, place: Place::Home, sum: Sum::short(payload.sums[0]) },
             payload.data.clone(),
         ),
         Content::Zeros => (block, Slot::zeros(version), Bytes::new()),

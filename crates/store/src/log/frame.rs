@@ -3,6 +3,11 @@
 //! Records are a stream of bytes, and a long one runs on through several frames. One that has a
 //! payload or direct writes lies whole in its frame. The header's size is fixed, so that a
 //! payload's address is known at once: an entry may be applied before this replica has flushed it.
+//!
+//! ```text
+//!  CRC │ Header │ records │ upper halves of the header's sums │ sum of all that but the CRC
+//!                         └──────────────────── since version 21 ─────────────────────────┘
+//! ```
 
 use baton_proto::Position;
 use baton_proto::limits::BLOCK_BYTES;
@@ -11,13 +16,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::drive::{Aligned, Buffer};
-use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
-use crate::sums::{BlockSum, SumKey};
+use crate::layout::{Address, SUM_BYTES, Slab, UNIT_BYTES, Unit, blocks, bytes, seal_with, unseal};
+use crate::sums::{Sum, SumKey};
 
-/// What a header block has left after its checksum and the largest [`Header`] with no unit.
+/// What a header block has left after its checksums and the largest [`Header`] with no unit.
 pub const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
-/// What each unit adds to a header.
-const UNIT_ENTRY_BYTES: usize = 11;
+/// What each unit adds to a header block.
+const UNIT_ENTRY_BYTES: usize = 15;
+/// Set in the stored run of a frame whose sums are long. That lies in the first sector, beside the salt,
+/// so a frame that has lost its later sectors can't pass for one of an older version.
+const LONG_SUMS_FLAG: u64 = 1 << 63;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -32,42 +40,69 @@ pub struct Header {
     pub record_bytes: u16,
     /// In a frame without records, these are skipped: they were not written, and are not checked.
     pub payload_blocks: u32,
-    /// See [`contents_sum`].
+    /// The lower half of its [`contents_sum`].
     pub payload_sum: u32,
-    /// The units that were written directly, along with this frame, and their checksums.
+    /// The units that were written directly, along with this frame, and the lower halves of their sums.
     pub units: Vec<(Unit, u32)>,
+}
+
+/// What a sound header block says.
+pub struct StoredFrame {
+    pub header: Header,
+    pub records: Vec<u8>,
+    payload_sum: Sum,
+    /// See [`Header::units`].
+    pub units: Vec<(Unit, Sum)>,
+}
+
+impl StoredFrame {
+    /// `None` unless the block passes its checksums.
+    pub fn parse(key: SumKey, block: &[u8]) -> Option<Self> {
+        let (mut header, mut rest) = unseal::<Header>(block)?;
+        let records = rest.split_off(..usize::from(header.record_bytes))?.to_vec();
+        let mut uppers: &[[u8; 4]] = &[];
+        if header.stamp.run & LONG_SUMS_FLAG != 0 {
+            header.stamp.run &= !LONG_SUMS_FLAG;
+            (uppers, _) =
+                rest.split_off(..size_of::<u32>() * (1 + header.units.len()))?.as_chunks();
+            let (seal, sealed) = (Sum::from_bytes(*rest.first_chunk()?), block.len() - rest.len());
+            (seal.is_long() && key.matches(&block[SUM_BYTES..sealed], seal)).then_some(())?;
+        }
+        let mut uppers = uppers.iter().copied().map(u32::from_le_bytes);
+        let mut join = |lower| Sum::from_halves(lower, uppers.next().unwrap_or(0));
+        let payload_sum = join(header.payload_sum);
+        let units = header.units.iter().map(|&(unit, lower)| (unit, join(lower))).collect();
+        Some(Self { header, records, payload_sum, units })
+    }
+
+    pub fn has_payload(&self, key: SumKey, payload: &[u8]) -> bool {
+        let sum = |key| contents_sum(key, payload, &[], &self.header.units, &self.records);
+        key.reproduces(self.payload_sum, sum)
+    }
 }
 
 /// The sum of a frame's payload, and of all that may lie beyond its header's first sector. A torn
 /// write can leave a tenant's old bytes in either, and the header's own CRC can be aimed at.
 ///
 /// `known` has the sums of the payload's blocks, unless they have yet to be made.
-pub fn contents_sum(
+fn contents_sum(
     key: SumKey,
     payload: &[u8],
-    known: &[BlockSum],
+    known: &[Sum],
     units: &[(Unit, u32)],
     records: &[u8],
-) -> u32 {
+) -> Sum {
     let units =
         &postcard::to_extend(units, SmallVec::<[u8; 64]>::new()).expect("they are plain data");
-    if key.is_v18() {
-        key.sum_parts(&[payload, units, records])
-    } else if known.len() * BLOCK_BYTES == payload.len() {
-        key.sum_parts(&[known.as_flattened(), units, records])
-    } else {
-        let sums = Vec::from_iter(key.block_sums(payload));
-        key.sum_parts(&[sums.as_flattened(), units, records])
+    match key.is_v18() {
+        true => key.sum_parts(&[payload, units, records]),
+        false => key.sum_parts(&[&key.digest(payload, known), units, records]),
     }
 }
 
 /// The same for a unit that is written directly.
-pub fn unit_sum(key: SumKey, data: &[u8], known: &[BlockSum]) -> u32 {
-    match known {
-        _ if key.is_v18() => key.sum(data),
-        [] => key.sum(Vec::from_iter(key.block_sums(data)).as_flattened()),
-        known => key.sum(known.as_flattened()),
-    }
+pub fn unit_sum(key: SumKey, data: &[u8], known: &[Sum]) -> Sum {
+    if key.is_v18() { key.sum(data) } else { key.sum(&key.digest(data, known)) }
 }
 
 /// What all the headers of a commit have in common.
@@ -95,14 +130,14 @@ pub struct DirectWrite {
     /// Its place in its volume.
     pub first_block: u32,
     /// See [`unit_sum`].
-    pub sum: u32,
+    pub sum: Sum,
     /// Its data, and then whatever followed that in the same payload.
     onward: Bytes,
 }
 
 impl DirectWrite {
     /// Of the unit's worth of data that `onward` starts with.
-    pub fn new(unit: Unit, first_block: u32, sum: u32, onward: Bytes) -> Self {
+    pub fn new(unit: Unit, first_block: u32, sum: Sum, onward: Bytes) -> Self {
         assert!(onward.len() >= UNIT_BYTES, "a direct write fills its unit");
         Self { unit, first_block, sum, onward }
     }
@@ -135,11 +170,11 @@ pub struct Frame {
     pub payloads: SmallVec<[Bytes; 4]>,
     pub payload_blocks: u64,
     /// Of those blocks that came with theirs.
-    pub sums: SmallVec<[BlockSum; 16]>,
+    pub sums: SmallVec<[Sum; 16]>,
     /// Blocks after it that are left as they are. It then holds nothing.
     pub skipped_blocks: u64,
     /// See [`Header::units`].
-    pub direct: Vec<(Unit, u32)>,
+    pub direct: Vec<(Unit, Sum)>,
 }
 
 impl Frame {
@@ -190,19 +225,34 @@ impl Frame {
         buffer.resize(start + BLOCK_BYTES, 0);
         self.payloads.iter().for_each(|payload| buffer.extend_from_slice(payload));
         let (block, payload) = buffer[start..].split_at_mut(BLOCK_BYTES);
-        let units = self.direct.clone();
+        let units = Vec::from_iter(self.direct.iter().map(|(unit, sum)| (*unit, sum.lower())));
+        let payload_sum = contents_sum(key, payload, &self.sums, &units, &self.records);
+        let run = if key.is_long() { stamp.run | LONG_SUMS_FLAG } else { stamp.run };
         let header = Header {
-            stamp,
+            stamp: Stamp { run, ..stamp },
             address: self.address,
             next,
             is_aligned: self.is_aligned,
             ends_segment: self.ends_segment,
             record_bytes: self.records.len() as u16,
             payload_blocks: (self.payload_blocks + self.skipped_blocks) as u32,
-            payload_sum: contents_sum(key, payload, &self.sums, &units, &self.records),
+            payload_sum: payload_sum.lower(),
             units,
         };
-        seal(block, &header, &self.records);
+        seal_with(block, |body| {
+            let mut end = postcard::to_slice(&header, body).expect("a header fits").len();
+            let mut put = |bytes: &[u8]| {
+                body[end..][..bytes.len()].copy_from_slice(bytes);
+                end += bytes.len();
+            };
+            put(&self.records);
+            if key.is_long() {
+                let sums = [payload_sum].into_iter().chain(self.direct.iter().map(|it| it.1));
+                sums.for_each(|sum| put(&sum.upper().to_le_bytes()));
+                let (sealed, rest) = body.split_at_mut(end);
+                *rest.first_chunk_mut().expect("its sum fits") = key.sum(sealed).to_bytes();
+            }
+        });
     }
 }
 
@@ -217,7 +267,7 @@ mod tests {
         let payload = Bytes::from(buffer);
         let unit = Unit { drive: 1.try_into().unwrap(), number: 0 };
         let is_copied = |starts: &[usize]| {
-            let write = |&start| DirectWrite::new(unit, 0, 0, payload.slice(start..));
+            let write = |&start| DirectWrite::new(unit, 0, Sum::NONE, payload.slice(start..));
             let run: Vec<_> = starts.iter().map(write).collect();
             let joined = DirectWrite::join(&run);
             assert!(*joined == run.iter().map(DirectWrite::data).collect::<Vec<_>>().concat());

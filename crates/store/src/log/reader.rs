@@ -12,12 +12,10 @@ use std::ops::Range;
 use baton_proto::Position;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 
-use super::frame::{Header, Prefix, contents_sum, unit_sum};
+use super::frame::{Header, Prefix, StoredFrame, unit_sum};
 use super::root::{Checkpoint, Root};
 use crate::drive::{Buffer, Device, read_now, read_once, with_retries};
-use crate::layout::{
-    Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes, unseal,
-};
+use crate::layout::{Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes};
 use crate::space::{Lease, look_again};
 use crate::sums::SumKey;
 
@@ -58,8 +56,8 @@ pub struct Reader<'a, D> {
     /// Of the latest frame. Runs never go back, but an earlier one may have left frames ahead.
     run: u64,
     attested: Position,
-    /// Frames that have been found, and are not yet trusted, with their records.
-    unconfirmed: VecDeque<(Header, Vec<u8>)>,
+    /// Frames that have been found, and are not yet trusted.
+    unconfirmed: VecDeque<StoredFrame>,
     /// The start of a record that goes on in the next frame.
     partial: Vec<u8>,
     last: Position,
@@ -92,7 +90,7 @@ impl<'a, D: Device> Reader<'a, D> {
     }
 
     pub fn replay(mut self, sink: &mut impl Sink) -> Tail {
-        while let Some((header, records)) = self.next_frame(sink) {
+        while let Some(StoredFrame { header, records, .. }) = self.next_frame(sink) {
             (self.last, self.end) = (Position(header.address), self.after(&header));
             // A run may have ended in the middle of a record.
             if header.is_aligned {
@@ -121,31 +119,31 @@ impl<'a, D: Device> Reader<'a, D> {
         }
     }
 
-    fn next_frame(&mut self, sink: &impl Sink) -> Option<(Header, Vec<u8>)> {
+    fn next_frame(&mut self, sink: &impl Sink) -> Option<StoredFrame> {
         while !self.is_missing
-            && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
+            && self.unconfirmed.front().is_none_or(|it| it.header.address > self.attested.0)
         {
             let frame = self.find_frame(self.expected);
             self.is_unreadable |= frame.is_err();
             match frame.ok().flatten() {
                 Some(frame) => {
-                    self.learn_from(&frame.0);
-                    (self.expected, self.run) = (self.after(&frame.0), frame.0.stamp.run);
+                    self.learn_from(&frame.header);
+                    (self.expected, self.run) = (self.after(&frame.header), frame.header.stamp.run);
                     self.unconfirmed.push_back(frame);
                 }
                 None => self.look_beyond(self.expected),
             }
         }
         let frame = self.unconfirmed.pop_front()?;
-        if frame.0.address <= self.attested.0 {
+        if frame.header.address <= self.attested.0 {
             return Some(frame);
         }
-        let is_whole = with_retries(|| self.is_whole(&frame.0, &frame.1, sink));
+        let is_whole = with_retries(|| self.is_whole(&frame, sink));
         self.is_unreadable |= is_whole.is_err();
         is_whole.unwrap_or(false).then_some(frame)
     }
 
-    fn find_frame(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
+    fn find_frame(&mut self, address: Address) -> io::Result<Option<StoredFrame>> {
         if self.is_hasty {
             if let frame @ Ok(Some(_)) = self.frame_at(address) {
                 return frame;
@@ -158,7 +156,7 @@ impl<'a, D: Device> Reader<'a, D> {
         }
     }
 
-    fn look_for_frame(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
+    fn look_for_frame(&mut self, address: Address) -> io::Result<Option<StoredFrame>> {
         let faulty = std::mem::replace(&mut self.faulty, address..address + 1);
         let frame = self.read_again(address, |it| it.frame_at(address));
         self.faulty = faulty;
@@ -196,34 +194,33 @@ impl<'a, D: Device> Reader<'a, D> {
     fn look_beyond(&mut self, missing: Address) {
         self.is_missing = true;
         for address in missing + 1..self.segment_end(missing) + self.geometry.slab_blocks {
-            if let Ok(Some((header, _))) = self.frame_at(address) {
-                self.learn_from(&header);
+            if let Ok(Some(frame)) = self.frame_at(address) {
+                self.learn_from(&frame.header);
             }
         }
     }
 
     /// A direct write to a drive that is lost can't be checked. It counts as lost with the drive.
-    fn is_whole(&mut self, header: &Header, records: &[u8], sink: &impl Sink) -> io::Result<bool> {
-        let key = SumKey::new(self.root.salt, self.lease.version());
+    fn is_whole(&mut self, frame: &StoredFrame, sink: &impl Sink) -> io::Result<bool> {
+        let (StoredFrame { header, records, units, .. }, key) = (frame, self.sum_key());
         let has_payload = |reader: &mut Self| {
             let mut payload = Vec::new();
             let written = if records.is_empty() { 0 } else { header.payload_blocks };
             for address in (header.address + 1..).take(written as usize) {
                 payload.extend_from_slice(reader.block(address)?.unwrap_or_default());
             }
-            let sum = |key| contents_sum(key, &payload, &[], &header.units, records);
-            io::Result::Ok(key.kinds().any(|key| sum(key) == header.payload_sum))
+            io::Result::Ok(frame.has_payload(key, &payload))
         };
         let look = |reader: &mut Self| Ok(has_payload(reader)?.then_some(()));
         if !has_payload(self)? && self.read_again(header.address, look)?.is_none() {
             return Ok(false);
         }
-        let kept = header.units.iter().filter(|(unit, _)| !sink.is_lost(unit.drive));
+        let kept = units.iter().filter(|(unit, _)| !sink.is_lost(unit.drive));
         let units = kept.filter_map(|it| Some((&self.lease.drive(it.0.drive)?.device, *it)));
         let units = Vec::from_iter(units);
         let matches = |device: &D, &(unit, sum): &(Unit, _)| {
             let data = read_now(device, unit.start().block, UNIT_BLOCKS)?;
-            io::Result::Ok(key.kinds().any(|key| unit_sum(key, &data, &[]) == sum))
+            io::Result::Ok(key.reproduces(sum, |key| unit_sum(key, &data, &[])))
         };
         for (is_match, (device, unit)) in D::for_each(&units, matches).into_iter().zip(&units) {
             let look = || Ok(matches(device, unit)?.then_some(()));
@@ -234,17 +231,16 @@ impl<'a, D: Device> Reader<'a, D> {
         Ok(true)
     }
 
-    fn frame_at(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
+    fn frame_at(&mut self, address: Address) -> io::Result<Option<StoredFrame>> {
         let Root { head, salt, inherited, .. } = *self.root;
         let least_run = if address > inherited.0 { head.run } else { self.run };
-        let slab_blocks = self.geometry.slab_blocks;
+        let (slab_blocks, key) = (self.geometry.slab_blocks, self.sum_key());
         let Some(block) = self.block(address)? else { return Ok(None) };
-        Ok(unseal::<Header>(block).and_then(|(header, rest)| {
-            let records = rest.get(..header.record_bytes.into())?.to_vec();
+        Ok(StoredFrame::parse(key, block).filter(|StoredFrame { header, .. }| {
             let is_ours = (header.stamp.salt, header.address) == (salt, address);
             let is_sound =
                 header.stamp.run >= least_run && u64::from(header.payload_blocks) < slab_blocks;
-            (is_ours && is_sound).then_some((header, records))
+            is_ours && is_sound
         }))
     }
 
@@ -271,6 +267,10 @@ impl<'a, D: Device> Reader<'a, D> {
         }
         let (start, window) = &self.window;
         Ok(Some(&window[bytes(address - *start) as usize..][..BLOCK_BYTES]))
+    }
+
+    fn sum_key(&self) -> SumKey {
+        SumKey::new(self.root.salt, self.lease.version())
     }
 
     fn slab(&self, address: Address) -> Option<Slab> {

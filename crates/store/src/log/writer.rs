@@ -27,7 +27,7 @@ use crate::layout::{
     Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes,
 };
 use crate::space::{Claim, Lease};
-use crate::sums::{BlockSum, SumKey};
+use crate::sums::{Sum, SumKey};
 
 /// How long records that no one waits for may stay in memory,
 const LINGER: Duration = Duration::from_secs(1);
@@ -51,7 +51,7 @@ const HEALTH_MEMORY: Duration = Duration::from_secs(10);
 pub struct Data<'a> {
     pub payloads: SmallVec<[Bytes; 2]>,
     /// The sums of the payloads' blocks, if they are at hand.
-    pub sums: [&'a [BlockSum]; 2],
+    pub sums: [&'a [Sum]; 2],
     pub direct: Vec<DirectWrite>,
 }
 

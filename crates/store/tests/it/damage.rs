@@ -5,8 +5,8 @@ use std::time::Duration;
 use baton_core::store::prelude::*;
 use baton_core::store::{Incomplete, StoreEvent, Vote};
 use baton_proto::peer::Want;
-use baton_proto::{Blocks, Payload, Record, ReplicaId, VolumeId};
-use baton_store::{Config, PoolError};
+use baton_proto::{Blocks, Payload, Record, ReplicaId, Version, VolumeId};
+use baton_store::{Config, PoolError, SumKey};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -61,16 +61,18 @@ pub fn pass_a_checkpoint(rig: &mut Rig) {
     assert!(rig.store.stats().checkpoints > before);
 }
 
-/// The pages, old and current, of the extent that starts with this block.
-fn pages(disk: &Drive, fill: u64) -> Vec<u64> {
+pub fn sum_key(disk: &Drive, version: Version) -> SumKey {
     // The first shard's root follows the label. After its CRC come its head and the salt.
     let (_, salt): ((u64, u64, bool), u64) =
         postcard::from_bytes(&disk.platter.blocks[&1][4..]).unwrap();
+    SumKey::new(salt, version)
+}
+
+/// The pages, old and current, of the extent that starts with this block.
+fn pages(disk: &Drive, fill: u64) -> Vec<u64> {
     let Payload { data, sums } = payload(fill, 1);
-    let sum = baton_store::SumKey::new(salt, baton_proto::Version::NEWEST)
-        .convert(&data, sums[0])
-        .to_le_bytes();
-    let pages = disk.platter.blocks.range(HOMES).filter(|(_, block)| block[8..12] == sum);
+    let sum = sum_key(disk, Version::NEWEST).convert(&data, sums[0]).to_bytes();
+    let pages = disk.platter.blocks.range(HOMES).filter(|(_, block)| block[8..16] == sum);
     pages.map(|(number, _)| *number).collect()
 }
 
