@@ -19,6 +19,8 @@ pub enum Bug {
     DroppedRequest,
     AbortSwitchesOneDisk,
     YieldOutlivesWrite,
+    HandoverRepeatsWrites,
+    HandoverForgetsFlights,
     SnapshotDiskByDisk,
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,

@@ -83,6 +83,25 @@ impl Host {
         self.orphans.clear();
     }
 
+    /// A new process goes on with the guests' requests. Controllers repeat their commands.
+    pub fn hand_over(&mut self, local: Time) {
+        let predecessor = self.agent.replace(Agent::new(self.dice.entropy(), local));
+        let (predecessor, agent) = (predecessor.expect("it is running"), self.agent());
+        agent.set_version(Version::NEWEST);
+        for export in predecessor.generations().filter_map(|it| predecessor.exported(it)) {
+            agent.export(local, export).expect("it was exported before");
+        }
+        agent.take_over(predecessor.hand_over());
+        self.exporting.clear();
+        self.marking.clear();
+        self.answers.clear();
+    }
+
+    /// Whether a turn has passed on all that the agent had to say.
+    pub fn may_hand_over(&self) -> bool {
+        self.agent.as_ref().is_some_and(|agent| !agent.has_events())
+    }
+
     pub fn prompt(&mut self, generation: Generation) {
         self.prompts.push(generation);
     }

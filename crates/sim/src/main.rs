@@ -55,6 +55,11 @@ struct Setup {
     // health or elections (journal/replaced-tests.md, "The simulator's judge of P4").
     #[arg(long)]
     calm: bool,
+    /// Have agents hand over to new processes, amid the other faults
+    // It is off so that each seed that has failed still does what it did. Turn it on after a change to
+    // the agent (journal/handover.md).
+    #[arg(long)]
+    handovers: bool,
 }
 
 impl Setup {
@@ -64,6 +69,7 @@ impl Setup {
             Self { flat: true, .. } => Clusters::Flat,
             Self { no_snapshots: true, .. } => Clusters::WithoutSnapshots,
             Self { calm: true, .. } => Clusters::Calm,
+            Self { handovers: true, .. } => Clusters::HandingOver,
             _ => Clusters::Any,
         };
         swarm::run_in(clusters, seed, trace)

@@ -30,6 +30,22 @@ fn a_thousand_seeds_keep_the_ten_seconds_while_faults_last() {
 }
 
 #[test]
+fn a_few_hundred_seeds_keep_every_promise_while_agents_hand_over() {
+    assert_all_hold(Clusters::HandingOver, (0..200).into_par_iter());
+}
+
+#[test]
+fn a_successor_that_forgets_what_was_in_flight_is_caught() {
+    let fails = |seed| {
+        Bug::plant_in_thread(Some(Bug::HandoverForgetsFlights));
+        let verdict = swarm::run_in(Clusters::HandingOver, seed, Trace::default());
+        Bug::plant_in_thread(None);
+        verdict.is_err()
+    };
+    assert!((0..2000).into_par_iter().any(fails));
+}
+
+#[test]
 fn a_write_ends_beside_a_stalled_node_and_a_full_one_that_loses_a_drive() {
     assert_all_hold(Clusters::Any, [4_034_994].into_par_iter());
 }

@@ -95,6 +95,13 @@ impl Arrival {
         }
     }
 
+    /// The agent's last process held a write. The hold may have ended since, but not that write's client.
+    pub fn inherit_hold(&mut self) {
+        if self.stage == Stage::Unknown {
+            self.stage = Stage::Held;
+        }
+    }
+
     pub fn release(&mut self) {
         if self.stage == Stage::Lifted {
             self.stage = Stage::Free;

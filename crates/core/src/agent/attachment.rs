@@ -43,6 +43,8 @@ pub struct Attachment {
     settled: bool,
     /// When the disks were last asked whether the migration was finished.
     asked_at: Time,
+    /// The hypervisor has had news of its guest, which may have left.
+    pub was_prompted: bool,
     pub disks: Disks,
 }
 
@@ -79,6 +81,7 @@ impl Attachment {
             arrival: Arrival::new(export.grant.generation),
             settled: false,
             asked_at: Time(0),
+            was_prompted: false,
             disks: Disks::default(),
         }
     }

@@ -4,17 +4,18 @@ use std::ops::Range;
 
 use baton_proto::{Generation, VolumeId};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// One volume, as one generation's VM sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskKey {
     pub volume: VolumeId,
     pub generation: Generation,
 }
 
 /// Offsets and lengths are in bytes, and are multiples of 512.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Io {
     Read {
         offset: u64,
@@ -61,7 +62,7 @@ pub enum Completion {
 
 /// A failure that no retry or failover would cure. A write that fails may have landed in part, but
 /// never lands after its error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum IoError {
     #[error("this generation no longer owns the volume")]
     Fenced,

@@ -12,7 +12,8 @@ static ZEROS: [u8; IO_BLOCKS_MAX as usize * BLOCK_BYTES] = [0; _];
 /// What a range of bytes is to hold.
 #[derive(Clone, Copy)]
 pub enum Contents<'a> {
-    Data(&'a Bytes),
+    /// With the offset of its first byte.
+    Data(u64, &'a Bytes),
     /// Zeros that take space.
     Zeros,
     Hole,
@@ -65,16 +66,16 @@ pub fn ranges(bytes: &Range<u64>) -> impl Iterator<Item = Blocks> + use<> {
 
 /// The changes that put `contents` in these bytes.
 pub fn changes(bytes: &Range<u64>, contents: Contents, mut emit: impl FnMut(Blocks, Change)) {
-    let slice = |data: &Bytes, part: Range<u64>| {
-        data.slice((part.start - bytes.start) as usize..(part.end - bytes.start) as usize)
+    let slice = |offset: u64, data: &Bytes, part: Range<u64>| {
+        data.slice((part.start - offset) as usize..(part.end - offset) as usize)
     };
     let whole_start = bytes.start.next_multiple_of(BLOCK).min(bytes.end);
     let whole_end = (bytes.end / BLOCK * BLOCK).max(whole_start);
 
     let whole = whole_start / BLOCK..whole_end / BLOCK;
     match contents {
-        Contents::Data(data) => cut(whole, io_end).for_each(|blocks| {
-            emit(blocks, Change::Write(Payload::new(slice(data, bytes_of(blocks)))));
+        Contents::Data(offset, data) => cut(whole, io_end).for_each(|blocks| {
+            emit(blocks, Change::Write(Payload::new(slice(offset, data, bytes_of(blocks)))));
         }),
         Contents::Zeros => cut(whole, io_end).for_each(|blocks| emit(blocks, Change::WriteZeros)),
         Contents::Hole => cut(whole, range_end).for_each(|blocks| emit(blocks, Change::Zero)),
@@ -84,7 +85,7 @@ pub fn changes(bytes: &Range<u64>, contents: Contents, mut emit: impl FnMut(Bloc
             let blocks = Blocks { first: (part.start / BLOCK) as u32, count: 1 };
             let at = (part.start % BLOCK) as usize;
             let data = match contents {
-                Contents::Data(data) => slice(data, part),
+                Contents::Data(offset, data) => slice(offset, data, part),
                 Contents::Zeros | Contents::Hole => zeros((part.end - part.start) as usize),
             };
             let may_leave_hole = matches!(contents, Contents::Hole);
@@ -107,7 +108,7 @@ pub fn intersection(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
     a.start.max(b.start)..a.end.min(b.end)
 }
 
-fn covering(bytes: &Range<u64>) -> Range<u64> {
+pub fn covering(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
 }
 

@@ -75,6 +75,7 @@ impl Swarm {
     }
 
     fn take(&mut self, step: Step) -> Verdict {
+        self.maybe_hand_over();
         let Self { dice, world, .. } = self;
         let (vm, from, to) = (world.held().vm, world.held().from, world.held().to);
         let disk = dice.choose(world.volumes().into_iter().filter(|&it| world.vm_of(it) == vm));

@@ -99,6 +99,8 @@ pub enum Clusters {
     Flat,
     /// Any, with no faults but those that last.
     Calm,
+    /// Any, whose agents also hand over to new processes.
+    HandingOver,
 }
 
 pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
@@ -120,6 +122,7 @@ pub fn run_in(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Tally> {
 struct Swarm {
     is_flat: bool,
     is_calm: bool,
+    handovers: Option<Dice>,
     dice: Dice,
     world: World,
     vms: usize,
@@ -141,6 +144,8 @@ struct Swarm {
 
 impl Swarm {
     fn new(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Self> {
+        let handovers = (clusters == Clusters::HandingOver).then(|| Dice::new(!seed));
+        let clusters = if handovers.is_some() { Clusters::Any } else { clusters };
         let (mut dice, is_flat) = (Dice::new(seed), clusters == Clusters::Flat);
         let layout = choose_layout(&mut dice, is_flat);
         let (Layout { nodes, shards, racks }, hosts) = (layout, dice.pick(&[2, 2, 3]));
@@ -165,7 +170,7 @@ impl Swarm {
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
         let lasting_percent = match clusters {
-            Clusters::Any => 25,
+            Clusters::Any | Clusters::HandingOver => 25,
             Clusters::Calm => 100,
             Clusters::WithoutSnapshots | Clusters::Flat => 0,
         };
@@ -185,6 +190,7 @@ impl Swarm {
         Ok(Self {
             is_flat,
             is_calm: clusters == Clusters::Calm,
+            handovers,
             dice,
             world,
             vms: disks.len(),
@@ -233,6 +239,7 @@ impl Swarm {
             let (a, b) = sighted.unwrap_or_else(|| (self.victim(), self.victim()));
             let (victim, other) = self.dice.pick(&[(a, b), (b, a)]);
             let act = self.dice.pick(&self.acts);
+            self.maybe_hand_over();
             self.act(act, victim, other)?;
             if let Some(acts) = &mut self.sibling_acts {
                 acts.maybe_act(&mut self.world)?;
@@ -249,6 +256,7 @@ impl Swarm {
             if self.world.vacated().is_some() {
                 self.world.complete_removal(self.dice.span(ms(1), self.longest))?;
             }
+            self.maybe_hand_over();
             acts += 1;
         }
         // Requests wake what has gone to sleep, and so can hide that it never would have.
@@ -300,6 +308,13 @@ impl Swarm {
             moves: world.causes_of_moves().len() as u64,
             work: world.work(),
         })
+    }
+
+    fn maybe_hand_over(&mut self) {
+        let Some(dice) = &mut self.handovers else { return };
+        for host in self.world.host_pids().filter(|_| dice.percent(40)) {
+            self.world.hand_over(host);
+        }
     }
 
     fn volume(&mut self) -> VolumeId {

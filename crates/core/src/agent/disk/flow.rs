@@ -21,7 +21,7 @@ pub struct Flow {
     limit: RateLimit,
     limits_version: u64,
     /// Jobs that wait for the rate limit, and have yet to be cut into pieces.
-    throttled: VecDeque<(JobKey, Io)>,
+    throttled: VecDeque<JobKey>,
     /// When the limit last left some of those waiting, if it still does; and for how long it had until then.
     throttled_at: Option<Time>,
     throttled_us: Lately<u32>,
@@ -78,26 +78,26 @@ impl Flow {
     }
 
     /// Takes a new job, which waits here until it is [admitted](Self::admit).
-    pub fn take(&mut self, cx: &mut Context, job: JobKey, io: Io, data_bytes: u64) {
-        self.throttled.push_back((job, io));
+    pub fn take(&mut self, cx: &mut Context, job: JobKey, data_bytes: u64) {
+        self.throttled.push_back(job);
         self.charge(cx, self.charged_bytes + REQUEST_BYTES + data_bytes.min(PIECE_BYTES));
     }
 
     pub fn cancel(&mut self, job: JobKey) {
-        self.throttled.retain(|(its, _)| *its != job);
+        self.throttled.retain(|its| *its != job);
     }
 
     /// The next job that the rate limit allows. Call it until there is none.
-    pub fn admit(&mut self, now: Time, jobs: &Jobs) -> Option<(JobKey, Io)> {
-        let Some((job, io)) = self.throttled.pop_front_if(|_| self.limit.ready_at() <= now) else {
+    pub fn admit(&mut self, now: Time, jobs: &Jobs) -> Option<JobKey> {
+        let Some(job) = self.throttled.pop_front_if(|_| self.limit.ready_at() <= now) else {
             if self.throttled_at.is_some() || !self.throttled.is_empty() {
                 self.time_throttling(now);
             }
             return None;
         };
-        let moves_data = matches!(io, Io::Read { .. } | Io::Write { .. });
+        let moves_data = matches!(jobs[job].io, Io::Read { .. } | Io::Write { .. });
         self.limit.charge(now, if moves_data { jobs[job].data_bytes } else { 0 });
-        Some((job, io))
+        Some(job)
     }
 
     /// When the rate limit will allow the next job, if one is waiting.

@@ -68,6 +68,10 @@ impl HoldView {
         self.written_after = cx.last_question;
     }
 
+    pub fn is_due(&self) -> bool {
+        self.is_due
+    }
+
     pub fn ask(&mut self) {
         self.is_due = true;
     }

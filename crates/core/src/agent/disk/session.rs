@@ -9,9 +9,11 @@
 //! A copy of a refused write may still be on its way, and would land if room were found. So might
 //! the writes behind it. Only a new session rules that out, and the answer to its `Open` says how
 //! far the last one got, even if the volume has changed owner since. Their clients wait for that.
+//! So do those of the writes that the agent's last process had in flight.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_proto::planted::Bug;
 use baton_proto::{
     Answer, Generation, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Writer,
 };
@@ -19,7 +21,7 @@ use rand::RngExt;
 
 use super::order::{Order, Sent, leaves_doubt};
 use super::{Errand, Queue};
-use crate::agent::job::{Jobs, Part};
+use crate::agent::job::{Jobs, Numbered};
 use crate::agent::{Context, IoError, Standing};
 use crate::tuning::RECENT;
 
@@ -27,6 +29,10 @@ pub struct Session {
     grant: Grant,
     id: SessionId,
     phase: Phase,
+    /// The earlier sessions that may still be current, for all that this agent knows. Its last process's count too.
+    earlier: Vec<SessionId>,
+    /// What that process had in flight, until the `Open` is answered.
+    inherited: Option<Vec<Numbered>>,
     /// A refused write, and those numbered after it.
     abandoned: Vec<Sent>,
     /// The ids of the jobs of those, and of the ones before them, by the numbers of their flights.
@@ -62,6 +68,8 @@ impl Session {
             grant,
             id: SessionId::default(),
             phase: Phase::None,
+            earlier: Vec::new(),
+            inherited: None,
             abandoned: Vec::new(),
             abandoned_jobs: BTreeMap::new(),
             roomless: BTreeSet::new(),
@@ -117,6 +125,35 @@ impl Session {
         self.phase = Phase::Draining(error);
     }
 
+    /// The pieces that are no longer in flight, and may have landed.
+    pub fn unsettled(&self) -> impl Iterator<Item = Numbered> {
+        let numbered = |it: &Sent| Numbered {
+            job: it.write.job,
+            blocks: it.write.blocks,
+            sequence: it.sequence,
+        };
+        self.abandoned.iter().map(numbered).chain(self.inherited.iter().flatten().copied())
+    }
+
+    /// Those of which one is current, the latest last.
+    pub fn ids(&self) -> Vec<SessionId> {
+        self.earlier.iter().copied().chain([self.id]).collect()
+    }
+
+    /// Follows the sessions of the agent's last process. Its own `Open` must be unsent.
+    pub fn inherit(&mut self, queue: &mut Queue, earlier: Vec<SessionId>, sent: Vec<Numbered>) {
+        if self.is_opening() {
+            queue.recall(0..u64::MAX, |it| matches!(it, Errand::Open));
+            self.send_open(queue, earlier.last().copied());
+            (self.earlier, self.inherited) = (earlier, Some(sent));
+        }
+    }
+
+    /// Whether it has yet to learn what is left of the last process's requests.
+    pub fn is_inheriting(&self) -> bool {
+        self.inherited.is_some()
+    }
+
     /// Takes a reply that ends no flight. The target judges each write's need of room, even behind a refused one.
     pub fn note_stray(&mut self, reply: &Reply) {
         if matches!(reply.answer, Answer::Refused(Refusal::NoSpace)) {
@@ -141,10 +178,13 @@ impl Session {
         (jobs, queue, order): (&mut Jobs, &mut Queue, &mut Order),
         answer: &Answer,
     ) -> Option<Generation> {
+        if self.is_inheriting() {
+            self.settle_inherited(jobs, answer);
+        }
         match (self.phase, answer) {
             (_, &Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. }) => {
                 self.settle_abandoned(cx, jobs, order, next_sequence);
-                self.phase = Phase::Open { next_sequence };
+                (self.phase, self.earlier) = (Phase::Open { next_sequence }, Vec::new());
             }
             (
                 _,
@@ -154,7 +194,7 @@ impl Session {
                 },
             ) => {
                 self.settle_abandoned(cx, jobs, order, next_sequence);
-                self.phase = Phase::Open { next_sequence };
+                (self.phase, self.earlier) = (Phase::Open { next_sequence }, Vec::new());
                 return Some(offer);
             }
             (_, &Answer::Committed { outcome: Outcome::Ended { next_sequence }, .. }) => {
@@ -166,6 +206,7 @@ impl Session {
             // Ours may have been current unknown to us, and a late `Open` may name it as the one to
             // replace. So no id is used twice.
             (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
+                self.earlier.push(self.id);
                 self.id.0 = self.id.0.wrapping_add(1);
                 self.send_open(queue, *current);
             }
@@ -196,8 +237,39 @@ impl Session {
             && !queue.flights().any(|flight| flight.errand.is_write())
         {
             let previous = std::mem::replace(&mut self.id, SessionId(cx.rng.random()));
+            self.earlier.push(previous);
             self.phase = Phase::Reopening(error);
             self.send_open(queue, Some(previous));
+        }
+    }
+
+    #[cold]
+    fn settle_inherited(&mut self, jobs: &mut Jobs, answer: &Answer) {
+        let landed_below = match *answer {
+            Answer::Committed {
+                outcome:
+                    Outcome::Opened { next_sequence }
+                    | Outcome::OpenedInHandoff { next_sequence, .. }
+                    | Outcome::Ended { next_sequence },
+                ..
+            } => Some(next_sequence),
+            Answer::Committed { outcome: Outcome::SessionIs(current), .. } => {
+                // The count would have another agent's writes in it.
+                if current.is_some_and(|it| !self.earlier.contains(&it)) {
+                    let sent = self.inherited.iter_mut().flat_map(|it| it.drain(..));
+                    sent.for_each(|piece| jobs.fail(piece.job, IoError::Unconfirmed));
+                }
+                return;
+            }
+            _ => (!leaves_doubt(answer)).then_some(0),
+        };
+        for Numbered { job, blocks, sequence } in self.inherited.take().into_iter().flatten() {
+            match landed_below {
+                _ if Bug::HandoverForgetsFlights.is_planted() => {}
+                Some(end) if sequence < end => jobs[job].landed.insert(blocks),
+                Some(_) => {}
+                None => jobs.fail(job, IoError::Unconfirmed),
+            }
         }
     }
 
@@ -231,7 +303,7 @@ impl Session {
                 }
             };
             if sequence < next_sequence {
-                jobs.finish_piece(cx, write.job, Ok(Part::Changed));
+                jobs.finish_landed(cx, write.job, write.blocks);
             } else if is_hopeless {
                 jobs.finish_piece(cx, write.job, Err(error));
             } else {

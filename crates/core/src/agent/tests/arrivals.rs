@@ -349,3 +349,18 @@ fn an_idle_sources_yield_frees_a_device_that_no_hypervisor_watches() {
     story.serve_all();
     assert!(story.is_acknowledged(write));
 }
+
+/// The successor's `Open` meets no hold, but the driver has yet to drop the clients that have gone.
+#[test]
+fn a_held_write_is_released_by_the_driver_though_the_switch_came_during_a_handover() {
+    let mut story = Story::held();
+    let write = story.write(1, 0, 4 * KIB, 7);
+    story.lose_all();
+    story.hand_over();
+    story.source_yields();
+    story.commit_on_all(&Record::Claim(GRANT));
+    story.serve_all();
+    story.release();
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}

@@ -369,3 +369,30 @@ fn a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt() {
     }
     assert!(!story.is_held(), "its writes are still held");
 }
+
+#[test]
+fn a_yield_is_due_from_the_hypervisors_news_until_it_has_committed() {
+    let mut story = Story::busy_source();
+    assert!(!story.agent.is_yield_due());
+    story.prompt();
+    assert!(story.agent.is_yield_due());
+    story.serve_all();
+    let question = story.question().unwrap();
+    story.say(question, true);
+    assert!(story.agent.is_yield_due());
+    story.serve_all();
+    assert!(!story.agent.is_yield_due() && !story.is_held());
+}
+
+#[test]
+fn a_successor_yields_on_no_answer_that_its_predecessor_asked_for() {
+    let mut story = Story::busy_source();
+    story.prompted_question();
+    story.hand_over();
+    story.serve_all();
+    assert!(story.is_held());
+    let question = story.question().expect("it asks anew");
+    story.say(question, true);
+    story.serve_all();
+    assert!(!story.is_held());
+}

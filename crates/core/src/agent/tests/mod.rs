@@ -3,6 +3,7 @@
 
 mod arrivals;
 mod departures;
+mod handovers;
 mod limits;
 mod routing;
 mod sessions;
@@ -129,13 +130,17 @@ impl Story {
 
     /// What the last run sent stays on the wire.
     fn restart(&mut self) {
+        self.start_agent();
+        self.export_again();
+    }
+
+    fn start_agent(&mut self) {
         self.last_id += 1;
         self.agent = Agent::new(self.last_id, self.now);
         self.agent.set_version(Version::NEWEST);
         for shard in shards() {
             self.agent.handle_link(self.now, Party::Shard(shard), Link::Up);
         }
-        self.export_again();
     }
 
     fn export_again(&mut self) {

@@ -6,18 +6,19 @@ mod writes;
 mod zeroing;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use baton_proto::{Grant, Op};
 
 pub use self::reads::Purpose;
 pub use self::turns::Stalled;
 use self::turns::Turns;
-pub use self::writes::{Sent, Write, leaves_doubt};
+pub use self::writes::{Sent, Write, leaves_doubt, numbered};
 use self::zeroing::Zeroings;
 use super::flow::Flow;
 use super::session::Session;
 use super::{Claim, Queue};
-use crate::agent::job::{JobKey, Jobs};
+use crate::agent::job::{Job, JobKey, Jobs};
 use crate::agent::piece::{self, Change, Contents};
 use crate::agent::{Context, Io};
 
@@ -66,10 +67,19 @@ impl Order {
         self.lacks_room
     }
 
-    pub fn cut(&mut self, jobs: &mut Jobs, grant: Grant, job: JobKey, io: &Io) {
-        let (bytes, before) = (jobs[job].bytes.clone(), self.unsent());
+    /// Cuts up what is left of the job.
+    pub fn cut(&mut self, jobs: &mut Jobs, grant: Grant, key: JobKey) {
+        let (job, before) = (&mut jobs[key], self.unsent());
+        if job.error().is_none() {
+            job.landed.for_each_run_left(&job.bytes, |bytes| self.cut_run(grant, key, job, bytes));
+        }
+        job.keeps_space = matches!(job.io, Io::Zero { keeps_space: true, .. });
+        job.pieces = (self.unsent() - before) as u32;
+    }
+
+    fn cut_run(&mut self, grant: Grant, job: JobKey, whole: &Job, bytes: Range<u64>) {
         let mut write = |blocks, change| self.writes.push_back(Write { job, blocks, change });
-        match io {
+        match &whole.io {
             Io::Read { .. } => {
                 let ops = piece::reads(&bytes).map(|blocks| Op::Read { grant, blocks });
                 self.reads.extend(ops.map(|op| (job, op)));
@@ -83,15 +93,15 @@ impl Order {
                     |blocks| [Op::Allocation { grant, blocks }, Op::Changes { grant, blocks }];
                 self.reads.extend(piece::ranges(&bytes).flat_map(ask).map(|op| (job, op)));
             }
-            Io::Write { data, .. } => piece::changes(&bytes, Contents::Data(data), write),
+            Io::Write { offset, data } => {
+                piece::changes(&bytes, Contents::Data(*offset, data), write)
+            }
             Io::Zero { keeps_space: false, .. } => piece::changes(&bytes, Contents::Hole, write),
             Io::Zero { keeps_space: true, .. } => {
-                jobs[job].keeps_space = true;
                 piece::ranges(&bytes).for_each(|blocks| write(blocks, Change::ZeroInPlace));
             }
             Io::Flush => unreachable!("a flush is answered when it is submitted"),
         }
-        jobs[job].pieces = (self.unsent() - before) as u32;
     }
 
     /// Drops the job's unsent pieces, and says how many it had.

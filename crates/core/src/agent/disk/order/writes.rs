@@ -13,7 +13,7 @@ use super::reads::Purpose;
 use super::{Order, Outlet};
 use crate::agent::IoError;
 use crate::agent::disk::{Claim, Errand, Queue, took_effect};
-use crate::agent::job::{JobKey, Part};
+use crate::agent::job::{JobKey, Numbered};
 use crate::agent::piece::{Change, Partial, zeros};
 use crate::agent::retransmit::Flight;
 
@@ -60,6 +60,17 @@ impl Sent {
     }
 }
 
+/// `None` unless the flight is a write.
+pub fn numbered(flight: &Flight<Errand>) -> Option<Numbered> {
+    let (&Errand::Write(job, _), Op::Commit(record)) = (&flight.errand, &flight.op) else {
+        return None;
+    };
+    let (Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks }) = record else {
+        unreachable!("the flight is a write")
+    };
+    Some(Numbered { job, blocks: *blocks, sequence: writer.sequence })
+}
+
 fn job_of(flight: &Flight<Errand>) -> JobKey {
     let Errand::Write(job, _) = flight.errand else { unreachable!("the flight is a write") };
     job
@@ -96,8 +107,9 @@ impl Order {
         }
         if took_effect(answer) {
             let earlier = to.queue.recall(0..number, Errand::is_write);
-            for job in earlier.iter().chain([&flight]).map(job_of) {
-                to.jobs.finish_piece(to.cx, job, Ok(Part::Changed));
+            for Numbered { job, blocks, .. } in earlier.iter().chain([&flight]).filter_map(numbered)
+            {
+                to.jobs.finish_landed(to.cx, job, blocks);
             }
             return;
         }
