@@ -15,6 +15,10 @@ use crate::room::{Account, Forecast, Size};
 /// A full node gives a replica only to one that is then this much emptier than it was itself. So
 /// nodes that are all about to be full don't pass replicas around.
 const RELIEF_GAP: f64 = 0.05;
+/// A node that is fuller than this does not wait for calm to give a replica to one that then has
+const FILLING: f64 = 0.6;
+/// this many times its share free.
+const FILLING_RELIEF: f64 = 2.0;
 
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +82,8 @@ pub enum Cause {
     Full,
     /// Its node is being removed, or its shard is retiring.
     Removed,
+    /// Its node is filling, and has less than half the share free that some other has.
+    Filling,
     /// It shares a rack with another, having been placed when there were too few.
     Crowded,
     /// The volume is busy, and so is its shard or its target's.
@@ -113,6 +119,8 @@ pub struct Cluster {
     /// In a cell, since choosing a place draws numbers while it consults the rest.
     placer: RefCell<Placer>,
     racks: usize,
+    /// The fullness of the emptiest shard that takes replicas.
+    emptiest: f64,
 }
 
 impl Cluster {
@@ -139,7 +147,10 @@ impl Cluster {
             let total = node.shards.iter().map(|it| it.load.room).sum();
             by_id.insert(node.id, (node, Space { reported, total, ..Space::default() }));
         }
-        Self { policy, settled_for, nodes: by_id, racks: placer.racks(), placer: placer.into() }
+        let (racks, placer) = (placer.racks(), placer.into());
+        let cluster = Self { policy, settled_for, nodes: by_id, racks, placer, emptiest: 1.0 };
+        let emptiest = cluster.loads().values().map(Load::fullness).fold(1.0, f64::min);
+        Self { emptiest, ..cluster }
     }
 
     /// Each node's, as it last reported.
@@ -251,9 +262,13 @@ impl Cluster {
         let kept: Vec<_> = shards.iter().copied().filter(|&shard| shard != from).collect();
         let suits = |to: ShardId| {
             let ((giver, taker), bytes) = (self.weigh(from, to), self.cost(to, size));
-            let is_relief =
-                || taker.reserving(bytes).settled().fullness() < giver.fullness() - RELIEF_GAP;
-            let fits = bytes <= taker.free_bytes() && (cause != Cause::Full || is_relief());
+            let filled = taker.reserving(bytes).settled().fullness();
+            let helps = match cause {
+                Cause::Full => filled < giver.fullness() - RELIEF_GAP,
+                Cause::Filling => is_far_roomier(filled, giver.fullness()),
+                _ => true,
+            };
+            let fits = bytes <= taker.free_bytes() && helps;
             to != from && fits && is_allowed(to) && self.is_apart(to, &kept)
         };
         let mut to = self.placer.borrow_mut().replacement(&kept, suits)?;
@@ -323,6 +338,13 @@ impl Cluster {
         let (load, Space { total, outgoing, .. }) = (self.load(shard), self.space(shard));
         let relief = Account { used_bytes: outgoing, ..total }.fullness();
         self.is_up(shard) && load.fullness() - relief >= FULL
+    }
+
+    /// Whether the shard's node is so much fuller than some other, once the moves under way are over,
+    /// that its guests may run out of room before the cluster is calm.
+    pub(crate) fn is_filling(&self, shard: ShardId) -> bool {
+        let Space { total, outgoing, .. } = self.space(shard);
+        self.load(shard).up && is_far_roomier(self.emptiest, total.freeing(outgoing).fullness())
     }
 
     /// Whether all of its replicas are to be copied elsewhere.
@@ -396,6 +418,11 @@ impl Cluster {
     pub(crate) fn rack(&self, shard: ShardId) -> Option<&str> {
         self.nodes.get(&shard.node).map(|(node, _)| node.rack.as_str())
     }
+}
+
+/// Compares two nodes' fullness. The first is then the emptier, so no replica moves back and forth.
+fn is_far_roomier(taker: f64, giver: f64) -> bool {
+    giver > FILLING && 1.0 - taker > FILLING_RELIEF * (1.0 - giver).max(1.0 - FULL)
 }
 
 /// How the target sees the volume's member on `shard`, if it has one.

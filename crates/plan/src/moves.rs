@@ -204,7 +204,7 @@ impl Planner {
             }
         }
         // Only a volume's target knows its size, so this finds where the smallest would go.
-        let least = u64::from(matches!(cause, Cause::Full | Cause::Uneven));
+        let least = u64::from(matches!(cause, Cause::Full | Cause::Filling | Cause::Uneven));
         for &(volume, shards) in volumes {
             if cause == Cause::Crowded && !self.cluster.is_crowded(shard, &shards) {
                 continue;
@@ -292,7 +292,7 @@ impl Planner {
         self.queue.leave(volume);
         for (cause, from) in due {
             // A clone must still find the volume if it hears nothing of this step.
-            if (cause >= Cause::Crowded || is_borrowed_from) && first.is_some() {
+            if (cause >= Cause::Filling || is_borrowed_from) && first.is_some() {
                 break;
             }
             let urgency = Urgency::of(cause, description);
@@ -406,6 +406,11 @@ impl Planner {
         description: &Description,
     ) -> Option<Cause> {
         let (cluster, trouble) = (&self.cluster, self.cluster.trouble(shard, description));
+        let can_be_relieved = || {
+            let (shards, size) = (&placement.shards, Size::of(description));
+            description.used_bytes > 0
+                && cluster.place(Cause::Filling, shard, shards, size, |_| true).is_some()
+        };
         match trouble {
             // A move would wait for ever for a replica that can't become current.
             Some(cause) if moving.is_some() && cluster.load(shard).cramped => Some(cause),
@@ -416,6 +421,7 @@ impl Planner {
             // The old replica stays until all the others are whole, so nothing would be gained.
             None if !description.is_whole() => None,
             None if cluster.is_full(shard) && description.used_bytes > 0 => Some(Cause::Full),
+            None if cluster.is_filling(shard) && can_be_relieved() => Some(Cause::Filling),
             None if !cluster.is_calm() || !cluster.load(shard).up => None,
             None if cluster.is_crowded(shard, &placement.shards) => Some(Cause::Crowded),
             None if self.spreader.is_pinned(volume, cluster.activity(shard)) => None,
@@ -449,7 +455,9 @@ impl Planner {
         let (slots, in_cluster) = match cause {
             Cause::Lost | Cause::Starved | Cause::Full => (all, COPIES_MAX),
             Cause::Removed if !self.cluster.is_up(from) => (all, COPIES_MAX),
-            Cause::Removed | Cause::Crowded | Cause::Hot => (all.div_ceil(2), COPIES_MAX / 2),
+            Cause::Removed | Cause::Filling | Cause::Crowded | Cause::Hot => {
+                (all.div_ceil(2), COPIES_MAX / 2)
+            }
             Cause::Uneven => {
                 // A shard that is being rebuilt is not as empty as it seems.
                 let is_rebuilding = !self.has_stood_still(to) && self.fetching[&to].0 > 0;
@@ -550,7 +558,8 @@ impl Planner {
             () if cluster.is_lost(shard) => Some((Cause::Lost, shard)),
             () if cluster.is_removing(shard) => Some((Cause::Removed, shard)),
             () if cluster.stays_out_of_room(shard) => Some((Cause::Starved, shard)),
-            () => cluster.is_full(shard).then_some((Cause::Full, shard)),
+            () if cluster.is_full(shard) => Some((Cause::Full, shard)),
+            () => cluster.is_filling(shard).then_some((Cause::Filling, shard)),
         };
         let mut due: Vec<_> = cluster.shards().filter_map(|(shard, _)| urgency(shard)).collect();
         if cluster.is_calm() {
@@ -571,8 +580,9 @@ impl Planner {
             let length = (PAGE_LENGTH * SLOT_PARTS / self.typical_parts(shard)).min(length_max);
             let scan = self.scans.entry((cause, shard)).or_default();
             scan.round = self.round;
-            // Balancing takes one at a time, and some shards are uneven for good.
-            let limit = if cause == Cause::Uneven { PAGE_LENGTH / 8 } else { length };
+            // Balancing takes few at a time, and some shards are uneven for good.
+            let is_balancing = matches!(cause, Cause::Filling | Cause::Uneven);
+            let limit = if is_balancing { PAGE_LENGTH / 8 } else { length };
             Page { shard, after: scan.after, limit, cause }
         };
         due.into_iter().map(page).collect()

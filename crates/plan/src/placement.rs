@@ -8,6 +8,8 @@
 //! used unless another neighbour is clearly less loaded. So nearly all of a shard's messages go to
 //! four peers, and share packets. Each shard of a node has its copyset on different nodes, so a
 //! failed node's load still spreads over many.
+//!
+//! Shards get replicas in proportion to their capacities, so that small and large nodes fill together.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +30,10 @@ const NEIGHBOUR_RACKS: usize = 3;
 const COPYSET_SLACK: f64 = 1.125;
 /// In a large cluster the anchor is the best of this many shards, drawn at random.
 const ANCHOR_DRAWS: usize = 64;
+/// An anchor is passed over if it needs a shard that is this many times smaller, and as many times costlier.
+const OUTSIZED: f64 = 1.25;
+/// How many anchors are tried for one that is not.
+const ANCHOR_TRIES: usize = 16;
 /// A shard that is fuller than this gets no new replica: those that it has need room to grow.
 pub(crate) const FULL: f64 = 0.9;
 /// Requests a second that make a shard count double.
@@ -87,12 +93,20 @@ impl Load {
         !self.cramped && !self.retiring && self.fullness() < FULL
     }
 
-    /// Volumes are thin, so their sizes say little. It is their number that counts, and each counts
-    /// for more as the shard fills up. Use and load count in coarse steps, so that noise in the
-    /// reports does not send a run of volumes to one shard.
-    fn replica_cost(&self) -> u64 {
-        let free_eighths = 8 - (self.room.settled().fullness().min(FULL) * 8.0) as u64;
-        self.weigh(self.replicas) * 4096 / free_eighths.pow(2)
+    /// Volumes are thin, so their sizes say little. It is their number for each byte of capacity that
+    /// counts, and each counts for more as the shard fills up. Use and load count in coarse steps, so
+    /// that noise in the reports does not send a run of volumes to one shard.
+    fn replica_cost(&self) -> u128 {
+        let free_eighths = 8 - (self.room.settled().fullness().min(FULL) * 8.0) as u128;
+        let room = free_eighths.pow(2) * u128::from(self.room.capacity_bytes.max(1));
+        (u128::from(self.weigh(self.replicas)) << 64) / room
+    }
+
+    /// Whether this shard would fill well before `other`, if it took a replica each time that one did.
+    fn is_outsized_by(&self, other: &Self) -> bool {
+        self.up
+            && self.room.capacity_bytes as f64 * OUTSIZED <= other.room.capacity_bytes as f64
+            && self.replica_cost() as f64 >= other.replica_cost() as f64 * OUTSIZED
     }
 
     fn weigh(&self, count: u32) -> u64 {
@@ -266,11 +280,30 @@ impl Placer {
         }
     }
 
+    /// A large anchor whose neighbours are small would overfill them. Other anchors are then tried, and
+    /// the one is taken whose costliest shard costs least.
     fn choose(&mut self) -> Option<[usize; REPLICAS]> {
+        let mut tried = Vec::new();
+        while tried.len() < ANCHOR_TRIES {
+            let Some(chosen) = self.choose_without(&tried) else { break };
+            tried.push(chosen);
+            let [anchor, others @ ..] = chosen.map(|at| self.slots[at].load);
+            if !others.iter().any(|it| it.is_outsized_by(&anchor)) {
+                break;
+            }
+        }
+        let cost = |at: usize| (!self.slots[at].load.up, self.slots[at].load.replica_cost());
+        tried.into_iter().min_by_key(|chosen| chosen.map(cost).into_iter().max())
+    }
+
+    /// With another anchor than those that have been `tried`.
+    fn choose_without(&mut self, tried: &[[usize; REPLICAS]]) -> Option<[usize; REPLICAS]> {
+        let passed = Vec::from_iter(tried.iter().map(|&[anchor, ..]| self.slots[anchor].shard));
         let count = self.slots.len();
         let draws = if count > ANCHOR_DRAWS { ANCHOR_DRAWS } else { 0 };
         let drawn = (0..draws).map(|_| self.random.random_range(0..count)).collect();
-        let anchor = self.cheapest_of_all(drawn, &[], |slot| slot.load.up)?;
+        let may_anchor = |slot: &Slot| slot.load.up && !passed.contains(&slot.shard);
+        let anchor = self.cheapest_of_all(drawn, &[], may_anchor)?;
         let second = self.companion(&[anchor], |slot| slot.load.up)?;
         let mut third = self.companion(&[anchor, second], |_| true)?;
         if !self.slots[third].load.up {

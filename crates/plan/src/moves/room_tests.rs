@@ -105,3 +105,27 @@ fn the_shortfall_is_just_what_ends_the_wait() {
         assert_eq!(volumes.iter().filter(|&&it| model.is_whole(it)).count(), whole);
     }
 }
+
+/// W461. A fault in every second keeps the cluster in its hold-down.
+#[test]
+fn a_filling_node_is_relieved_long_before_it_is_full_though_the_cluster_is_never_calm() {
+    for volumes in [1, 10] {
+        let mut model = with_a_small_spare();
+        add(&mut model, 3, &vec![0; volumes]);
+        for _ in 0..200 {
+            model.unsettled = model.now;
+            for volume in &mut model.volumes {
+                let (before, more) = (volume.bytes, 10 / volumes as u64);
+                volume.bytes += more;
+                volume.members.values_mut().filter(|it| **it == before).for_each(|it| *it += more);
+            }
+            // The old replica of a volume that goes on growing needs room until the new one is whole.
+            if model.started.is_empty() || volumes > 1 {
+                assert!(model.used(3) < 800, "{volumes} volumes have {}", model.used(3));
+            }
+            model.run(1);
+        }
+        let causes = Vec::from_iter(model.started.iter().map(|&(_, cause, from, _)| (cause, from)));
+        assert!(!causes.is_empty() && causes.iter().all(|it| *it == (Cause::Filling, shard(3))));
+    }
+}

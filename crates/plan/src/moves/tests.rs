@@ -30,6 +30,7 @@ fn all_are_whole(model: &Model) -> bool {
 #[test]
 fn a_full_node_whose_volumes_are_degraded_is_relieved_in_the_hold_down() {
     let mut model = with_a_spare(&[210; 5]);
+    model.node(3).ballast = 600;
     model.volumes.iter_mut().for_each(|volume| *volume.members.get_mut(&shard(0)).unwrap() = 200);
     model.run(40);
     assert!(all_are_whole(&model));
@@ -37,8 +38,9 @@ fn a_full_node_whose_volumes_are_degraded_is_relieved_in_the_hold_down() {
 }
 
 #[test]
-fn a_filling_node_sheds_just_enough_without_waiting_for_calm() {
+fn a_full_node_sheds_just_enough_without_waiting_for_calm_if_no_other_is_far_emptier() {
     let mut model = with_a_spare(&[30; 32]);
+    model.node(3).ballast = 720;
     model.run(50);
     assert_eq!((causes(&model), model.used(0)), (vec![Cause::Full; 3], 870));
 }

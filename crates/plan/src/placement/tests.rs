@@ -210,3 +210,30 @@ fn a_disk_goes_beside_another_unless_a_shard_there_is_down_full_or_shares_a_rack
         assert_eq!(placer.place_beside(&first, &[]), None);
     }
 }
+
+/// How many replicas the small nodes get for each byte, over what the large ones get.
+fn small_nodes_excess(nodes: u64, racks: u64, is_small: impl Fn(u64) -> bool) -> f64 {
+    let (mut placer, capacity) = (cluster(nodes, racks, 1), |n| if is_small(n) { 1 } else { 10 });
+    for node in 0..nodes {
+        placer.set_load(shard(node), Load { room: Account::new(capacity(node) << 40, 0), ..IDLE });
+    }
+    let counts = counts(place(&mut placer, 100 * nodes as usize).concat());
+    let most = |small| {
+        let alike = counts.iter().filter(|(it, _)| is_small(it.node.0) == small);
+        alike.map(|(it, &count)| count as f64 / capacity(it.node.0) as f64).fold(0.0, f64::max)
+    };
+    most(true) / most(false)
+}
+
+/// W461.
+#[test]
+fn shards_get_replicas_in_proportion_to_their_capacities() {
+    let excesses = [
+        small_nodes_excess(6, 3, |node| node < 3),
+        small_nodes_excess(100, 10, |node| node % 3 == 0),
+        // The older half of each rack, and then whole racks that are each other's neighbours.
+        small_nodes_excess(96, 3, |node| node < 48),
+        small_nodes_excess(100, 10, |node| node % 10 < 4),
+    ];
+    assert!(excesses.iter().all(|it| (0.5..1.5).contains(it)), "{excesses:?}");
+}

@@ -29,7 +29,7 @@ impl Urgency {
         match (current.count(), cause) {
             (..=1, _) => Self::OneCopy,
             (2, _) | (_, Cause::Full) => Self::TwoCopies,
-            (_, Cause::Hot | Cause::Uneven) => Self::Balancing,
+            (_, Cause::Filling | Cause::Hot | Cause::Uneven) => Self::Balancing,
             _ => Self::Misplaced,
         }
     }
