@@ -293,7 +293,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W382](bugs/W382-a-slow-clock-reorders-a-failover.md),
   [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md),
   [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
-  [W397](bugs/W397-a-burst-exhausts-the-followers.md),
+  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md),
   [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),

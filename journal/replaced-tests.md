@@ -1326,3 +1326,10 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep` | It runs all four seeds that H286's file names, and not only 40, which no longer shows the bug now that sums are longer. | Not yet reviewed. |
+
+## Needless ENOSPC
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `writes_that_overfill_both_followers…all_nodes_reboot`, `writes_that_overfill_one_follower…the_target_restarts` | Their stories are unchanged, and pass since W397's fix. The marks of H215 and H216 have moved to new tests, whose fault comes 10 ms after a follower fills. | Not yet reviewed. |
+| `a_full_node_sheds_just_enough…`, `a_full_node_whose_volumes_are_degraded…` | Their spare node is mostly full, since an empty one now takes more (W461). They demand the same moves. | Not yet reviewed. |

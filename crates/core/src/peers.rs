@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use baton_proto::health::{Diagnosis, Segments, Symptom, TcpSample, Verdict};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, REDIAL_TIME, SILENCE};
-use baton_proto::peer::{Body, Echo, Health, Heartbeat};
+use baton_proto::peer::{Body, Echo, Health, Heartbeat, Space};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
 use crate::health::{CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX, Stutter};
@@ -58,6 +58,8 @@ pub struct Peer {
     /// When it last ceased to be lost.
     found_at: Time,
     health: Health,
+    /// When its space was last heard to become `Scarce`, or worse.
+    filled_at: Option<Time>,
     verdict: Verdict,
     /// As it advertises them.
     latency: Duration,
@@ -107,6 +109,11 @@ impl Peer {
 
     pub fn health(&self) -> Health {
         self.health
+    }
+
+    /// Whether its space has only just become `Scarce`, so that writes may have been logged in hope of it.
+    pub fn has_just_filled(&self, now: Time) -> bool {
+        self.health.space >= Space::Scarce && self.filled_at.is_some_and(|at| now - at < LASTING)
     }
 
     pub fn verdict(&self) -> Verdict {
@@ -219,7 +226,7 @@ impl Peers {
         self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
     }
 
-    /// The peers that have been lost, found or restarted since the last call.
+    /// The peers that have been lost, found or restarted, or have filled, since the last call.
     pub fn take_changed(&mut self) -> Vec<ShardId> {
         std::mem::take(&mut self.changed)
     }
@@ -330,6 +337,10 @@ impl Peers {
             let round_trip = (now - sent).saturating_sub(heartbeat.sent - arrived);
             peer.link.handle_round_trip(round_trip);
             peer.link.handle_queue(Duration::from_micros(heartbeat.queue_us.into()));
+            if peer.health.space < Space::Scarce && heartbeat.health.space >= Space::Scarce {
+                peer.filled_at = Some(now);
+                self.changed.push(shard);
+            }
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());
             peer.best_links = Duration::from_micros(heartbeat.link_us.into());

@@ -1,5 +1,6 @@
 //! A burst of writes outruns the room that followers have, while their target has plenty.
 
+use baton_core::store::prelude::*;
 use baton_proto::VolumeId;
 use baton_proto::peer::Space;
 use baton_sim::{Ailments, Fault, Verb};
@@ -54,27 +55,54 @@ fn writes_that_overfill_one_follower_are_answered_though_the_other_has_died() {
     });
 }
 
-/// The followers can't tell that they never acknowledged the writes, and have no room to take them.
-#[test]
-fn writes_that_overfill_both_followers_are_answered_though_all_nodes_reboot() {
-    baton_known_bug::known_bug!("H215" fails with "a request is still unanswered");
+/// Until the target has flushed more than node 1 has room for, and has yet to hear of that.
+fn run_until_a_follower_has_filled(world: &mut World) -> Verdict {
+    let has_filled = |world: &World| {
+        world.store(1).is_some_and(|it| it.health(world.now()).space >= Space::Scarce)
+    };
+    assert!(world.run_until(ms(900), has_filled)?, "the writes have fitted");
+    world.run_for(ms(10))
+}
+
+fn overfill_both_followers_and_reboot_all(until_then: fn(&mut World) -> Verdict) {
     overfill(&[1, 2], |world| {
-        world.run_for(ms(900))?;
+        until_then(world)?;
         (0..3).for_each(|node| world.inflict(Fault::PowerOff(node), ms(1)));
         Ok(())
     });
 }
 
-/// The target can't tell that the dead follower never helped to commit the writes.
 #[test]
-fn writes_that_overfill_one_follower_are_answered_though_the_other_dies_and_the_target_restarts() {
-    baton_known_bug::known_bug!("H216" fails with "a request is still unanswered");
+fn writes_that_overfill_both_followers_are_answered_though_all_nodes_reboot() {
+    overfill_both_followers_and_reboot_all(|world| world.run_for(ms(900)));
+}
+
+/// The followers can't tell that they never acknowledged the writes, and have no room to take them.
+#[test]
+fn writes_that_overfill_both_followers_are_answered_though_all_nodes_reboot_at_once() {
+    baton_known_bug::known_bug!("H215" fails with "a request is still unanswered");
+    overfill_both_followers_and_reboot_all(run_until_a_follower_has_filled);
+}
+
+fn overfill_a_lone_follower_and_restart_the_target(until_then: fn(&mut World) -> Verdict) {
     overfill(&[1], |world| {
         world.inflict(Fault::Kill(2), FOREVER);
-        world.run_for(ms(900))?;
+        until_then(world)?;
         world.inflict(Fault::Kill(TARGET), ms(1));
         Ok(())
     });
+}
+
+#[test]
+fn writes_that_overfill_one_follower_are_answered_though_the_other_dies_and_the_target_restarts() {
+    overfill_a_lone_follower_and_restart_the_target(|world| world.run_for(ms(900)));
+}
+
+/// The target can't tell that the dead follower never helped to commit the writes.
+#[test]
+fn writes_that_overfill_a_lone_follower_are_answered_though_the_target_restarts_at_once() {
+    baton_known_bug::known_bug!("H216" fails with "a request is still unanswered");
+    overfill_a_lone_follower_and_restart_the_target(run_until_a_follower_has_filled);
 }
 
 const EXTENTS: u64 = 48;
@@ -291,11 +319,33 @@ fn a_burst_of_scattered_writes_leaves_room_for_overwrites() {
     overwrite_after_a_scattered_burst(&SOURCES);
 }
 
-/// The target knows its followers' room only from heartbeats.
+/// W397. The target knows its followers' room only from heartbeats.
 #[test]
 fn a_burst_of_scattered_writes_leaves_room_on_followers_that_are_fuller_than_their_target() {
-    baton_known_bug::known_bug!("W397" fails with "the overwrite was refused");
     overwrite_after_a_scattered_burst(&[1, 2]);
+}
+
+/// W397. No one volume has much in flight, and one follower has no other to spare it.
+#[test]
+fn short_bursts_of_many_volumes_leave_room_on_a_lone_follower() {
+    let vms = vec![vec![SOURCES]; 24];
+    tell_in(&Shape { nodes: 3, racks: 3, vms, ..shape() }, |world| {
+        rest(world)?;
+        world.request(Verb::Write, LEAD, 0..128);
+        world.inflict(Fault::Kill(2), FOREVER);
+        world.leave_for_copies(&[(1, 0)])?;
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, EXTENT_SECTORS..2 * EXTENT_SECTORS);
+        }
+        world.run_for(ms(5000))?;
+        assert_eq!(space_of(world, 1), Space::Scarce);
+        let answered = world.answered();
+        world.request(Verb::Write, LEAD, 0..8);
+        let refused = world.refused_for_space();
+        wait(world, STALL_MAX, "the overwrite is answered", |it| it.answered() > answered)?;
+        assert_eq!(world.refused_for_space(), refused, "the overwrite was refused");
+        Ok(())
+    });
 }
 
 /// What the agent does not take waits in the VM's socket.
