@@ -165,6 +165,11 @@ pub fn is_scaffolding(attachment: &str) -> bool {
     })
 }
 
+/// Whether this names a restore or an import, which is the creator of its volumes and their attachment.
+pub fn is_filler(name: &str) -> bool {
+    is_scaffolding(name) && !is_standbys(name) && !name.starts_with("unfinished-export-")
+}
+
 pub const STANDBY_PREFIX: &str = "standby-";
 
 /// Whether this names a standby's id, or the attachment and the snapshot of one of its updates.

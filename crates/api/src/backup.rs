@@ -81,6 +81,32 @@ impl BackupPlace {
     }
 }
 
+/// The backup that a restored volume's own backups come after, whatever their dates say.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FollowedBackup {
+    /// The name that it is kept under in its repository.
+    pub vm: String,
+    /// Its id.
+    pub backup: String,
+    /// The identity of its first disk. Backups of release 0.2.0 have none.
+    pub volume: Option<String>,
+    /// The id of its snapshot, on its own cluster.
+    pub snapshot: u64,
+}
+
+impl From<FollowedBackup> for baton_proto::FollowedBackup {
+    fn from(FollowedBackup { vm, backup, volume, snapshot }: FollowedBackup) -> Self {
+        Self { vm, backup, volume, snapshot }
+    }
+}
+
+impl From<baton_proto::FollowedBackup> for FollowedBackup {
+    fn from(it: baton_proto::FollowedBackup) -> Self {
+        Self { vm: it.vm, backup: it.backup, volume: it.volume, snapshot: it.snapshot }
+    }
+}
+
 /// A worker that has not repeated its claim for this long is taken to be dead.
 pub const BACKUP_CLAIM_S: u64 = 60;
 

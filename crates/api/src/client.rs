@@ -193,7 +193,7 @@ impl Client {
     ) -> Result<Volume, Error> {
         let (name, size_bytes, creator) = (name.into(), Some(size_bytes), Some(creator.into()));
         let beside = beside.map(str::to_owned);
-        self.create(&NewVolume { name, size_bytes, creator, beside, from: None }).await
+        self.create(&NewVolume { name, size_bytes, creator, beside, ..NewVolume::default() }).await
     }
 
     pub async fn move_volume(&self, name: &str, beside: &str) -> Result<Volume, Error> {
@@ -353,7 +353,11 @@ impl Client {
         volumes: &[impl AsRef<str>],
     ) -> Result<Snapshot, Error> {
         let volumes = volumes.iter().map(|volume| volume.as_ref().to_owned()).collect();
-        self.post("snapshots", &NewSnapshot { name: name.to_owned(), volumes }).await
+        self.take(&NewSnapshot { name: name.to_owned(), volumes, creator: None }).await
+    }
+
+    pub async fn take(&self, new: &NewSnapshot) -> Result<Snapshot, Error> {
+        self.post("snapshots", new).await
     }
 
     pub async fn snapshot(&self, name: &str) -> Result<Snapshot, Error> {

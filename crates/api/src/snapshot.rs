@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Exports;
+use crate::{Exports, FollowedBackup, Limits};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -11,6 +11,9 @@ pub struct NewSnapshot {
     pub name: String,
     /// One volume, or several of one attachment.
     pub volumes: Vec<String>,
+    /// Only with the `creator` that it was made with can an unfinished volume be snapshotted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub creator: Option<String>,
 }
 
 /// Its volumes at one instant. It outlives them.
@@ -48,6 +51,12 @@ pub struct SnapshotDisk {
     /// What deleting it would free on each replica: the space that neither the volume nor another
     /// snapshot shares. Null in the answer to a `POST`, and while the volume is unavailable.
     pub held_bytes: Option<u64>,
+    /// The volume's, as they are now or were at its deletion. Null in the answer to a `POST`.
+    #[serde(default)]
+    pub limits: Option<Limits>,
+    /// The volume's, in the same way.
+    #[serde(default)]
+    pub follows: Option<FollowedBackup>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

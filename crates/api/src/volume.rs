@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Origin, words};
+use crate::{FollowedBackup, Origin, words};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -17,6 +17,10 @@ pub struct NewVolume {
     /// A name that only this caller uses. With it, the call gets 409 for a volume that it didn't make.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creator: Option<String>,
+    /// The creator has yet to fill it. Until a change says `finished`, only an attachment with the
+    /// creator's name can have it, and only the creator can snapshot it. It needs cluster version 21.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unfinished: bool,
     /// Another disk of the same VM. The volume goes on that one's nodes if they are up and have room,
     /// so that the loss of two nodes stops 2.7 times fewer VMs.
     //
@@ -68,6 +72,12 @@ pub struct Volume {
     /// The name that it had until a salvage gave that to another volume.
     #[serde(default)]
     pub former_name: Option<String>,
+    /// A restore or an import is filling it, or was cut short. Nothing else may attach or snapshot it.
+    #[serde(default)]
+    pub unfinished: bool,
+    /// For one that a restore or a standby has filled.
+    #[serde(default)]
+    pub follows: Option<FollowedBackup>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -117,6 +127,12 @@ pub struct VolumeChange {
     /// client that does not reconnect gets errors, so pause its guest first.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reconnect: bool,
+    /// Its creator has filled it, so it is `unfinished` no more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub finished: bool,
+    /// It needs cluster version 21.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follows: Option<FollowedBackup>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -17,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use crate::chain::{Chain, Format, Link};
 use crate::draft::Draft;
 use crate::error::Error;
+use crate::filler::Filler;
 use crate::output::{BYTES, Output};
 use crate::remote::if_found;
 use crate::sums::{Contents, NO_BASE};
@@ -75,7 +76,7 @@ impl Import {
             return Err(Error::Usage(format!("the image needs {}", size::show(needed))));
         }
         // Only a new volume is known to be all zeros, and is ours to delete if the copy fails.
-        let run = unique("unfinished-import");
+        let filler = Filler::new(api, "import").await?;
         let maybe_left =
             |cause| Error::MaybeLeft { name: self.name.clone(), cause: Box::new(cause) };
         let exists = || Error::Conflict(format!("{} exists; import to a new name", self.name));
@@ -87,7 +88,7 @@ impl Import {
         }
         let links = if self.snapshots { self.links(api, &image, size).await? } else { Vec::new() };
         interruptions.cut_short(image.verify()).await?;
-        let volume = match api.create_new_volume(&self.name, size, &run, None).await {
+        let volume = match filler.create(&self.name, size, None).await {
             Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
             Err(error) => {
                 let error = Error::from(error);
@@ -108,14 +109,15 @@ impl Import {
                 for (snapshot, link) in &links {
                     write_link(link, earlier_bytes, &*export, &bar).await?;
                     earlier_bytes = link.size_bytes;
-                    api.take_snapshot(snapshot, &[&self.name]).await?;
+                    filler.take_snapshot(snapshot, &volume).await?;
                 }
                 Ok(())
             };
             interruptions.cut_short(copy).await?;
-            image.check_unchanged()
+            image.check_unchanged()?;
+            Ok(filler.finish(&volume, Default::default()).await?)
         };
-        if let Err(error) = while_attached(api, &run, &volume, &self.host, copy).await {
+        if let Err(error) = while_attached(api, filler.name(), &volume, &self.host, copy).await {
             let undo = async {
                 for (name, _) in &links {
                     let snapshot = if_found(api.snapshot(name).await)?;

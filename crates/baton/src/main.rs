@@ -13,6 +13,7 @@ mod draft;
 mod drive;
 mod error;
 mod evacuation;
+mod filler;
 mod foreign;
 mod guest;
 mod headers;

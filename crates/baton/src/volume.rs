@@ -187,7 +187,8 @@ impl Verb {
                     Some(from) => Some(origin(api, &from).await?),
                     None => None,
                 };
-                let new = baton_api::NewVolume { name, size_bytes, from, beside, creator: None };
+                let new =
+                    baton_api::NewVolume { name, size_bytes, from, beside, ..Default::default() };
                 out.one(api.create(&new).await?)
             }
             Self::Move { name, beside } => out.one(api.move_volume(&name, &beside).await?),
@@ -305,8 +306,9 @@ fn describe(volume: &Volume) -> String {
     let filling = if volume.filling { ", which it is still copying" } else { "" };
     let from = volume.from.as_ref().map(|it| format!("{}/{}{filling}", it.snapshot, it.volume));
     let owner = volume.owner.as_ref().map(|it| format!("{it}, generation {generation}"));
+    let unfinished = if volume.unfinished { ", unfinished" } else { "" };
     let facts = fields([
-        ("name", format!("{} (v{})", volume.name, volume.id)),
+        ("name", format!("{} (v{}){unfinished}", volume.name, volume.id)),
         ("size", size::show(volume.size_bytes)),
         ("used", if_known(volume, size::show(volume.used_bytes))),
         ("health", format!("{health}{reason}")),

@@ -190,6 +190,7 @@ impl Controller {
             &keepers,
             &holds,
             &snapshot_exports,
+            &standby_guard,
         );
         let exports = Exports::new(
             &catalog,
@@ -252,6 +253,7 @@ impl Controller {
             &clones,
             &volume_views,
             &volume_deletions,
+            &versions,
         );
         let volume_changes = VolumeChanges::new(
             &catalog,

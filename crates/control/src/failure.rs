@@ -161,6 +161,16 @@ pub enum Failure {
     )]
     Unpromoted { volume: String, standby: String },
     #[error(
+        "volume {0} is unfinished: a restore or an import has yet to fill it. Wait for that to end. If it \
+         was killed, delete the volume and any attachment that it has, and run it again"
+    )]
+    HalfFilled(String),
+    #[error(
+        "volume {volume} may be half written, since standby {standby} has an update or a promotion \
+         unfinished. Wait for that, or use the snapshot of its last update"
+    )]
+    HalfUpdated { volume: String, standby: String },
+    #[error(
         "volume {0} has been salvaged, and needs a second node before it takes writes: start or add \
          one that has room, in another rack. `baton volume export {0}` works meanwhile"
     )]
@@ -480,7 +490,7 @@ impl Failure {
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) => Code::Unavailable,
             BackupsUnfinalised | Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
-            Unpromoted { .. } => Code::Conflict,
+            Unpromoted { .. } | HalfFilled(_) | HalfUpdated { .. } => Code::Conflict,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,
             Rivals(..) | Expelled(_) => Code::Conflict,

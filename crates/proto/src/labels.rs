@@ -15,6 +15,7 @@ use crate::{Lineage, Since};
 const ENDED_MAX: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a record has it in a box")]
 pub enum Label {
     Volume(VolumeLabel),
     /// The volume has been deleted. It is erased once no snapshot or clone needs it.
@@ -48,6 +49,26 @@ pub struct VolumeLabel {
     /// The only caller that may repeat its creation.
     #[serde(default)]
     pub creator: Since<20, Option<String>>,
+    /// Its creator has yet to fill it.
+    #[serde(default)]
+    pub is_unfinished: Since<21, bool>,
+    #[serde(default)]
+    pub follows: Since<21, Option<Box<FollowedBackup>>>,
+}
+
+/// The backup that a restored volume's own backups come after. Only the repository's readers interpret it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FollowedBackup {
+    pub vm: String,
+    pub backup: String,
+    pub volume: Option<String>,
+    pub snapshot: u64,
+}
+
+impl FollowedBackup {
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.vm, &self.backup].into_iter().chain(&self.volume)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -218,9 +239,10 @@ impl Labels {
 impl Label {
     pub(crate) fn is_well_formed(&self) -> bool {
         match self {
-            Self::Volume(VolumeLabel { name, from, creator, .. }) => {
+            Self::Volume(VolumeLabel { name, from, creator, follows, .. }) => {
                 let origin = from.iter().flat_map(|(snapshot, of)| [snapshot, of]);
-                are_names(origin.chain([name]).chain(&creator.0))
+                let followed = follows.0.iter().flat_map(|it| it.names());
+                are_names(origin.chain([name]).chain(&creator.0).chain(followed))
             }
             Self::Connections(label) => {
                 are_names(label.connections.iter().flat_map(|it| [&it.name, &it.host]))

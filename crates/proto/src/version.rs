@@ -76,6 +76,8 @@ impl Version {
     pub const SHRINKING_BASES: Self = Self(20);
     /// A store's sums have 64 bits.
     pub const LONG_SUMS: Self = Self(21);
+    /// A volume is marked while a restore or an import fills it, and names the backup that it follows.
+    pub const RESTORED_VOLUMES: Self = Self(21);
 }
 
 thread_local! {

@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 
 use super::Bar;
 use crate::error::Error;
-use crate::image::unique;
+use crate::filler::Filler;
 use crate::output::Output;
 use crate::remote::if_found;
 use crate::tool::{Interruptions, open_export};
@@ -72,12 +72,13 @@ impl Restore {
             }
         }
 
-        let (run, mut made) = (unique("unfinished-restore"), Vec::<Volume>::new());
+        let filler = Filler::new(api, "restore").await?;
+        let (run, mut made) = (filler.name(), Vec::<Volume>::new());
         let (mut interruptions, mut left) = (Interruptions::catch()?, Vec::new());
         let copied = async {
             for (name, disk) in names.iter().zip(&disks) {
                 let first = made.first().map(|it| it.name.as_str());
-                let volume = api.create_new_volume(name, disk.size_bytes, &run, first).await;
+                let volume = filler.create(name, disk.size_bytes, first).await;
                 if volume
                     .as_ref()
                     .is_err_and(|it| it.code().is_none_or(|it| it == Code::Unavailable))
@@ -86,7 +87,7 @@ impl Restore {
                 }
                 made.push(volume?);
             }
-            let exports = api.attach(&run, &self.host, &names).await?.exports;
+            let exports = api.attach(run, &self.host, &names).await?.exports;
             for volume in &made {
                 if api.volume(&volume.name).await?.id != volume.id {
                     return Err(Error::Conflict(format!("{} is another volume now", volume.name)));
@@ -97,10 +98,14 @@ impl Restore {
                 let sink = open_export(&exports[name], &self.host, None)?;
                 Ok(vm.restore(disk, Before::Zeros, sink, bar.clone()).await?)
             };
-            interruptions.cut_short(try_join_all(names.iter().zip(&disks).map(copy))).await
+            interruptions.cut_short(try_join_all(names.iter().zip(&disks).map(copy))).await?;
+            for volume in &made {
+                filler.finish(volume, Default::default()).await?;
+            }
+            Ok(())
         };
         let copied = copied.await;
-        let detached = api.detach(&run).await;
+        let detached = api.detach(run).await;
         let Err(cause) = copied else {
             let stuck = |error| {
                 format!("the volumes are whole, but attachment {run} must be deleted: {error}")

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_api::{BackupJob, BackupPlace, Client, Snapshot, backup_snapshots};
+use baton_api::{BackupJob, BackupPlace, Client, Meant, Snapshot, backup_snapshots};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
@@ -53,8 +53,11 @@ async fn free(
     mut found: Option<Snapshot>,
     volumes: &[String],
 ) -> Result<(), Error> {
-    if found.is_none() && !matches!(timeout(BRIEFLY, api.delete_snapshot(name)).await, Ok(Ok(()))) {
-        // A rebuilt catalog confirms no absence while any volume is in doubt.
+    // No snapshot has this id, so a late copy of the call can't delete the one that is taken next.
+    let probe = api.meaning(Meant::id(0));
+    if found.is_none() && !matches!(timeout(BRIEFLY, probe.delete_snapshot(name)).await, Ok(Ok(())))
+    {
+        // One is half taken. Or the catalog is rebuilt, and confirms no absence while a volume is in doubt.
         found = Some(api.take_snapshot(name, volumes).await?);
     }
     discard(api, found).await

@@ -2,6 +2,7 @@
 
 mod faults;
 mod times;
+mod unfinished;
 mod workers;
 
 use std::io::{self, Read, Write};

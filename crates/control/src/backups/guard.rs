@@ -1,4 +1,5 @@
-//! Keeps VMs off a standby's volumes, which may be half written until it has been promoted.
+//! Keeps VMs and snapshots off volumes that may be half written: those that a restore or an import has
+//! yet to finish, and a standby's until it has been promoted.
 //!
 //! A volume's `creator` names its standby, so an attach reads one record at most. That is only a
 //! pointer: the record says whether the volume is still the standby's.
@@ -7,14 +8,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use baton_api::{Change, Standby, StandbyState, is_standbys, last_writer};
+use baton_api::{Change, NewSnapshot, Standby, StandbyState, is_standbys, last_writer};
 use baton_plan::rebuild::{Contents, Standing};
 use baton_proto::VolumeId;
 
 use super::PAUSE_MIN;
-use crate::catalog::rows::{Happening, Volume};
+use crate::catalog::rows::{Happening, Snapshot, Unfinished, Volume, Work};
 use crate::catalog::{Catalog, Row, Transaction, path};
-use crate::failure::{Failure, Result};
+use crate::failure::{CONTENDED, Failure, Result};
 use crate::members::Targets;
 use crate::part::part;
 use crate::repeat::repeat;
@@ -36,14 +37,68 @@ impl StandbyGuard {
         volume: &Volume,
         attachment: &str,
     ) -> Result<()> {
+        if volume.filler().is_some_and(|filler| filler != attachment) {
+            return Err(Failure::HalfFilled(volume.name.clone()));
+        }
         if is_standbys(attachment) {
-            return check_update(transaction, volume, attachment).await;
+            check_update(transaction, volume, attachment).await?;
+            return self.check_no_pending_snapshot(volume).await;
         }
         if let Some(standby) = self.standby_of(volume).await?
             && standby.state != StandbyState::Promoted
             && !self.is_outdated(&standby, volume).await?
         {
             return Err(Failure::Unpromoted { volume: volume.name.clone(), standby: standby.name });
+        }
+        Ok(())
+    }
+
+    /// For the transaction that records the snapshot.
+    pub async fn check_snapshot(
+        &self,
+        transaction: &mut Transaction,
+        volume: &Volume,
+        new: &NewSnapshot,
+    ) -> Result<()> {
+        let is_fillers = |filler: &str| match volume.is_unfinished.0 {
+            true => new.creator.as_deref() == Some(filler),
+            // An import that sets no mark gives no creator either, and names its snapshots thus.
+            false => {
+                filler.starts_with("unfinished-import-")
+                    && new.name.starts_with(&format!("{}.", volume.name))
+            }
+        };
+        let is_blank_standby = volume.creator.as_deref().is_some_and(is_standbys)
+            && (&volume.attachment, volume.highest.0) == (&None, 0);
+        if is_blank_standby || volume.filler().is_some_and(|filler| !is_fillers(filler)) {
+            return Err(Failure::HalfFilled(volume.name.clone()));
+        }
+        let standby = self.standby_of(volume).await?;
+        let Some(standby) = standby.filter(|it| it.state != StandbyState::Promoted) else {
+            return Ok(());
+        };
+        // So no update begins before the snapshot is pending, and none writes while it is.
+        if transaction.get::<Standby>(&standby.name).await?.as_ref() != Some(&standby) {
+            return Err(CONTENDED);
+        }
+        let is_whole = match &standby.applying {
+            Some(update) => update.name == new.name,
+            None => standby.state == StandbyState::Following && standby.applied.is_some(),
+        };
+        if is_whole || self.is_outdated(&standby, volume).await? {
+            return Ok(());
+        }
+        Err(Failure::HalfUpdated { volume: volume.name.clone(), standby: standby.name })
+    }
+
+    /// A pending snapshot may yet reach the volume's log, and would then have part of the update.
+    async fn check_no_pending_snapshot(&self, volume: &Volume) -> Result<()> {
+        for work in self.catalog.all::<Unfinished>(&Work::Snapshot.on("").key()).await? {
+            let snapshot = self.catalog.get::<Snapshot>(&work.name).await?;
+            if snapshot.is_some_and(|it| !it.is_taken && it.volume_ids().any(|id| id == volume.id))
+            {
+                return Err(CONTENDED);
+            }
         }
         Ok(())
     }
@@ -153,4 +208,46 @@ fn marked(volume: &Volume) -> Option<&str> {
 /// It has a slash, so no call can give it.
 fn creator(standby: &Standby) -> String {
     path::<Standby>(&standby.key())
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::Record;
+    use serde_json::{from_value, json};
+
+    use super::*;
+    use crate::rig::Rig;
+
+    /// L400.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_update_waits_for_a_snapshot_that_is_pending() {
+        const UPDATE: &str = "standby-0123456789abcdef";
+        let rig = Rig::new().await;
+        rig.add_volume("disk").await;
+        let update = |name| json!({ "backup": "", "volumes": ["disk"], "name": name });
+        let save = async |revision, applying| {
+            let record = json!({
+                "name": "vm", "id": "id", "revision": revision, "repository": "/r", "state": "following",
+                "volumes": { "disk": 1 }, "applied": update("earlier"), "applying": applying,
+            });
+            let (record, mut transaction) =
+                (from_value(record).unwrap(), rig.catalog.transaction());
+            let volume: Volume = transaction.get("disk").await.unwrap().unwrap();
+            transaction.put(&Volume { creator: Some(creator(&record)), ..volume });
+            transaction.put::<Standby>(&record);
+            transaction.commit().await.unwrap();
+        };
+        save(1, json!(null)).await;
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Snapshot(_)));
+        let snapshot = from_value(json!({ "name": "s", "volumes": ["disk"] })).unwrap();
+        tokio::select! {
+            ended = rig.calls.snapshots.take(&snapshot) => panic!("{ended:?}"),
+            () = rig.until_a_record_is_delayed() => {}
+        }
+        save(2, update(UPDATE)).await;
+        let new = from_value(json!({ "name": UPDATE, "host": "h1", "volumes": ["disk"] })).unwrap();
+        assert_eq!(rig.calls.attachments.attach(&new).await.err(), Some(CONTENDED));
+        rig.calls.snapshots.finish("s").await.unwrap();
+        rig.calls.attachments.attach(&new).await.unwrap();
+    }
 }

@@ -144,6 +144,11 @@ pub struct Volume {
     pub created_ms: u64,
     #[serde(default)]
     pub lineage: baton_proto::Since<19, Lineage>,
+    /// See [`filler`](Self::filler).
+    #[serde(default)]
+    pub is_unfinished: baton_proto::Since<21, bool>,
+    #[serde(default)]
+    pub follows: baton_proto::Since<21, Option<Box<baton_proto::FollowedBackup>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -250,6 +255,25 @@ impl Volume {
         (self.revision, self.last_deed) = (unique_number(), deed);
     }
 
+    /// The restore or import that has yet to finish it. One that set no mark, as before version 21, is
+    /// known by its name from the volume's creation until the end of its attachment.
+    pub fn filler(&self) -> Option<&str> {
+        let creator = self.creator.as_deref();
+        if self.is_unfinished.0 {
+            return Some(creator.unwrap_or_default());
+        }
+        let first_user = creator.filter(|_| self.highest == Generation::default());
+        self.attachment.as_deref().or(first_user).filter(|it| baton_api::is_filler(it))
+    }
+
+    pub fn shown_limits(&self) -> baton_api::Limits {
+        baton_api::Limits { iops: self.limits.iops, bytes_per_s: self.limits.bytes_per_s }
+    }
+
+    pub fn shown_follows(&self) -> Option<baton_api::FollowedBackup> {
+        self.follows.0.clone().map(|it| (*it).into())
+    }
+
     /// A salvage has given its name to another.
     pub fn is_replaced(&self) -> bool {
         self.lineage.0.former_name.is_some()
@@ -301,6 +325,8 @@ impl Volume {
             from: self.from.clone().map(|from| (from.snapshot, from.volume)),
             from_id: self.from_id,
             lineage: self.lineage.clone(),
+            is_unfinished: self.is_unfinished,
+            follows: self.follows.clone(),
             // A rebuild finds a standby's volumes by its record. Their mark is no name.
             creator: baton_proto::Since(
                 self.creator

@@ -58,6 +58,8 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             from: None,
             source: None,
             creator: None,
+            is_unfinished: Default::default(),
+            follows: Default::default(),
             created_ms: 0,
             leaving: Default::default(),
         };

@@ -31,6 +31,7 @@ use futures_util::future::{join_all, try_join_all};
 use self::exports::SnapshotExports;
 use self::holds::Holds;
 use self::keepers::{Keepers, taken};
+use crate::backups::guard::StandbyGuard;
 use crate::catalog::rows::{
     DISKS_MAX, Erased, Snapshot, SnapshotDisk, Unfinished, Volume, Work, now_ms,
 };
@@ -45,8 +46,13 @@ use crate::numbers::Numbers;
 use crate::part::part;
 use crate::repeat::repeat;
 
-/// The bytes that each snapshot holds alone, of the volumes that answer.
-type HeldAlone = HashMap<(VolumeId, SnapshotId), u64>;
+/// What snapshots' volumes add to their own rows.
+#[derive(Default)]
+struct Details {
+    volumes: HashMap<VolumeId, Volume>,
+    /// The bytes that each snapshot holds alone, of the volumes that answer.
+    held_alone: HashMap<(VolumeId, SnapshotId), u64>,
+}
 
 /// Who puts a snapshot in its volumes' logs.
 enum Taker {
@@ -67,6 +73,7 @@ part! {
         keepers: Arc<Keepers>,
         holds: Arc<Holds>,
         snapshot_exports: Arc<SnapshotExports>,
+        standby_guard: Arc<StandbyGuard>,
     }
 }
 
@@ -92,9 +99,9 @@ impl Snapshots {
             if !is_same && taken.id.0 != own.load(Relaxed) {
                 return Err(Failure::Exists("snapshot", new.name.clone()));
             }
-            return Ok(shown(taken.clone(), &HashMap::new()));
+            return Ok(shown(taken.clone(), &Details::default()));
         }
-        let mut volumes = match (subjects(&mut transaction, &new.volumes).await, &earlier) {
+        let mut volumes = match (self.subjects(&mut transaction, new).await, &earlier) {
             // An earlier try may have taken it, and it must not appear after a refusal.
             (Err(_), Some(pending)) => {
                 return self.resume(transaction, pending.clone()).await.and(Err(CONTENDED));
@@ -116,15 +123,15 @@ impl Snapshots {
         Caller::check_current()?;
         let ordered = async { self.order(taker?, snapshot.id, &volumes).await }.await;
         match self.conclude(transaction, snapshot, &volumes).await? {
-            Some(snapshot) => Ok(shown(snapshot, &HashMap::new())),
+            Some(snapshot) => Ok(shown(snapshot, &Details::default())),
             None => ordered.and(Err(CONTENDED)),
         }
     }
 
     pub async fn get(&self, name: &str) -> Result<api::Snapshot> {
         let snapshot = taken(&mut self.catalog.transaction(), name).await?;
-        let held = self.held_alone(std::slice::from_ref(&snapshot)).await;
-        Ok(shown(snapshot, &held))
+        let details = self.details(std::slice::from_ref(&snapshot)).await?;
+        Ok(shown(snapshot, &details))
     }
 
     pub async fn page(&self, search: &api::Search) -> Result<Page<api::Snapshot>> {
@@ -134,8 +141,8 @@ impl Snapshots {
             })
             .await?;
         items.retain(|snapshot| snapshot.is_taken);
-        let held = self.held_alone(&items).await;
-        Ok(Page { items: items.into_iter().map(|it| shown(it, &held)).collect(), next })
+        let details = self.details(&items).await?;
+        Ok(Page { items: items.into_iter().map(|it| shown(it, &details)).collect(), next })
     }
 
     pub async fn delete(&self, name: &str, intent: &Intent) -> Result<()> {
@@ -304,50 +311,62 @@ impl Snapshots {
     }
 
     /// Each volume is asked about one snapshot at a time, since counting takes its target's time.
-    async fn held_alone(&self, snapshots: &[Snapshot]) -> HeldAlone {
-        let count = async |id| {
-            let mut held = HeldAlone::new();
-            let Ok(Some(volume)) = self.catalog.volume(id).await else { return held };
-            if self.targets.is_dormant(&volume).await {
+    async fn details(&self, snapshots: &[Snapshot]) -> Result<Details> {
+        let ids: BTreeSet<_> = snapshots.iter().flat_map(Snapshot::volume_ids).collect();
+        let rows = try_join_all(Vec::from_iter(ids.into_iter().map(|id| self.catalog.volume(id))));
+        let volumes = HashMap::from_iter(rows.await?.into_iter().flatten().map(|it| (it.id, it)));
+        let count = async |volume: &Volume| {
+            let mut held = Vec::new();
+            if self.targets.is_dormant(volume).await {
                 return held;
             }
             for snapshot in snapshots {
-                if snapshot.volume_ids().any(|its| its == id) {
-                    let Ok(bytes) = self.targets.held_alone(&volume, snapshot.id).await else {
+                if snapshot.volume_ids().any(|its| its == volume.id) {
+                    let Ok(bytes) = self.targets.held_alone(volume, snapshot.id).await else {
                         break;
                     };
-                    held.insert((id, snapshot.id), bytes);
+                    held.push(((volume.id, snapshot.id), bytes));
                 }
             }
             held
         };
-        let volumes: BTreeSet<_> = snapshots.iter().flat_map(Snapshot::volume_ids).collect();
-        let counts: Vec<_> = volumes.into_iter().map(count).collect();
-        join_all(counts).await.into_iter().flatten().collect()
+        let counts: Vec<_> = volumes.values().map(count).collect();
+        let held_alone = join_all(counts).await.into_iter().flatten().collect();
+        Ok(Details { volumes, held_alone })
+    }
+
+    /// The volumes to snapshot: one, or several of one attachment.
+    async fn subjects(
+        &self,
+        transaction: &mut Transaction,
+        new: &api::NewSnapshot,
+    ) -> Result<Vec<Volume>> {
+        let rows = transaction.get_each::<Volume>(&new.volumes).await?;
+        let rows = rows.into_iter().zip(&new.volumes);
+        let volumes: Vec<_> =
+            rows.map(|(row, name)| known(row, "volume", name)).collect::<Result<_>>()?;
+        if let Some(unfounded) = volumes.iter().find(|volume| volume.founders.is_some()) {
+            return Err(unfounded.unfounded());
+        }
+        for volume in &volumes {
+            self.standby_guard.check_snapshot(transaction, volume, new).await?;
+        }
+        let attachment = &volumes[0].attachment;
+        match volumes[1..].iter().find(|it| attachment.is_none() || it.attachment != *attachment) {
+            Some(apart) => Err(Failure::Apart(volumes[0].name.clone(), apart.name.clone())),
+            None => Ok(volumes),
+        }
     }
 }
 
-/// The volumes to snapshot: one, or several of one attachment.
-async fn subjects(transaction: &mut Transaction, names: &[String]) -> Result<Vec<Volume>> {
-    let rows = transaction.get_each::<Volume>(names).await?.into_iter().zip(names);
-    let volumes: Vec<_> =
-        rows.map(|(row, name)| known(row, "volume", name)).collect::<Result<_>>()?;
-    if let Some(unfounded) = volumes.iter().find(|volume| volume.founders.is_some()) {
-        return Err(unfounded.unfounded());
-    }
-    let attachment = &volumes[0].attachment;
-    match volumes[1..].iter().find(|it| attachment.is_none() || it.attachment != *attachment) {
-        Some(apart) => Err(Failure::Apart(volumes[0].name.clone(), apart.name.clone())),
-        None => Ok(volumes),
-    }
-}
-
-fn shown(snapshot: Snapshot, held: &HeldAlone) -> api::Snapshot {
+fn shown(snapshot: Snapshot, details: &Details) -> api::Snapshot {
     let disk = |disk: &SnapshotDisk| api::SnapshotDisk {
         volume: disk.volume.clone(),
         volume_id: Some(disk.id.0),
         size_bytes: disk.size_blocks * BLOCK_BYTES as u64,
-        held_bytes: held.get(&(disk.id, snapshot.id)).copied(),
+        held_bytes: details.held_alone.get(&(disk.id, snapshot.id)).copied(),
+        limits: details.volumes.get(&disk.id).map(Volume::shown_limits),
+        follows: details.volumes.get(&disk.id).and_then(Volume::shown_follows),
     };
     let created = jiff::Timestamp::from_millisecond(snapshot.created_ms.cast_signed());
     api::Snapshot {
@@ -372,7 +391,8 @@ mod tests {
             let rig = Rig::new().await;
             rig.add_volume("a").await;
             let snapshots = &rig.calls.snapshots;
-            let new = api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()] };
+            let new =
+                api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()], creator: None };
             rig.members.lock().delay_next = Some(|it| matches!(it, Record::Snapshot(_)));
             tokio::select! {
                 ended = snapshots.take(&new) => panic!("{ended:?}"),
@@ -395,7 +415,7 @@ mod tests {
     async fn a_call_knows_its_snapshot_though_its_volumes_name_has_passed_on() {
         let rig = Rig::new().await;
         rig.add_volume("a").await;
-        let new = api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()] };
+        let new = api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()], creator: None };
         rig.members.lock().delay_next = Some(|it| matches!(it, Record::Label(_)));
         let mut take = std::pin::pin!(rig.calls.snapshots.take(&new));
         tokio::select! {

@@ -1,16 +1,15 @@
-//! Growing, limiting and reverting a volume.
+//! Growing, limiting, finishing and reverting a volume.
 
 use std::sync::Arc;
 
 use baton_api as api;
-use baton_proto::admin::Limits;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Label, Record, Version};
 
 use crate::attachments::exports::Exports;
 use crate::catalog::rows::{Attachment, Deed, Volume, Work};
 use crate::catalog::{Catalog, Transaction};
-use crate::failure::{Failure, Result, known};
+use crate::failure::{Failure, Result, check_name, known};
 use crate::hosts::Hosts;
 use crate::intent::Intent;
 use crate::members::{Targets, Versions};
@@ -63,6 +62,11 @@ impl VolumeChanges {
         {
             return Err(Failure::BadLimit);
         }
+        let follows = change.follows.clone().map(baton_proto::FollowedBackup::from);
+        follows.iter().flat_map(|it| it.names()).try_for_each(|name| check_name(name))?;
+        if follows.is_some() && self.versions.in_force() < Version::RESTORED_VOLUMES {
+            return Err(Failure::Unfinalised("naming the backup that a volume follows"));
+        }
         let mut transaction = self.catalog.transaction();
         let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
         if volume.founders.is_some() {
@@ -99,13 +103,17 @@ impl VolumeChanges {
             intent.note_acted();
             self.grow(&mut transaction, &mut volume).await?;
         }
-        if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
-            volume.limits = Limits { iops, bytes_per_s };
-            volume.limits_version = self.numbers.above(volume.limits_version).await?;
+        if change.limits.is_some() || change.finished || follows.is_some() {
+            volume.is_unfinished.0 &= !change.finished;
+            volume.follows.0 = follows.map(Box::new).or(volume.follows.0);
+            if change.limits.is_some() {
+                volume.limits = limited;
+                volume.limits_version = self.numbers.above(volume.limits_version).await?;
+                volume.revise(deed);
+            }
             let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
             // Or a call that has paused since it read the row would replace a later call's label.
             transaction.commit().await?;
-            volume.revise(deed);
             self.targets.relabel(&volume, Label::Volume(volume.label(latest.version + 1))).await?;
         }
         transaction.put(&volume);

@@ -8,6 +8,7 @@ use baton_plan::salvage;
 use baton_proto::admin::{Command, CommandError, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
 use baton_proto::{DiskId, Epoch, Extents, Generation, NodeId, Party, RackId, ShardId, State};
+use baton_proto::{Since, Version};
 use futures_util::future::join_all;
 
 use crate::catalog::rows::{
@@ -16,7 +17,7 @@ use crate::catalog::rows::{
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::intent::Caller;
-use crate::members::{Fleet, Links, Marks, Targets};
+use crate::members::{Fleet, Links, Marks, Targets, Versions};
 use crate::nodes::stakes::Stakes;
 use crate::numbers::Numbers;
 use crate::part::part;
@@ -44,6 +45,7 @@ part! {
         clones: Arc<Clones>,
         volume_views: Arc<VolumeViews>,
         volume_deletions: Arc<VolumeDeletions>,
+        versions: Arc<Versions>,
     }
 }
 
@@ -57,6 +59,12 @@ impl Creations {
         let size_blocks = new.size_bytes.map(blocks).transpose()?;
         if size_blocks.is_none() && new.from.is_none() {
             return Err(Failure::Malformed("give `size_bytes`, or `from` for a clone".into()));
+        }
+        if new.unfinished && new.creator.is_none() {
+            return Err(Failure::Malformed("`unfinished` needs a `creator`".into()));
+        }
+        if new.unfinished && self.versions.in_force() < Version::RESTORED_VOLUMES {
+            return Err(Failure::Unfinalised("marking a volume as unfinished"));
         }
         let mut transaction = self.catalog.transaction();
         let is_same = |old: &Volume| {
@@ -90,7 +98,7 @@ impl Creations {
     async fn record_volume(
         &self,
         transaction: &mut Transaction,
-        api::NewVolume { name, from, creator, beside, .. }: &api::NewVolume,
+        api::NewVolume { name, from, creator, beside, unfinished, .. }: &api::NewVolume,
         size_blocks: Option<u64>,
     ) -> Result<Volume> {
         let (source, size_blocks, bytes) = match from {
@@ -138,6 +146,8 @@ impl Creations {
             from_id: source.as_ref().map(|source| source.snapshot),
             source,
             creator: creator.clone(),
+            is_unfinished: Since(*unfinished),
+            follows: Since(None),
             created_ms: now_ms(),
         };
         volume.source.iter().for_each(|source| Clones::begin(transaction, id, source));
@@ -242,7 +252,7 @@ impl Creations {
         }
         let create = async |shard| {
             let (state, unfilled) = (Box::new(state.clone()), unfilled.clone());
-            let footprint_bytes = baton_proto::Since(bytes);
+            let footprint_bytes = Since(bytes);
             let command = Command::Create { volume: volume.id, state, unfilled, footprint_bytes };
             let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
             answer.map(|result| result.map(drop))

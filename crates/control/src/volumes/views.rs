@@ -196,6 +196,9 @@ fn in_order(mut events: Vec<api::Event>) -> Vec<api::Event> {
 /// All that can be said of a volume without its replicas.
 fn as_catalogued(volume: Volume) -> api::Volume {
     api::Volume {
+        unfinished: volume.filler().is_some(),
+        limits: volume.shown_limits(),
+        follows: volume.shown_follows(),
         name: volume.name,
         id: volume.id.0,
         revision: volume.revision,
@@ -211,7 +214,6 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         health: VolumeHealth::Unavailable,
         reason: None,
         attachment: volume.attachment,
-        limits: api::Limits { iops: volume.limits.iops, bytes_per_s: volume.limits.bytes_per_s },
         filling: volume.source.is_some(),
         from: volume.from,
         former_name: volume.lineage.0.former_name,

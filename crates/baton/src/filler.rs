@@ -1,0 +1,62 @@
+//! New volumes that a restore or an import fills. Nothing else can attach or snapshot them meanwhile.
+
+use baton_api::{Client, Meant, NewSnapshot, NewVolume, Volume, VolumeChange};
+use baton_proto::Version;
+
+use crate::image::unique;
+
+type Result<T> = std::result::Result<T, baton_api::Error>;
+
+/// One run of such a command.
+pub struct Filler<'a> {
+    api: &'a Client,
+    name: String,
+    /// Before cluster version 21, the controllers go by its name alone.
+    marks: bool,
+}
+
+impl<'a> Filler<'a> {
+    pub async fn new(api: &'a Client, command: &str) -> Result<Self> {
+        let name = unique(&format!("unfinished-{command}"));
+        assert!(baton_api::is_filler(&name), "the controllers know {name} for what it is");
+        Ok(Self { api, name, marks: has_marks(api).await? })
+    }
+
+    /// What its attachment must be called.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Fails if the volume exists, unless this run has made it.
+    pub async fn create(&self, name: &str, bytes: u64, beside: Option<&str>) -> Result<Volume> {
+        let new = NewVolume {
+            name: name.into(),
+            size_bytes: Some(bytes),
+            from: None,
+            creator: Some(self.name.clone()),
+            unfinished: self.marks,
+            beside: beside.map(Into::into),
+        };
+        self.api.create(&new).await
+    }
+
+    pub async fn take_snapshot(&self, name: &str, volume: &Volume) -> Result<()> {
+        let (volumes, creator) = (vec![volume.name.clone()], self.marks.then(|| self.name.clone()));
+        self.api.take(&NewSnapshot { name: name.into(), volumes, creator }).await.map(drop)
+    }
+
+    /// Gives a volume that is whole its settings, and with them clears its mark.
+    pub async fn finish(&self, volume: &Volume, settings: VolumeChange) -> Result<()> {
+        let follows = settings.follows.filter(|_| self.marks);
+        let change = VolumeChange { finished: self.marks, follows, ..settings };
+        if change != VolumeChange::default() {
+            self.api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether the cluster's volumes can be `unfinished`, and say what backup they follow.
+pub async fn has_marks(api: &Client) -> Result<bool> {
+    Ok(api.versions().await?.cluster >= Version::RESTORED_VOLUMES.0)
+}
