@@ -158,7 +158,13 @@ impl Seen {
             {
                 Some("its file system is full".into())
             }
-            Ok(_) => None,
+            Ok(_) if matches!(state, Reported::Failing | Reported::Failed) => (counts.no_space > 0)
+                .then(|| {
+                    "it answers ENOSPC, as if it had shrunk or lay on a full thin pool".into()
+                }),
+            Ok(_) => status.as_ref().filter(|it| it.refuses_room).map(|_| {
+                "its file system answers ENOSPC, as under a quota or on a full thin pool".into()
+            }),
         };
         let report = DriveReport {
             path: entry.name(),

@@ -17,7 +17,7 @@ use slab::Slab;
 
 use crate::DriveCounts;
 use crate::bits::Bits;
-use crate::drive::{Aligned, Buffer, Completion, Device, Operation, Queue};
+use crate::drive::{Aligned, Buffer, Completion, Device, Operation, Provisioning, Queue};
 use crate::layout::{DriveId, DriveNumber, Location, blocks, bytes};
 
 /// The longest read or write in the background. A longer one would keep the drive from commits.
@@ -316,17 +316,22 @@ impl<Q: Queue> Io<Q> {
                 return Finished { purpose, drive, operation: Some(operation), result };
             }
         };
+        let is_data = !matches!(purpose, Purpose::Probe | Purpose::Root(..));
+        // Every write goes to room that the store already has, but for the header of a thin device.
+        // So ENOSPC is an error like any other: the device has shrunk, or what lies beneath it is full.
+        let lacks_room = result.is_err_and(is_lack_of_room);
+        let is_merely_full = lacks_room && !is_data && self.is_thin(drive);
         let counts = DriveCounts {
             operations: 1,
-            flushes: is_flush.into(),
+            flushes: (is_flush && !is_merely_full).into(),
             read_bytes,
             written_bytes,
-            errors: result.is_err_and(|kind| kind != ErrorKind::StorageFull).into(),
+            errors: (result.is_err() && !is_merely_full).into(),
+            no_space: lacks_room.into(),
             latency_us: took.as_micros() as u64,
         };
         self.totals += counts;
         *self.untold.entry(drive).or_default() += counts;
-        let is_data = !matches!(purpose, Purpose::Probe | Purpose::Root(..));
         if is_flush && is_data {
             self.changed.insert(drive);
         }
@@ -387,9 +392,18 @@ impl<Q: Queue> Io<Q> {
         &self.queue
     }
 
+    fn is_thin(&self, drive: DriveNumber) -> bool {
+        let provisioning = self.devices.get(&drive).map(|(_, device)| device.provisioning());
+        matches!(provisioning, Some(Provisioning::Thin { .. }))
+    }
+
     fn failed_flushes(&self, drive: DriveNumber) -> Option<u64> {
         self.devices.get(&drive).map(|(_, device)| device.failed_flushes())
     }
+}
+
+pub fn is_lack_of_room(error: ErrorKind) -> bool {
+    matches!(error, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// A set of plain writes that are made durable together, by one flush of each drive. Where that is

@@ -58,6 +58,8 @@ pub struct DriveCounts {
     pub read_bytes: u64,
     pub written_bytes: u64,
     pub errors: u64,
+    /// The writes and allocations that it has refused for lack of room.
+    pub no_space: u64,
     /// The time that the operations took, added up.
     pub latency_us: u64,
 }
@@ -75,6 +77,7 @@ impl AddAssign for DriveCounts {
         self.read_bytes += more.read_bytes;
         self.written_bytes += more.written_bytes;
         self.errors += more.errors;
+        self.no_space += more.no_space;
         self.latency_us += more.latency_us;
     }
 }

@@ -169,19 +169,17 @@ impl NodeProblems {
 
 fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {
     let api::Drive { path, state, problem, .. } = drive;
+    let why = problem.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
     let (what, advice) = match state {
         DriveState::Failed => (
-            format!(
-                "has failed{}",
-                problem.as_ref().map(|it| format!(": {it}")).unwrap_or_default()
-            ),
+            format!("has failed{why}"),
             format!(
                 "What it held is rebuilt from other nodes. Replace it, and then \
                  `baton node drive add {node} {path}`; or `baton node drive remove {node} {path}`."
             ),
         ),
         DriveState::Failing => (
-            "is failing every operation".into(),
+            format!("is failing every operation{why}"),
             "Check it. If this lasts it is written off, once its volumes are whole elsewhere."
                 .into(),
         ),

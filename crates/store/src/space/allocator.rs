@@ -115,6 +115,10 @@ impl Allocator {
         };
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
     pub fn set_refused(&mut self, is_refused: bool) {
         self.is_refused = is_refused;
     }

@@ -918,7 +918,8 @@ impl<D: Device> Ledger<D> {
             Ok(()) if errand == Errand::Retry => drive.allocator.set_refused(false),
             // A drive that hangs is failing only until it answers.
             Ok(()) | Err(ErrorKind::TimedOut | ErrorKind::NotFound) => {}
-            Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Err(error) if crate::io::is_lack_of_room(error) => {
+                drive.counts.no_space += 1;
                 drive.allocator.set_refused(true)
             }
             Err(_) => {

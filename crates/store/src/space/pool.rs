@@ -89,6 +89,8 @@ pub struct DriveStatus {
     pub state: DriveState,
     /// It has failed operations, and made nothing durable since.
     pub is_suspect: bool,
+    /// A thin device has refused more room, whatever it reports as free, and has given none since.
+    pub refuses_room: bool,
     /// On a thin device, no more than what it holds and what its file system has free.
     pub capacity_bytes: u64,
     /// Homes and pages.
@@ -390,6 +392,7 @@ impl<D: Device> Pool<D> {
             id: None,
             state: DriveState::Failed,
             is_suspect: true,
+            refuses_room: false,
             capacity_bytes: 0,
             used_bytes: 0,
             log_bytes: 0,
@@ -407,6 +410,7 @@ impl<D: Device> Pool<D> {
                 id: Some(drive.label.id),
                 state,
                 is_suspect: drive.is_suspect || drive.is_on_probation,
+                refuses_room: drive.allocator.is_refused(),
                 capacity_bytes: drive.allocator.capacity_slabs() * slab_bytes,
                 used_bytes: drive.allocator.used_units() * UNIT_BYTES as u64,
                 log_bytes: drive.allocator.log_slabs() * slab_bytes,

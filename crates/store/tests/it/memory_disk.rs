@@ -80,6 +80,8 @@ pub struct Drive {
     pub is_thick: bool,
     /// Writes of the label, the roots and the marks fail.
     pub has_bad_header: bool,
+    /// Every write gets ENOSPC, even one to room that it has.
+    pub is_out_of_room: bool,
     /// Every operation fails.
     pub is_dead: bool,
     /// If set, it gets each block that is written, with its number.
@@ -130,6 +132,7 @@ impl Drive {
             fails_flushes: false,
             is_thick: false,
             has_bad_header: false,
+            is_out_of_room: false,
             is_dead: false,
             history: None,
             discards: Vec::new(),
@@ -280,7 +283,8 @@ impl Drive {
 
 impl Drive {
     fn finish(&mut self, operation: &mut Operation) -> io::Result<()> {
-        if !self.has_room_for(operation) {
+        let is_refused = self.is_out_of_room && matches!(operation, Operation::Write { .. });
+        if is_refused || !self.has_room_for(operation) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let may_fail = matches!(operation, Operation::Write { .. } | Operation::Flush);

@@ -143,6 +143,37 @@ fn a_log_that_wraps_many_times_beside_a_dead_drive_gives_up_nothing_of_it() {
     }
 }
 
+/// W455. A block device whose size has fallen to 0 does so, and so does anything on a full thin pool.
+#[test]
+fn a_drive_that_answers_its_writes_with_enospc_is_failing() {
+    for (is_thick, full) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let mut rig = filled(1, 2, is_thick);
+        rig.disks[full].drive().is_out_of_room = true;
+        fill(&mut rig, RUNS..RUNS + 16);
+        rig.rest(30);
+        let drive = &rig.pool.status().drives[full];
+        assert!(drive.is_suspect && drive.counts.errors > 0 && drive.counts.no_space > 0);
+        assert_eq!(rig.pool.wanted_write_off().unwrap().what, format!("drive {full}"));
+
+        rig.disks[full].drive().is_out_of_room = false;
+        rig.rest(5);
+        assert_eq!(rig.pool.wanted_write_off(), None);
+        assert_eq!(refused(&mut rig, 0..RUNS + 16), 0);
+    }
+}
+
+#[test]
+fn a_file_system_that_refuses_more_room_is_named_and_is_not_failing() {
+    let mut rig = node(1, 2, false);
+    rig.rest(1);
+    rig.drive().withheld_bytes = u64::MAX;
+    fill(&mut rig, 0..RUNS);
+    rig.rest(30);
+    let drive = &rig.pool.status().drives[0];
+    assert!(drive.refuses_room && drive.counts.no_space > 0);
+    assert!(!drive.is_suspect && drive.counts.errors == 0);
+}
+
 #[test]
 fn a_failing_drive_is_kept_and_a_late_approval_does_not_take_it_once_it_has_recovered() {
     let mut rig = filled(1, 2, false);
