@@ -759,7 +759,7 @@ impl Jobs {
         };
         job.blocks.clear();
         let is_for_repair = matches!(job.task, Task::Gather(..));
-        let tries_damaged = is_for_repair || matches!(job.task, Task::Vacate(..));
+        let tries_damaged = !matches!(job.task, Task::Check(..) | Task::MergeDown(_));
         if past_gaps == 0 {
             self.kept.note_served(&job.overlay);
         }
@@ -789,8 +789,14 @@ impl Jobs {
                         return Block::kept(row, other, other.version >= past_gaps);
                     }
                 }
-                // Repair and drains ask again and again for a block that is lost, and its sum vouches for it.
-                if slot.place == Place::Damaged && slot.sum != Sum::NONE && tries_damaged {
+                // The drive may only have been wrong for a while. Whoever needs the block tries it
+                // again, and its sum vouches for it.
+                let is_latest = slot.version >= past_gaps && !is_inherited;
+                if slot.place == Place::Damaged
+                    && slot.sum != Sum::NONE
+                    && is_latest
+                    && tries_damaged
+                {
                     let source = engine.source(&view, number, view.last_place(number));
                     let block = Block::new(engine.sum_key(), row, number, slot, source);
                     return Block { is_marked: true, ..block };
@@ -806,7 +812,7 @@ impl Jobs {
             }));
         }
         if let Task::Read(ticket, ..) = job.task
-            && job.blocks.iter().any(|block| block.slot.place == Place::Damaged)
+            && job.blocks.iter().any(|it| it.is_missing() && it.location().is_none())
         {
             return self.answer_read(ticket, id, Err(Incomplete));
         }
@@ -921,11 +927,14 @@ impl Jobs {
         }
         let is_all_read = job.blocks.iter().all(|block| !block.is_unreadable);
         match job.task {
-            Task::Read(ticket, ..) => self.answer_read(
-                ticket,
-                volume,
-                is_all_read.then(|| join(job.blocks)).ok_or(Incomplete),
-            ),
+            Task::Read(ticket, ..) => {
+                let is_whole = is_all_read && !job.blocks.iter().any(Block::is_missing);
+                self.answer_read(
+                    ticket,
+                    volume,
+                    is_whole.then(|| join(job.blocks)).ok_or(Incomplete),
+                )
+            }
             Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, ..) => {
                 let (mut patch, mut blocks) =
                     (job.outline.expect("its blocks were chosen"), job.blocks);
@@ -1120,6 +1129,11 @@ impl Block {
     fn lengthened(&self, key: SumKey) -> Option<(u8, Slot)> {
         let data = self.data.as_ref().filter(|_| self.has_short_sum_at_home())?;
         Some((self.number, Slot { sum: key.convert(data, self.crc), ..self.slot }))
+    }
+
+    /// Whether the index knows of no good copy, and no read has found one.
+    fn is_missing(&self) -> bool {
+        self.slot.place == Place::Damaged && self.data.is_none()
     }
 
     /// Whether it should have data, and what was found fails its checksum.

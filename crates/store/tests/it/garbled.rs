@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use baton_core::store::Incomplete;
 use baton_core::store::prelude::*;
+use baton_core::store::{Incomplete, StoreEvent};
 use baton_proto::Blocks;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Content, PatchBlock, Want};
@@ -37,6 +37,30 @@ fn a_block_in_the_log_that_was_taken_for_damaged_is_given_to_repair_once_it_read
     rig.drive().garbles = None;
     let patch = rig.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 });
     assert_eq!(patch.blocks[0].content, Content::Data(payload(11, 1)));
+}
+
+/// W454.
+#[test]
+fn a_block_that_was_taken_for_damaged_is_read_as_soon_as_it_reads_right() {
+    for seconds in [0, 8] {
+        let mut rig = with_two_writes();
+        rig.rest(seconds);
+        let mut rig = rig.lose_power();
+        stick_a_bit(&mut rig.drive());
+        (0..2).for_each(|_| assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete)));
+        rig.drive().garbles = None;
+        assert!(!rig.store.is_sound(VOLUME));
+        assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+
+        rig.store.gather_snapshot(0, VOLUME, None, 0, &[1]);
+        let patch = rig.wait_for("the patch", |rig| {
+            rig.events.iter().find_map(|event| match event {
+                StoreEvent::Gathered { patch, .. } => Some(patch.clone()),
+                _ => None,
+            })
+        });
+        assert_eq!(patch.blocks[0].content, Content::Data(payload(11, 1)));
+    }
 }
 
 #[test]
