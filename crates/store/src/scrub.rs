@@ -4,10 +4,11 @@
 //!   replaces the [short sums](crate::sums) of blocks and pages with long ones.
 //! - Verification reads it at full speed, after the log has gone back in time. Homes and pages may
 //!   then be newer than the index, or be another's.
-//! - A reread checks one copy at full speed, before it is relied on as the only one.
+//! - A reread checks one copy at full speed, before it is relied on as the only one. It does the same
+//!   for a base, before a new clone lets go of its snapshot.
 //! - A drain moves whatever is on a draining drive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::{Time, Version, VolumeId};
@@ -42,6 +43,8 @@ pub struct Scrub {
     unverified: Option<ExtentKey>,
     verifying: Permit,
     rereads: BTreeMap<VolumeId, Reread>,
+    /// The clones that have had their bases reread since the start.
+    checked_heirs: BTreeSet<VolumeId>,
     drain_cursor: ExtentKey,
     drain_at: Time,
     draining: Permit,
@@ -51,6 +54,9 @@ pub struct Scrub {
 struct Reread {
     next: RowId,
     reading: Permit,
+    /// For a base: the clones that this pass is for, and those that came too late for it.
+    heirs: BTreeSet<VolumeId>,
+    late_heirs: BTreeSet<VolumeId>,
 }
 
 impl Scrub {
@@ -65,6 +71,31 @@ impl Scrub {
 
     pub fn is_rereading(&self, volume: VolumeId) -> bool {
         self.rereads.contains_key(&volume)
+    }
+
+    /// Whether a whole reread of the base has begun and ended since the first call for this heir.
+    pub fn check_base(&mut self, heir: VolumeId, base: VolumeId, is_empty: bool) -> bool {
+        if is_empty {
+            self.checked_heirs.insert(heir);
+        }
+        if self.checked_heirs.contains(&heir) {
+            return true;
+        }
+        let reread = self.rereads.entry(base).or_default();
+        if reread.next == RowId::default() {
+            reread.heirs.insert(heir);
+        } else if !reread.heirs.contains(&heir) {
+            reread.late_heirs.insert(heir);
+        }
+        false
+    }
+
+    /// Another copy may come to have this id.
+    pub fn forget(&mut self, heir: VolumeId) {
+        self.checked_heirs.remove(&heir);
+        for reread in self.rereads.values_mut() {
+            _ = (reread.heirs.remove(&heir), reread.late_heirs.remove(&heir));
+        }
     }
 
     pub fn look_for_unverified(&mut self) {
@@ -152,7 +183,13 @@ impl Scrub {
                 it.next = row.next();
                 jobs.start(engine, (volume, row), Task::Check(it.reading.clone(), Bits::ALL));
             }
-            None if it.reading.lent() == 0 => _ = first.remove(),
+            None if it.reading.lent() == 0 => {
+                let Reread { heirs, late_heirs, .. } = first.remove();
+                self.checked_heirs.extend(heirs);
+                if !late_heirs.is_empty() {
+                    self.rereads.insert(volume, Reread { heirs: late_heirs, ..Reread::default() });
+                }
+            }
             _ => return false,
         }
         true

@@ -161,6 +161,7 @@ impl<Q: Queue> ShardStore<Q> {
 
     fn forget(&mut self, volume: VolumeId) {
         self.jobs.forget(volume);
+        self.scrub.forget(volume);
         self.fold.abandon_volume(volume);
     }
 
@@ -563,6 +564,17 @@ impl<Q: Queue> Fills for ShardStore<Q> {
         let patch = self.patch_of_origin(volume, extent, blocks);
         let base = self.volume(volume).base().filter(|_| patch.applied == INHERITED);
         self.jobs.keep(base.unwrap_or(volume), patch);
+    }
+
+    fn check_base(&mut self, volume: VolumeId) -> bool {
+        let clone = self.volume(volume);
+        let Some(base) = clone.base().filter(|_| clone.is_filling_base()) else { return true };
+        let is_empty = self.volume(base).map().tally().data_blocks == 0;
+        let is_checked = self.scrub.check_base(volume, base, is_empty);
+        if !is_checked {
+            self.upkeep_at = Time(0);
+        }
+        is_checked
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Such a volume begins with a gap of one version in each extent that its origin has data for. Each
 //! of its replicas fetches those extents for itself. What one clone fetches of a base that it shares,
-//! the shard's other clones of that base have too.
+//! the shard's other clones of that base have too. A clone reads what it finds there before it lets go
+//! of its origin, since that may have rotted.
 //!
 //! ```text
 //!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
@@ -137,14 +138,15 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn fill_next(&mut self, volume: VolumeId) {
-        let store = &self.cx.store;
-        let origin = store.state(volume).and_then(|state| state.snapshots.origin());
+        let origin = self.cx.store.state(volume).and_then(|state| state.snapshots.origin());
         let Some(version) = origin.map(|it| it.version) else {
             self.fills.next.remove(&volume);
             self.with(volume, Replica::review_copy);
             return self.fills.unschedule(volume);
         };
         self.fills.schedule(volume, self.cx.now + HICCUP);
+        let is_base_checked = self.cx.store.check_base(volume);
+        let store = &self.cx.store;
         let from = self.fills.next.get(&volume).copied().unwrap_or(0);
         let base_of = |volume| Some(store.state(volume)?.base()?.id);
         let siblings = self.fills.background.iter().chain(&self.fills.awaited).filter(|it| {
@@ -163,7 +165,9 @@ impl<S: Store + 'static> Shard<S> {
             Some(_) => self.with(volume, |replica, cx| replica.lack_room_to_fill(cx)),
             None if self.fetcher.is_done_with_origin(store, volume) => {
                 self.with(volume, Replica::review_copy);
-                self.with(volume, |replica, cx| replica.report_filled(cx, version))
+                if is_base_checked {
+                    self.with(volume, |replica, cx| replica.report_filled(cx, version))
+                }
             }
             None => {}
         }

@@ -34,6 +34,9 @@ pub trait Fills {
     /// For a node that has no room for [`fill`](Self::fill). It changes nothing, but reads that begin
     /// at once find those blocks, and later ones may. A full store does the same with a patch.
     fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
+    /// The first call for a clone begins to read all that its base already has, so that any rot there
+    /// shows as damage while the origin can still mend it. Returns whether that has ended, or is needless.
+    fn check_base(&mut self, volume: VolumeId) -> bool;
 
     fn is_unfilled(&self, volume: VolumeId, extent: Extent) -> bool {
         self.next_unfilled(volume, extent) == Some(extent)

@@ -123,6 +123,7 @@ impl<S: Store> Fills for Poisonable<S> {
         fn unfilled_extents(&self, volume: VolumeId) -> u64;
         fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
         fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
+        fn check_base(&mut self, volume: VolumeId) -> bool;
     }
 }
 

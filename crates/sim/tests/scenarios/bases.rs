@@ -85,6 +85,20 @@ fn rot_in_a_shared_block_is_a_missing_block_of_every_clone_and_is_repaired_once(
     });
 }
 
+/// H256.
+#[test]
+fn a_new_clone_finds_the_rot_in_its_base_while_its_snapshot_can_still_mend_that() {
+    tell_on(6, |world| {
+        let (snapshot, [old]) = siblings(world)?;
+        world.spoil(&HOLDERS, LEAD, BLOCK.start);
+        let new = clone(world, LEAD, snapshot, HOLDERS)?;
+        wait(world, ms(5000), "it is filled", |world| is_filled(world, new))?;
+        read(world, &[new, old])?;
+        assert_eq!(world.refused_for_damage(), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_block_that_every_copy_of_a_base_has_lost_is_mended_by_a_write_or_by_a_new_clone() {
     tell_on(6, |world| {

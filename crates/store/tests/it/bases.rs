@@ -6,7 +6,7 @@ use baton_core::store::Vote;
 use baton_core::store::prelude::*;
 use baton_proto::peer::Content;
 use baton_proto::{AsOf, Base, BaseId, Blocks, ReplicaId, SnapshotId, VolumeId};
-use baton_store::drive::Queue;
+use baton_store::drive::{Operation, Queue};
 use baton_store::{Config, DriveState};
 use roaring::RoaringBitmap;
 
@@ -59,6 +59,29 @@ fn assert_intact(rig: &mut Rig) {
     let both = rig.read(VOLUME, Blocks { first: 0, count: 8 }).unwrap();
     assert!(both.data == [payload(70, 4).data, payload(14, 4).data].concat());
     assert!(rig.store.is_sound(VOLUME));
+}
+
+#[test]
+fn a_clone_that_joins_during_a_reread_of_its_base_waits_for_another() {
+    let (first, second, late) = (VOLUME, VolumeId(2), VolumeId(3));
+    let mut rig = Rig::tiny();
+    add_clone(&mut rig, first);
+    assert!(rig.store.check_base(first), "an empty base needs no check");
+    fill(&mut rig, first);
+    rig.rest(8);
+    assert!(rig.store.check_base(first));
+
+    rig.drive().holds = Some(Box::new(|it| matches!(it, Operation::Read { .. })));
+    add_clone(&mut rig, second);
+    assert!(!rig.store.check_base(second));
+    rig.rest(1);
+    add_clone(&mut rig, late);
+    assert!(!rig.store.check_base(second) && !rig.store.check_base(late));
+    let before = rig.store.stats().scrubbed_blocks;
+    rig.drive().holds = None;
+    rig.wait_for("the checks", |rig| rig.store.check_base(late).then_some(()));
+    assert!(rig.store.check_base(second));
+    assert!(rig.store.stats().scrubbed_blocks >= before + 2 * 32);
 }
 
 #[test]

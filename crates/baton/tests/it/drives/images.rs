@@ -52,7 +52,6 @@ fn what_every_clone_has_replaced_is_freed_and_is_fetched_again_for_a_later_one()
 
 #[test]
 fn a_new_clone_reads_a_block_that_has_rotted_in_every_shared_copy_but_not_in_its_snapshot() {
-    baton_known_bug::known_bug!("H256" fails with "the new clone lacks the block");
     let (cluster, image) = (super::cluster_with(1, 1), noise(1, MIB as usize));
     let places = || {
         let mut found = Vec::new();
