@@ -26,6 +26,7 @@ mod logging;
 mod migration;
 mod node;
 mod output;
+mod ova;
 mod pasted;
 mod qcow2;
 mod rack;

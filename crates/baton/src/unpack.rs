@@ -15,6 +15,7 @@ use tokio::io::AsyncReadExt;
 
 use crate::chain::Format;
 use crate::error::Error;
+use crate::ova;
 use crate::tool::{GZIP, Tool, XZ};
 
 const PIECE_BYTES: usize = 64 << 10;
@@ -86,21 +87,11 @@ async fn extract(
     wanted: Option<&str>,
     bar: &ProgressBar,
 ) -> Result<Unpacked, Error> {
-    let mut disks = Vec::new();
-    for entry in tar::Archive::new(file).entries_with_seek()? {
-        let entry = entry.map_err(|_| io::Error::other("it is damaged, or is no tar archive"))?;
-        let name = entry.path()?.into_owned();
-        let is_compressed = matches!(Wrapper::named_by(&name), Some(Wrapper::Compressed(_)));
-        let bare = if is_compressed { name.with_extension("") } else { name.clone() };
-        let is_disk =
-            Format::named_by(&bare).is_some() || bare.extension().is_some_and(|it| it == "img");
-        if is_disk && entry.header().entry_type().is_file() {
-            disks.push((name, entry.raw_file_position(), entry.size()));
-        }
-    }
-    let names = Vec::from_iter(disks.iter().map(|(name, ..)| name.clone()));
-    disks.retain(|(name, ..)| wanted.is_none_or(|wanted| name.ends_with(wanted)));
-    let [(name, at, length)] = &disks[..] else {
+    let contents = ova::Contents::of(file)?;
+    let mut disks = Vec::from_iter(contents.members.iter().filter(|it| is_disk(&it.name)));
+    let names = Vec::from_iter(disks.iter().map(|it| &it.name));
+    disks.retain(|it| wanted.is_none_or(|wanted| it.name.ends_with(wanted)));
+    let [disk @ ova::Member { name, at, length }] = disks[..] else {
         return Err(Error::Usage(match names.is_empty() {
             true => {
                 "no plain file in it is named like a disk. Run `tar -xf` on it, and import the disk"
@@ -113,8 +104,17 @@ async fn extract(
         return Err(Error::Usage("it has been cut short".into()));
     }
     io::Seek::seek(&mut file, io::SeekFrom::Start(*at))?;
-    let mut member = file.take(*length);
-    store(name, async |piece| member.read(piece), bar).await
+    let (mut member, mut check) = (file.take(*length), contents.check_of(disk)?);
+    let read =
+        async |piece: &mut [u8]| member.read(piece).inspect(|&it| check.update(&piece[..it]));
+    let image = store(name, read, bar).await?;
+    check.finish().map(|()| image)
+}
+
+fn is_disk(name: &Path) -> bool {
+    let is_compressed = matches!(Wrapper::named_by(name), Some(Wrapper::Compressed(_)));
+    let bare = if is_compressed { name.with_extension("") } else { name.to_owned() };
+    Format::named_by(&bare).is_some() || bare.extension().is_some_and(|it| it == "img")
 }
 
 /// Leaves holes for zeros. Of `name`, only the last part is used.

@@ -69,6 +69,26 @@ const KINDS: [(&str, &str); 6] = [
     ("d.vdi", "vdi"),
 ];
 
+/// W453.
+#[test]
+fn an_ova_is_imported_only_if_its_disk_matches_its_manifest() {
+    let uploads = Uploads::new();
+    uploads.shell("echo '<Envelope/>' >d.ovf; cp d.raw 'vm (1).raw'");
+    for manifest in [
+        "sha256sum --tag d.ovf *\\).raw | sed 's/ (/(/; s/) =/)=/'",
+        "sha1sum --tag *\\).raw | sed 's/$/\\r/; 1s/^/\\xef\\xbb\\xbf/'",
+        "sha512sum --tag ./*\\).raw | sed 's/=.*/\\U&/'",
+    ] {
+        let pack = "tar -cf d.ova d.ovf *\\).raw d.mf";
+        uploads.shell(&format!("cp d.raw *\\).raw; {manifest} >d.mf; {pack}"));
+        uploads.assert_imports("d.ova");
+        uploads.patch("vm (1).raw", 2 * MIB, &[1]);
+        uploads.shell(pack);
+        uploads.import("d.ova").failed(2, "does not match its manifest");
+    }
+    assert!(uploads.cluster.api.get("volumes").ok::<Page<Volume>>().items.is_empty());
+}
+
 #[test]
 fn other_hypervisors_images_are_imported_bare_or_packed_but_not_if_they_are_cut_short() {
     let uploads = Uploads::new();
