@@ -18,3 +18,12 @@ At first a lost catalog took the notes with it. They are now deposited on the no
 ## What a tester of the fix found
 
 The guard held after every node was emptied in turn, and the catalog was rebuilt twice.
+
+## The very first backup
+
+No note can tell of a place that has had none. So a repository is not begun under a mount point of `/etc/fstab`, or of an operator's mount unit, while nothing is mounted there.
+A unit's sandbox binds each writable folder onto itself, which looks like a mount. So a point that is on its parent's device is bare, unless it is meant to be a bind.
+
+The label is also made with `If-None-Match`. Two first backups with different keys could each write it and read their own back, and one was then left under the wrong label.
+
+**Tests:** `the_first_backup_does_not_go_under_a_mount_point_on_which_nothing_is_mounted`, and `of_two_that_begin_a_repository_at_once_with_different_keys_only_one_opens_it`.

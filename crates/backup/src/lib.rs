@@ -20,6 +20,7 @@ mod hold;
 mod listing;
 mod location;
 mod manifest;
+mod mounts;
 mod namesakes;
 mod order;
 mod page;

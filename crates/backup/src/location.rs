@@ -14,7 +14,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
 
-use crate::{Error, Result};
+use crate::{Error, Result, mounts};
 
 /// For one request. With all packs under way, that needs a link of 3 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
@@ -67,7 +67,8 @@ impl Location {
     pub(crate) fn connect(&self, create: bool, patience: Duration) -> Result<Arc<dyn ObjectStore>> {
         match self {
             Self::Folder(path) => {
-                if create {
+                if create && !path.is_dir() {
+                    self.check_mounted()?;
                     create_folder(path)
                         .map_err(|error| Error::Usage(format!("{self}: {error}")))?;
                 } else if let Err(error) = fs::read_dir(path) {
@@ -85,6 +86,18 @@ impl Location {
                 Ok(Arc::new(PrefixStore::new(s3.build()?, prefix.clone())))
             }
         }
+    }
+
+    /// To be asked before a repository is begun.
+    pub(crate) fn check_mounted(&self) -> Result<()> {
+        let Self::Folder(path) = self else { return Ok(()) };
+        mounts::bare_above(path).map_or(Ok(()), |bare| {
+            let [point, file] = [&bare.path, &bare.listed_in].map(|it| it.display());
+            Err(Error::Usage(format!(
+                "{self} has no repository, and nothing is mounted on {point}. Mount that, or take it \
+                 out of {file}"
+            )))
+        })
     }
 
     /// Makes a folder within, and leaves it to its owner and its group. Some file systems have no modes.

@@ -16,6 +16,8 @@ const TRIES: usize = 8;
 #[derive(Debug, Default)]
 pub struct Swept {
     pub freed_bytes: u64,
+    /// Deleted too, but the bucket has versioning, and keeps them until its lifecycle rule ends that.
+    pub noncurrent_bytes: u64,
     pub kept_bytes: u64,
     /// Those of standbys, and of backups and restores that are running or were cut short.
     pub holds: usize,
@@ -60,12 +62,17 @@ impl Vm {
             let reached = reached.map_err(|damage| Error::damaged(damage + ",", sign))?;
             let (kept, freed): (Vec<_>, Vec<_>) =
                 objects.into_iter().partition(|(id, _)| reached.contains(id));
-            let [kept_bytes, freed_bytes] =
+            let [kept_bytes, deleted_bytes] =
                 [&kept, &freed].map(|it| it.iter().map(|it| it.1.bytes()).sum());
+            let noncurrent_bytes = match freed.first() {
+                Some(&(id, _)) if self.outlasts_deletion(id).await => deleted_bytes,
+                _ => 0,
+            };
             self.delete_objects(freed).await?;
             self.delete_needless_markers(&roots).await?;
             return Ok(Swept {
-                freed_bytes,
+                freed_bytes: deleted_bytes - noncurrent_bytes,
+                noncurrent_bytes,
                 kept_bytes,
                 holds: roots.holds.len(),
                 damaged_holds: reached.damaged_holds,

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use baton_proto::{NAME_RULE, is_valid_name};
 use futures_util::{StreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -105,7 +105,7 @@ impl Repository {
 
     /// Sees that it is there, and has our format and key. A process that runs for long does so again.
     pub async fn check(&self, create: bool) -> Result<()> {
-        let Shared { location, store, sealer, .. } = &*self.0;
+        let Shared { location, sealer, .. } = &*self.0;
         let ours = json(&RepositoryLabel { format: FORMAT, key_id: sealer.key_id() });
         let damaged = |sign| {
             let text = String::from_utf8_lossy(&ours);
@@ -120,7 +120,8 @@ impl Repository {
                 if !create {
                     return Err(Error::NotFound(format!("{location} has no backups")));
                 }
-                store.put(&LABEL.into(), ours.clone().into()).await?;
+                location.check_mounted()?;
+                self.0.put_label(ours.clone()).await?;
             }
             label = self.0.get(LABEL).await?;
         }
@@ -171,6 +172,17 @@ impl Repository {
 }
 
 impl Shared {
+    /// Of two that begin a repository at once, with different keys, the second must not undo the first.
+    async fn put_label(&self, label: Vec<u8>) -> Result<()> {
+        let path = LABEL.into();
+        let made = self.store.put_opts(&path, label.clone().into(), PutMode::Create.into()).await;
+        // Some buckets have no conditional writes, and some file systems no hard links.
+        if made.is_err() && self.get(LABEL).await?.is_none() {
+            self.store.put(&path, label.into()).await?;
+        }
+        Ok(())
+    }
+
     async fn put_empty(&self, path: &str) -> Result<()> {
         Ok(self.store.put(&path.into(), Vec::new().into()).await.map(drop)?)
     }
@@ -350,6 +362,21 @@ impl Vm {
     /// Returns the bytes that it takes.
     pub(crate) async fn put_object(&self, id: ObjectId, contents: Vec<u8>) -> Result<u64> {
         self.put(self.data_path(id), contents).await
+    }
+
+    /// Whether the bucket would keep this object's bytes, as an old version, once it is deleted. One
+    /// that was stored before versioning began has no version, so a new object is tried too.
+    pub(crate) async fn outlasts_deletion(&self, id: ObjectId) -> bool {
+        let Shared { store, location: Location::S3 { .. }, .. } = &*self.shared else {
+            return false;
+        };
+        let is_version = |it: Option<String>| it.is_some_and(|it| it != "null");
+        if store.head(&self.data_path(id).into()).await.is_ok_and(|it| is_version(it.version)) {
+            return true;
+        }
+        let probe = store.put(&PROBE.into(), Vec::new().into()).await;
+        drop(store.delete(&PROBE.into()).await);
+        probe.is_ok_and(|it| is_version(it.version))
     }
 
     pub(crate) async fn delete_objects(&self, objects: Vec<(ObjectId, Stored)>) -> Result<()> {

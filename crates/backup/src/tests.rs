@@ -267,6 +267,19 @@ async fn open(store: Arc<dyn ObjectStore>, key: Option<Key>) -> Result<Vm> {
     Repository::on(store, "s3://memory".parse()?, key, true).await?.vm("vm")
 }
 
+#[tokio::test]
+async fn of_two_that_begin_a_repository_at_once_with_different_keys_only_one_opens_it() {
+    for calls in 0.. {
+        let store = Arc::new(InMemory::new());
+        let link = Link::new(&store, false);
+        link.calls_left.store(calls, Relaxed);
+        let (first, second) =
+            link.around(open(Arc::new(link.clone()), key()), open(store.clone(), None)).await;
+        let Some(second) = second else { return assert!(calls > 2) };
+        assert!(first.is_ok() != second.is_ok(), "with a pause after {calls} calls");
+    }
+}
+
 async fn paths(store: &InMemory) -> Vec<Path> {
     store.list(None).map_ok(|it| it.location).try_collect().await.unwrap()
 }

@@ -381,6 +381,8 @@ struct Pruned {
     vm: String,
     deleted: Vec<BackupId>,
     freed_bytes: u64,
+    /// Deleted, but kept by the bucket as old versions.
+    noncurrent_bytes: u64,
     kept_bytes: u64,
     /// Standbys, and backups and restores that are running or were cut short. What they need is kept.
     holds: usize,
@@ -411,7 +413,7 @@ async fn delete(vm: &Vm, deleted: Vec<BackupId>, abandon_after: Duration) -> Res
     for &id in &deleted {
         vm.delete(id).await?;
     }
-    let baton_backup::Swept { freed_bytes, kept_bytes, holds, damaged_holds } =
+    let baton_backup::Swept { freed_bytes, noncurrent_bytes, kept_bytes, holds, damaged_holds } =
         vm.sweep(abandon_after).await?;
     for hold in damaged_holds {
         eprintln!(
@@ -420,7 +422,15 @@ async fn delete(vm: &Vm, deleted: Vec<BackupId>, abandon_after: Duration) -> Res
             vm.name()
         );
     }
-    Ok(Pruned { vm: vm.name().into(), deleted, freed_bytes, kept_bytes, holds })
+    if noncurrent_bytes > 0 {
+        eprintln!(
+            "warning: the bucket has versioning, and still holds the {} that were deleted of {}. To free \
+             them, give it a lifecycle rule with NoncurrentVersionExpiration",
+            size::show(noncurrent_bytes),
+            vm.name()
+        );
+    }
+    Ok(Pruned { vm: vm.name().into(), deleted, freed_bytes, noncurrent_bytes, kept_bytes, holds })
 }
 
 /// One VM's damage keeps no other from being pruned.

@@ -7,7 +7,7 @@ use std::{env, fs};
 
 use tempfile::TempDir;
 
-use super::{Background, fetch, temporary_folder, wait_until};
+use super::{Background, Ran, fetch, temporary_folder, wait_until};
 
 const KEY_ID: &str = "baton-tests";
 const SECRET: &str = "only-for-baton-tests";
@@ -46,6 +46,15 @@ impl S3 {
         self.server = Some(Background::spawn(command.stdout(Stdio::null())));
         let health = format!("http://{}/minio/health/cluster", self.address);
         wait_until("the S3 server was ready", || fetch(&health).is_some());
+    }
+
+    pub fn enable_versioning(&self) {
+        let body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        let mut curl = Command::new("curl");
+        curl.args(["-sSf", "--noproxy", "*", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
+        curl.args(["-u", &format!("{KEY_ID}:{SECRET}"), "--data-binary", body]);
+        curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
+        Ran::from(curl.arg(format!("http://{}/bucket?versioning=", self.address))).ok();
     }
 
     /// Gives a command a repository here.

@@ -292,6 +292,51 @@ fn a_backup_of_one_disk_neither_ends_that_guard_nor_costs_a_standby_the_others()
     attach(&standby, "db", &["db", "data"]);
 }
 
+/// W459. The second pruning deletes what was stored before versioning began.
+#[test]
+fn pruning_reports_nothing_as_freed_that_a_bucket_keeps_as_old_versions() {
+    let (cluster, _, _) = start();
+    let site = Site::new(Some(S3::start()));
+    site.back_up(&cluster, "");
+    for round in 0..3 {
+        if round == 1 {
+            site.s3.as_ref().unwrap().enable_versioning();
+        }
+        site.back_up(&cluster, "--full");
+        let pruned = &site.json(&cluster, "backup prune db --keep-last 1")[0];
+        let is_some = |field: &str| pruned[field].as_u64() > Some(0);
+        let found = (is_some("freed_bytes"), is_some("noncurrent_bytes"));
+        assert_eq!(found, (round == 0, round > 0), "round {round}: {pruned}");
+    }
+}
+
+/// L132. A unit's sandbox binds a bare mount point onto itself.
+#[test]
+fn the_first_backup_does_not_go_under_a_mount_point_on_which_nothing_is_mounted() {
+    let (cluster, site, _) = start();
+    let point = site.path("big disk");
+    fs::create_dir_all(site.path("big disk/made")).unwrap();
+    symlink(&point, site.path("link")).unwrap();
+    let point = point.display().to_string();
+    let line = format!("filer:/backups {} nfs noauto 0 0", point.replace(' ', "\\040"));
+    fs::write(site.path("fstab"), format!("# / is there\n/dev/a / ext4 rw\n{line}\n")).unwrap();
+    fs::write(site.path("unit"), format!("[Mount]\nWhat=filer:/backups\nWhere={point}\n")).unwrap();
+    let back_up = |set_up: &str, folder: &str| {
+        let script =
+            format!("{set_up} && {BATON} backup create db --host h2 --repository '{folder}'");
+        Ran::from(&mut site.unshared(&cluster, "--map-root-user --mount", &script))
+    };
+    let fstab = "mount --bind fstab /etc/fstab";
+    let unit = "mount -t tmpfs units /etc/systemd && install -D unit /etc/systemd/system/b.mount";
+    let sandboxed = &format!("{fstab} && mount --bind 'big disk' 'big disk'");
+    for (set_up, folder) in [(fstab, "big disk/new"), (unit, "link/made"), (sandboxed, "big disk")]
+    {
+        back_up(set_up, folder).failed(2, "nothing is mounted on");
+    }
+    assert_eq!((site.files("big disk").len(), site.files("big disk/made").len()), (1, 0));
+    back_up(&format!("{fstab} && mount -t tmpfs filer 'big disk'"), "big disk/new").ok();
+}
+
 /// L132.
 #[test]
 fn an_unmounted_repository_is_missed_though_its_backups_have_left_no_snapshot() {
