@@ -1333,3 +1333,9 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | --- | --- | --- |
 | `writes_that_overfill_both_followers…all_nodes_reboot`, `writes_that_overfill_one_follower…the_target_restarts` | Their stories are unchanged, and pass since W397's fix. The marks of H215 and H216 have moved to new tests, whose fault comes 10 ms after a follower fills. | Not yet reviewed. |
 | `a_full_node_sheds_just_enough…`, `a_full_node_whose_volumes_are_degraded…` | Their spare node is mostly full, since an empty one now takes more (W461). They demand the same moves. | Not yet reviewed. |
+## Revocations of made-up names, and the metrics' token
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| Seven that revoke a name which was never a member's, in `catalog`, `half_done`, `keys`, `rebuilds`, `roster`, `up` and `hostile/grants` | They say `in_advance`, which that needs since K70's fix. They demand the same. | |
+| `metrics_name_no_vm_to_a_caller_with_no_token` | It asked on loopback, which stays open. `off_loopback_metrics_need_a_token…` asks every port and route from another machine. | |

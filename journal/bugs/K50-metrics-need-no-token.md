@@ -1,26 +1,34 @@
-# K50: anyone who reaches a metrics port learns VMs' names and loads
+# K50: anyone who reached a metrics port learnt VMs' names and loads
+
+## Status
+
+Fixed in version 21.
 
 ## How it showed
 
-**Open.** A review of admitted limits found it (X1). The ports give no disk's data, and change nothing.
+A review of admitted limits found it (X1). The ports give no disk's data, and change nothing.
 
 ## Cause
 
-They have no authentication.
+They had no authentication. Releases up to 0.3.0 left it so, since a documented scrape is byte for byte a stranger's.
 
 ## Fix
 
-None keeps the documented scrapers working (U1). 0.2.0's `prometheus.yml` scrapes `/metrics` and `/metrics/volumes` from another machine, with no token or certificate, and the manifest's `metrics` URLs have none.
-Such a request is byte for byte a stranger's, and no member knows Prometheus's address.
+On any address but loopback, each route but `/ready` needs a token. That is the authority's signature on a fixed text, so a member checks it with its `ca.pem`, and no config or message changes. Replacing the authority ends it.
+
+It is needed only once the cluster is finalised, and can be had before, so scrapers can be given it with no gap. One that was forgotten gets 401, which fires `BatonHostAgentDown` and `BatonNoWorkingController`.
 
 | Rejected | Why |
 | --- | --- |
-| Requiring a token, or listening only on loopback | Every scraper stops at the upgrade, and its alerts with it |
-| Leaving the names out | Queries and charts select by them, and the rest is still data |
-| An optional token | The default stays open, and a firewall does as much |
+| Answering a stranger with the series that name nobody | Alerts on the others would fall silent unseen |
+| The API's read token | It would cross the network in plain HTTP, and reach every host |
+| A secret in each config | Every machine must be edited, and an older build refuses the key |
+| An optional token | The default stays open |
 
-0.2.0's SECURITY.md lists this limit, and its guide to installing says to let only Prometheus reach these ports.
+## What is left
+
+The port is plain HTTP. Whoever sees a scrape, or runs a member, has the token, and can read the others' metrics.
 
 ## Tests
 
-`metrics_name_no_vm_to_a_caller_with_no_token`, which is expected to fail.
+`off_loopback_metrics_need_a_token_that_can_do_nothing_else_and_ends_with_its_authority` replaces `metrics_name_no_vm_to_a_caller_with_no_token`, which asked on loopback.

@@ -531,14 +531,12 @@ impl Client {
         self.call(Method::GET, &path!("hosts/{}", name)).await
     }
 
-    pub async fn revoke(
-        &self,
-        role: Role,
-        name: &str,
-        accept_data_loss: bool,
-    ) -> Result<Revocation, Error> {
-        let name = name.to_owned();
-        self.post("revocations", &crate::NewRevocation { role, name, accept_data_loss }).await
+    pub async fn revoke(&self, revocation: &crate::NewRevocation) -> Result<Revocation, Error> {
+        self.post("revocations", revocation).await
+    }
+
+    pub async fn metrics_token(&self) -> Result<crate::MetricsToken, Error> {
+        self.call(Method::GET, "metrics-token").await
     }
 
     pub async fn authority(&self) -> Result<Authority, Error> {

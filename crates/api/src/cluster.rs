@@ -218,6 +218,9 @@ pub struct NewRevocation {
     /// Without it, a node that may have the last copy of some write is not revoked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accept_data_loss: bool,
+    /// Without it, a name that has never joined, connected or been invited gets 404.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_advance: bool,
 }
 
 /// A member whose certificate is refused from now on.

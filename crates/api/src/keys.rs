@@ -36,6 +36,12 @@ pub struct Authority {
     pub pem: String,
 }
 
+/// Reads every member's metrics, and can do nothing else. It ends when its authority is retired.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct MetricsToken {
+    pub token: String,
+}
+
 /// Names the authority that a call is about, so that a repeat doesn't act on its successor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -101,6 +107,19 @@ pub struct Joined {
     pub controllers: Vec<String>,
     /// Only for a controller.
     pub secrets: Option<ControllerSecrets>,
+    /// Only for a node whose name has been in use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former: Option<FormerNode>,
+}
+
+/// What the cluster knows of the config that a node has last run with.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct FormerNode {
+    pub rack: String,
+    pub cores: u16,
+    pub port: u16,
+    /// Empty if this controller has not heard from that node since it started.
+    pub drives: Vec<String>,
 }
 
 /// What all of a cluster's controllers share.

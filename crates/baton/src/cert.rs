@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use baton_api::{Authority, Certificate, Client, Revocation};
+use baton_api::{Authority, Certificate, Client, NewRevocation, Revocation};
 use baton_proto::{Identity, Role};
 
 use crate::error::Error;
@@ -15,6 +15,7 @@ const EXAMPLES: &str = "\
 Examples:
   baton cert list
   baton cert authority | tee ca.pem
+  baton cert metrics-token >/etc/prometheus/baton-token
   baton cert replace-authority
   baton cert revoke host h7";
 
@@ -39,6 +40,8 @@ enum Verb {
     List,
     /// Print the ca.pem that the API's clients should trust
     Authority,
+    /// Print a token with which Prometheus can read every member's metrics, and do nothing else
+    MetricsToken,
     /// Make a new authority, certify every member anew, and retire the old one
     ///
     /// The old one is accepted until the last member has been certified. If a replacement is under
@@ -62,6 +65,9 @@ enum Verb {
         /// Revoke a node at once, whatever is lost with it
         #[arg(long)]
         accept_data_loss: bool,
+        /// Take a name that the cluster has never met, such as one of `baton cert issue`
+        #[arg(long)]
+        in_advance: bool,
     },
     /// List the members that are revoked
     Revoked,
@@ -90,15 +96,19 @@ impl Certs {
             Verb::Authority => remote.call(async |api, out| {
                 out.show(&api.authority().await?, |authority| authority.pem.trim_end().into())
             }),
+            Verb::MetricsToken => remote.call(async |api, out| {
+                out.show(&api.metrics_token().await?, |it| it.token.clone())
+            }),
             Verb::ReplaceAuthority { force, timeout } => {
                 let timeout = timeout.unwrap_or(if force { FORCE_AFTER_S } else { WAIT_S });
                 remote.call(async |api, out| {
                     replace(api, out, force, Duration::from_secs(timeout)).await
                 })
             }
-            Verb::Revoke { role, name, accept_data_loss } => remote.call(async |api, out| {
-                out.one(api.revoke(role.into(), &name, accept_data_loss).await?)
-            }),
+            Verb::Revoke { role, name, accept_data_loss, in_advance } => {
+                let new = NewRevocation { role: role.into(), name, accept_data_loss, in_advance };
+                remote.call(async |api, out| out.one(api.revoke(&new).await?))
+            }
             Verb::Revoked => remote.call(async |api, out| out.list(api.all::<Revocation>().await?)),
             Verb::Issue { role, name, authority, out } => {
                 let identity = Identity::new(role, name);
@@ -138,7 +148,7 @@ async fn replace(api: &Client, out: Output, force: bool, timeout: Duration) -> R
     out.show(&now, |Authority { number, .. }| {
         format!(
             "Authority {number} has replaced authority {old}. Give the API's clients the new ca.pem, \
-             from `baton cert authority`.{notes}"
+             from `baton cert authority`, and Prometheus a new `baton cert metrics-token`.{notes}"
         )
     })
 }

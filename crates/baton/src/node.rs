@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use baton_api::{CatchUp, Client, Code, Doubts, Expelled, Meant, Node, NodeMode, Revocation};
+use baton_api::{
+    CatchUp, Client, Code, Doubts, Expelled, Meant, NewRevocation, Node, NodeMode, Revocation,
+};
 use baton_proto::Role;
 
 use crate::error::Error;
@@ -264,7 +266,8 @@ async fn revoke_voter(
     accept_data_loss: bool,
 ) -> Result<(), Error> {
     let role = Role::Node.into();
-    let error = match api.revoke(role, name, accept_data_loss).await {
+    let revocation = NewRevocation { role, name: name.into(), accept_data_loss, in_advance: false };
+    let error = match api.revoke(&revocation).await {
         Err(error) if error.code() == Some(Code::Unavailable) => error,
         answer => return out.one(answer?),
     };

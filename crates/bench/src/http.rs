@@ -8,9 +8,9 @@ use tokio::task::spawn_blocking;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The body of a successful answer.
-pub async fn get(url: String) -> io::Result<String> {
-    spawn_blocking(move || fetch(request("GET", &url, TIMEOUT))).await?
+/// The body of a successful answer. A port on loopback takes any token.
+pub async fn get(url: String, token: String) -> io::Result<String> {
+    spawn_blocking(move || fetch(request("GET", &url, TIMEOUT).bearer_auth(token))).await?
 }
 
 pub async fn post(url: String) -> io::Result<()> {

@@ -39,6 +39,7 @@ pub enum Instruction {
     /// Fetch this agent's record of the targets that have served it.
     Services {
         host: String,
+        metrics_token: String,
     },
     Order(Order),
 }

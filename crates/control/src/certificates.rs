@@ -12,6 +12,7 @@ use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Registrar, Versions};
+use crate::nodes::drives::Drives;
 use crate::nodes::losses::Losses;
 use crate::nodes::modes::NodeModes;
 use crate::part::part;
@@ -27,6 +28,7 @@ part! {
         registrar: Arc<Registrar>,
         versions: Arc<Versions>,
         keys: Arc<Keys>,
+        drives: Arc<Drives>,
         losses: Arc<Losses>,
         node_modes: Arc<NodeModes>,
         deposits: Arc<Deposits>,
@@ -50,6 +52,11 @@ impl Certificates {
     pub async fn authority(&self) -> Result<api::Authority> {
         let is_running = |member: &Identity| self.versions.is_connected(member);
         self.keys.issuer.authority(&self.fleet.roster().former_members(), is_running).await
+    }
+
+    pub async fn metrics_token(&self) -> Result<api::MetricsToken> {
+        let signing = self.keys.signer.read(&mut self.catalog.transaction()).await?;
+        Ok(api::MetricsToken { token: signing.authority.metrics_token()? })
     }
 
     pub async fn replace_authority(&self, number: u32) -> Result<api::Authority> {
@@ -92,7 +99,17 @@ impl Certificates {
             }
             Ok(())
         };
-        self.keys.invitations.join(join, may_replace).await
+        let mut joined = self.keys.invitations.join(join, may_replace).await?;
+        if join.role == api::Role::Node {
+            joined.former = self.catalog.get(&join.name).await?.map(|it| self.former(it));
+        }
+        Ok(joined)
+    }
+
+    fn former(&self, node: Node) -> api::FormerNode {
+        let drives = self.drives.reported(&node).into_iter().map(|it| it.path).collect();
+        let (cores, port) = (node.shard_count - node.retiring, node.address.port());
+        api::FormerNode { rack: node.rack, cores, port, drives }
     }
 
     /// The first volumes that can't do without a node, unless the joining machine has its disks.
@@ -111,16 +128,19 @@ impl Certificates {
                 };
                 // One that runs is stopped too. Just after a rebuild, none of its reports has counted yet.
                 let runs = |it| self.fleet.is_up(it) || self.links.is_responsive(Party::Shard(it));
-                if node.running_shards().any(runs)
-                    && let Err(
-                        Failure::WouldLoseMajority { volume, .. }
-                        | Failure::WouldStrandHost { volume, .. },
-                    ) = self
-                        .node_modes
-                        .check_spare_but_for(&node, &Default::default(), &exempt, &roster)
-                        .await
-                {
-                    return Ok(vec![volume]);
+                if node.running_shards().any(runs) {
+                    let alone = Default::default();
+                    match self.node_modes.check_spare_but_for(&node, &alone, &exempt, &roster).await
+                    {
+                        Err(
+                            Failure::WouldLoseMajority { volume, .. }
+                            | Failure::WouldStrandHost { volume, .. }
+                            | Failure::WouldStrandClone { volume, .. }
+                            | Failure::RemnantIsRead { volume, .. },
+                        ) => return Ok(vec![volume]),
+                        // A check that has not ended says nothing, and the repeated call resumes it.
+                        checked => checked?,
+                    }
                 }
                 Ok(self.losses.without_but_for(&node, &exempt).await?.first)
             }
@@ -136,7 +156,7 @@ impl Certificates {
         }
         let mut transaction = self.catalog.transaction();
         let member = Identity::new(role, &revocation.name);
-        self.keys.invitations.check_revocable(&member).await?;
+        self.keys.invitations.check_revocable(&member, revocation.in_advance).await?;
         // Or a late copy of this commit would put back an old version of the roster.
         if transaction.get::<Identity>(&member.key()).await?.is_none()
             && role == Role::Node

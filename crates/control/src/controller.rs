@@ -319,6 +319,7 @@ impl Controller {
             &registrar,
             &versions,
             &keys,
+            &drives,
             &losses,
             &node_modes,
             &deposits,

@@ -46,6 +46,13 @@ pub enum Failure {
     NoSuchCall,
     #[error("there is no {0} named {1}: check the name against `baton {0} list`, or GET /v1/{0}s")]
     Unknown(&'static str, String),
+    #[error(
+        "the cluster has never met {0}, so nobody is revoked: check the role and the name against \
+         `baton cert list`. To bar it all the same, give in_advance (--in-advance)"
+    )]
+    RevokesStranger(Identity),
+    #[error("no machine named {0} has been invited, so no token is withdrawn: check the name")]
+    NeverInvited(String),
     #[error("no node is in rack {0}: check the name against `baton node list`, or GET /v1/nodes")]
     NoSuchRack(String),
     #[error("there is no authority {0}: GET /v1/authority gives the number")]
@@ -474,7 +481,7 @@ impl Failure {
             Unauthorized | Uninvited(_) => Code::Unauthorized,
             ReadOnly => Code::Forbidden,
             NoSuchCall | NoSuchRack(_) | NoSuchAuthority(_) | Unknown(..) | NoDrive(..)
-            | NotIn(..) => Code::NotFound,
+            | NotIn(..) | RevokesStranger(_) | NeverInvited(_) => Code::NotFound,
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
             | Unreplaced(_) => Code::Conflict,

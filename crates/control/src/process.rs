@@ -86,7 +86,9 @@ async fn serve(config: Config) -> Result<(), Error> {
     common.register_collector(version.metrics());
     let ready = Arc::new(AtomicBool::new(false));
     let is_ready = ready.clone();
-    let monitor = Monitor::new(registry, move || is_ready.load(Ordering::Relaxed));
+    let monitor = Monitor::new(registry, credentials.metrics_guard(&version), move || {
+        is_ready.load(Ordering::Relaxed)
+    });
     monitor.serve(at(config.metrics_port)).map_err(listening(config.metrics_port))?;
     baton_daemon::announce_start();
 

@@ -1,5 +1,7 @@
 //! Serves `/metrics`, `/ready` and a process's own few routes, away from its real work.
 //!
+//! Off loopback, every route but `/ready` needs a token.
+//!
 //! Hundreds of agents may share a machine, so this costs one parked thread and no runtime.
 
 use std::io::{self, Read, Write};
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
 
+const READY: &str = "/ready";
 const CLIENTS_MAX: usize = 32;
 const HEAD_BYTES_MAX: usize = 8 * 1024;
 const CLIENT_PATIENCE: Duration = Duration::from_secs(2);
@@ -46,13 +49,25 @@ struct Route {
 
 pub struct Monitor {
     routes: Vec<Route>,
+    /// Judges a caller's token, which is empty if it has none.
+    admits: Box<dyn Fn(&str) -> bool + Send + Sync>,
+}
+
+struct Request {
+    method: String,
+    target: String,
+    token: String,
 }
 
 impl Monitor {
-    pub fn new(registry: Registry, ready: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { routes: Vec::new() }
+    pub fn new(
+        registry: Registry,
+        admits: impl Fn(&str) -> bool + Send + Sync + 'static,
+        ready: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { routes: Vec::new(), admits: Box::new(admits) }
             .route("GET", "/metrics", move |_| Response::metrics(&registry))
-            .route("GET", "/ready", move |_| match ready() {
+            .route("GET", READY, move |_| match ready() {
                 true => Response::text(200, "ready\n"),
                 false => Response::text(503, "not ready\n"),
             })
@@ -97,19 +112,25 @@ impl Monitor {
         client.set_read_timeout(Some(CLIENT_PATIENCE))?;
         client.set_write_timeout(Some(CLIENT_PATIENCE))?;
         let Response { status, content_type, body } = match read_request(&mut client)? {
-            Some((method, target)) => self.answer(&method, &target),
+            Some(request) => self.answer(&request, client.local_addr()?),
             None => Response::text(400, "that is not an HTTP request\n"),
         };
         let length = body.len();
+        let challenge = if status == 401 { "WWW-Authenticate: Bearer\r\n" } else { "" };
         let head = format!(
             "HTTP/1.1 {status} \r\nContent-Type: {content_type}\r\nContent-Length: {length}\r\n\
-             Connection: close\r\n\r\n"
+             {challenge}Connection: close\r\n\r\n"
         );
         client.write_all((head + &body).as_bytes())
     }
 
-    fn answer(&self, method: &str, target: &str) -> Response {
+    fn answer(&self, Request { method, target, token }: &Request, at: SocketAddr) -> Response {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        if path != READY && !at.ip().is_loopback() && !(self.admits)(token) {
+            let advice = "send the token of `baton cert metrics-token` as `Authorization: Bearer`. \
+                          It changes when the authority is replaced\n";
+            return Response::text(401, advice);
+        }
         match self.routes.iter().find(|route| route.method == method && route.path == path) {
             Some(route) => (route.answer)(query),
             None => Response::text(404, "there is no such route; try GET /metrics\n"),
@@ -117,8 +138,18 @@ impl Monitor {
     }
 }
 
-/// The method and the target, or `None` for anything else than a request of a sensible size.
-fn read_request(client: &mut TcpStream) -> io::Result<Option<(String, String)>> {
+impl Request {
+    fn of(head: &httparse::Request) -> Option<Self> {
+        let header = head.headers.iter().find(|it| it.name.eq_ignore_ascii_case("authorization"));
+        let words = header.and_then(|it| str::from_utf8(it.value).ok()?.split_once(' '));
+        let bearer = words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let token = bearer.map_or("", |(_, token)| token.trim()).into();
+        Some(Self { method: head.method?.into(), target: head.path?.into(), token })
+    }
+}
+
+/// `None` for anything else than a request of a sensible size.
+fn read_request(client: &mut TcpStream) -> io::Result<Option<Request>> {
     let (mut head, mut length) = (vec![0; HEAD_BYTES_MAX], 0);
     let start = Instant::now();
     while start.elapsed() < CLIENT_PATIENCE {
@@ -130,7 +161,7 @@ fn read_request(client: &mut TcpStream) -> io::Result<Option<(String, String)>> 
         let mut request = httparse::Request::new(&mut headers);
         match request.parse(&head[..length]) {
             Ok(httparse::Status::Partial) => {}
-            Ok(_) => return Ok(request.method.map(Into::into).zip(request.path.map(Into::into))),
+            Ok(_) => return Ok(Request::of(&request)),
             Err(_) => break,
         }
     }
@@ -146,7 +177,7 @@ mod tests {
     fn start() -> SocketAddr {
         let mut registry = Registry::with_prefix("baton");
         registry.register("things", "Things", Counter::<u64>::default());
-        Monitor::new(registry, || false)
+        Monitor::new(registry, |_| false, || false)
             .route("POST", "/echo", |query| Response::text(200, query))
             .serve(([127, 0, 0, 1], 0).into())
             .unwrap()

@@ -61,6 +61,7 @@ impl Monitor {
     pub fn start(
         address: SocketAddr,
         registry: Registry,
+        admits: impl Fn(&str) -> bool + Send + Sync + 'static,
         directory: Directory,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
@@ -87,7 +88,7 @@ impl Monitor {
         };
         let is_ready = Arc::new(AtomicBool::new(false));
         let monitor = Self { is_ready: is_ready.clone(), questions };
-        baton_daemon::Monitor::new(registry, move || is_ready.load(Ordering::Relaxed))
+        baton_daemon::Monitor::new(registry, admits, move || is_ready.load(Ordering::Relaxed))
             .route("GET", "/targets", targets)
             .route("GET", "/metrics/volumes", volumes)
             .serve(address)?;

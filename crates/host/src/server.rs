@@ -100,7 +100,8 @@ impl Server {
             .map_err(|source| Error::Exports { path, source })?;
 
         let address = SocketAddr::new(config.address, config.metrics_port);
-        let monitor = Monitor::start(address, registry, directory, wake)
+        let admits = credentials.metrics_guard(version);
+        let monitor = Monitor::start(address, registry, admits, directory, wake)
             .map_err(|source| Error::Metrics { address, source })?;
         info!(name = config.name, attachments = agent.generations().count(), "serving");
 

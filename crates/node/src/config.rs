@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::num::{NonZeroU32, NonZeroU64};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use baton_proto::{NAME_RULE, Version, is_valid_name};
@@ -152,6 +152,11 @@ impl Config {
 
     /// `drives`, or its default.
     pub fn drive_paths(&self) -> Vec<PathBuf> {
-        if self.drives.is_empty() { vec![self.data.join("drive")] } else { self.drives.clone() }
+        if self.drives.is_empty() { vec![default_drive(&self.data)] } else { self.drives.clone() }
     }
+}
+
+/// Where a node with this `data` keeps its replicas, unless its config lists drives.
+pub fn default_drive(data: &Path) -> PathBuf {
+    data.join("drive")
 }

@@ -32,7 +32,7 @@ use baton_net::{Credentials, Directory, PkiError};
 use baton_proto::{Identity, NodeId, Role};
 use baton_store::PoolError;
 
-pub use self::config::{Config, ConfigError};
+pub use self::config::{Config, ConfigError, default_drive};
 pub use self::disk_id::reported_disk;
 use self::driver::Driver;
 use self::drives::Labels;

@@ -88,7 +88,9 @@ pub fn serve(
     registry.sub_registry_with_prefix("drive").register_collector(Box::new(Drives(keeper.clone())));
     let is_ready =
         |reading: Reading| reading.has_controller && baton_net::now() - reading.at < STUCK;
-    let mut monitor = Monitor::new(registry, move || gauges.iter().map(Gauge::get).all(is_ready));
+    let mut monitor = Monitor::new(registry, credentials.metrics_guard(version), move || {
+        gauges.iter().map(Gauge::get).all(is_ready)
+    });
     if config.fault_injection {
         let slowed = keeper.clone();
         monitor = monitor

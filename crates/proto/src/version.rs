@@ -78,6 +78,8 @@ impl Version {
     pub const LONG_SUMS: Self = Self(21);
     /// A volume is marked while a restore or an import fills it, and names the backup that it follows.
     pub const RESTORED_VOLUMES: Self = Self(21);
+    /// Off loopback, metrics need a token.
+    pub const METRICS_TOKEN: Self = Self(21);
 }
 
 thread_local! {

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::available_parallelism;
 
+use baton_api::FormerNode;
 use baton_control::Tokens;
+use baton_node::default_drive;
 use baton_proto::{Identity, Role, Version};
 use toml::{Table, Value};
 
@@ -18,10 +20,10 @@ const CORES_DEFAULT_MAX: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A node's rack; a volume's replicas go to three different ones [default: the machine's name]
+    /// A node's rack; a volume's replicas go to three different ones [default: as before, or the machine's name]
     #[arg(long)]
     rack: Option<String>,
-    /// How many cores a node uses [default: half of the machine's, up to 8]
+    /// How many cores a node uses [default: as before, or half of the machine's, up to 8]
     #[arg(long)]
     cores: Option<u16>,
     /// Where a node or a host finds the controllers, such as baton.example.com:7401 [default: their addresses]
@@ -124,11 +126,13 @@ pub struct Machine {
     name: String,
     address: IpAddr,
     options: Options,
+    /// Why a node that has joined again needs an operator before it starts.
+    unready_drives: Option<String>,
 }
 
 impl Machine {
     pub fn new(name: String, address: IpAddr, options: Options) -> Self {
-        Self { name, address, options }
+        Self { name, address, options, unready_drives: None }
     }
 
     pub fn name(&self) -> &str {
@@ -167,22 +171,68 @@ impl Machine {
         Ok(SocketAddr::new(self.address, self.paths().controller_config()?.port))
     }
 
-    pub fn configure_member(&self, role: Role, controllers: &[String]) -> Result<(), Error> {
+    /// A node that the cluster has known keeps what `former` says, but for the options that are given.
+    pub fn configure_member(
+        &mut self,
+        role: Role,
+        controllers: &[String],
+        former: Option<&FormerNode>,
+    ) -> Result<(), Error> {
         let mut config = self.example(role);
         let named: Vec<_> = self.options.controllers.iter().map(ToString::to_string).collect();
         let controllers = if named.is_empty() { controllers.to_vec() } else { named };
         config.insert("controllers".into(), controllers.into());
         if role == Role::Node {
-            let half = available_parallelism().map_or(1, usize::from) / 2;
-            let cores = self.options.cores.unwrap_or(half.clamp(1, CORES_DEFAULT_MAX) as u16);
+            let cpus = available_parallelism().map_or(1, usize::from);
+            let cores =
+                former.map_or((cpus / 2).min(CORES_DEFAULT_MAX), |it| cpus.min(it.cores.into()));
+            let cores = self.options.cores.unwrap_or(cores.max(1) as u16);
+            let rack =
+                self.options.rack.as_ref().or(former.map(|it| &it.rack)).unwrap_or(&self.name);
             config.insert("cores".into(), u32::from(cores).into());
-            config.insert("rack".into(), self.options.rack.as_deref().unwrap_or(&self.name).into());
+            config.insert("rack".into(), rack.clone().into());
+            if let Some(former) = former {
+                config.insert("port".into(), u32::from(former.port).into());
+                self.keep_drives(&former.drives, &mut config);
+            }
         }
         // The group comes with the package, which another root may lack.
         if !self.paths().is_system() {
             config.remove("socket_group");
         }
         self.write_config(role, &config)
+    }
+
+    /// The default drive is on the system's disk, which a rebuild would fill. Other drives need mounts and
+    /// permissions that a fresh system lacks. So the node starts only if it has had the default.
+    fn keep_drives(&mut self, drives: &[String], config: &mut Table) {
+        let data = Path::new(config["data"].as_str().expect("the example has it"));
+        let (name, path) = (&self.name, self.paths().config(Role::Node));
+        let (path, by_default) = (path.display(), data.display().to_string());
+        self.unready_drives = Some(match drives {
+            [only] if Path::new(only) == default_drive(data) => return,
+            [only] if Path::new(only).ends_with(default_drive(Path::new(""))) => {
+                format!("{name} kept its data in {only}, and `data` in {path} is now {by_default}")
+            }
+            [] => format!(
+                "the controller has not seen which drives {name} had. List them as `drives` in {path}, \
+                 unless it is to keep its data in {by_default}"
+            ),
+            _ => {
+                config.insert("drives".into(), drives.to_vec().into());
+                format!("{name} had the drives {}, which {path} now lists", drives.join(", "))
+            }
+        });
+    }
+
+    /// Why the node must not start yet, and how to go on.
+    pub fn unready_drives(&self) -> Option<String> {
+        self.unready_drives.as_ref().map(|why| {
+            format!(
+                "the node is not started, since {why}. Prepare the drives as OPERATIONS.md says, and \
+                 run `systemctl enable --now baton-node`"
+            )
+        })
     }
 
     /// The role's example config, with this machine's name, address and folders.
@@ -220,7 +270,9 @@ impl Machine {
             for path in [paths.config(role), paths.credentials(role)] {
                 paths.give(&path, &format!("baton-{role}"))?;
             }
-            self.start_unit(&format!("baton-{role}"))?;
+            if role != Role::Node || self.unready_drives.is_none() {
+                self.start_unit(&format!("baton-{role}"))?;
+            }
         }
         Ok(self.starts())
     }

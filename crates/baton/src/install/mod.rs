@@ -49,7 +49,7 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<(), Error> {
-        let machine = Machine::new(self.name, self.address, self.options);
+        let mut machine = Machine::new(self.name, self.address, self.options);
         let mut roles = vec![Role::Control];
         roles.extend(self.roles.into_iter().filter(|role| *role != Role::Control));
         roles.iter().try_for_each(|&role| machine.paths().check_unused(role))?;
@@ -70,7 +70,7 @@ impl Init {
             Some(Version::NEWEST),
         )?;
         for &role in &roles[1..] {
-            machine.configure_member(role, &[controller.to_string()])?;
+            machine.configure_member(role, &[controller.to_string()], None)?;
         }
         if machine.start(&roles)? {
             wait_for_api(machine.paths())?;
@@ -167,8 +167,8 @@ impl Join {
     pub fn run(self) -> Result<(), Error> {
         let Self { token, address, accept_data_loss, options } = self;
         let address = address.map_or_else(|| address_towards(token.api), Ok)?;
-        let machine = Machine::new(token.name.clone(), address, options);
-        let paths = machine.paths();
+        let mut machine = Machine::new(token.name.clone(), address, options);
+        let paths = &machine.paths().clone();
         let (has_data_of, has_disk) = (paths.address_of_own_node(), paths.disk_of_own_node());
         let terms = JoinOptions { has_data_of, has_disk, accept_data_loss };
         // A node may be refused, and no other role is then to have joined.
@@ -208,12 +208,20 @@ impl Join {
                 // One that joins again keeps its settings.
                 _ if paths.config(role).exists() => {}
                 Some(secrets) => add_controller(&machine, secrets)?,
-                None => machine.configure_member(role, &joined.controllers)?,
+                None => {
+                    machine.configure_member(role, &joined.controllers, joined.former.as_ref())?
+                }
             }
         }
-        machine.start(&token.roles)?;
+        let has_started = machine.start(&token.roles)?;
         let roles: Vec<_> = token.roles.iter().map(|role| role.as_str()).collect();
-        output::print(&format!("{} has joined, as {}.", token.name, roles.join(" and ")))
+        output::print(&format!("{} has joined, as {}.", token.name, roles.join(" and ")))?;
+        match machine.unready_drives() {
+            Some(advice) if has_started => return Err(Error::Unfinished(advice)),
+            Some(advice) => eprintln!("note: {advice}"),
+            None => {}
+        }
+        Ok(())
     }
 }
 

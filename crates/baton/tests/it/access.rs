@@ -480,13 +480,3 @@ fn a_slip_in_a_tokens_line_is_refused_without_showing_the_token() {
         assert!(said.stderr.contains(complaint) && !said.stderr.contains(token), "{said:?}");
     }
 }
-
-#[test]
-fn metrics_name_no_vm_to_a_caller_with_no_token() {
-    baton_known_bug::known_bug!("K50" fails with "a stranger has learnt");
-    let cluster = TestCluster::start();
-    let export = &cluster.api.vm("payroll", "h1", &["disk"], MIB).exports["disk"];
-    Client::connect(export).unwrap().write(0, &[1; 4096]).unwrap();
-    let said = fetch(&cluster.process("h1").url("/metrics/volumes")).unwrap_or_default();
-    assert!(!said.contains("payroll"), "a stranger has learnt {said}");
-}

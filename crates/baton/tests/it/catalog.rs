@@ -184,7 +184,8 @@ impl Fleet {
         api.post("volumes/image/revert", json!({ "snapshot": "golden" })).ok::<Volume>();
         ids.insert(api.volume("image").id);
         assert_eq!(api.delete("volumes/image").status, 204);
-        api.post("revocations", json!({ "role": "host", "name": "stolen" })).ok::<Value>();
+        api.post("revocations", json!({ "role": "host", "name": "stolen", "in_advance": true }))
+            .ok::<Value>();
 
         let busy = [&moved["moved"], &db["db-data"], &web.exports["web-z"]].map(String::clone);
         ids.extend(items(api, "volumes").iter().map(|it| it["id"].as_u64().unwrap()));

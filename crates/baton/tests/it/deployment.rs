@@ -24,6 +24,7 @@ struct Site {
     running: Vec<Background>,
     machines: BTreeMap<String, Machine>,
     token: String,
+    metrics_token: String,
     dir: TempDir,
 }
 
@@ -57,8 +58,8 @@ impl Site {
     fn new() -> Self {
         let desk = Machine::boot(Background::command("unshare --map-root-user"));
         desk.ip(&["link add lan up type bridge", "address add 10.0.9.1/16 dev lan"]);
-        let (running, machines) = Default::default();
-        Self { desk, running, machines, token: String::new(), dir: temporary_folder() }
+        let (running, machines, token, metrics_token) = Default::default();
+        Self { desk, running, machines, token, metrics_token, dir: temporary_folder() }
     }
 
     /// They are c1 to c3, on etcd, with the nodes n1 to n3 and the host h1.
@@ -114,6 +115,7 @@ impl Site {
         fs::copy(config.credentials.join("ca.pem"), self.path("ca.pem")).unwrap();
         self.start_units(machine, name);
         wait_until("the controller answered", || self.baton("cert list").code == Some(0));
+        self.metrics_token = self.baton("cert metrics-token").ok().trim().into();
     }
 
     /// The words of the command that `baton invite` prints.
@@ -178,10 +180,16 @@ impl Site {
     /// How many nodes and hosts are connected to each controller.
     fn gateways(&self) -> [u32; 3] {
         [1, 2, 3].map(|n| {
-            let metrics = self.run(&format!("curl -sS --noproxy * 10.0.0.{n}:7402/metrics")).ok();
+            let metrics =
+                self.scrape(&format!("10.0.0.{n}:7402/metrics"), &self.metrics_token).ok();
             let count = metrics.lines().find_map(|it| it.strip_prefix("baton_control_machines "));
             count.unwrap().parse().unwrap()
         })
+    }
+
+    fn scrape(&self, url: &str, token: &str) -> Ran {
+        let bearer = if token.is_empty() { "" } else { "--oauth2-bearer" };
+        self.run(&format!("curl -sS --fail --noproxy * {bearer} {token} {url}"))
     }
 
     fn curl(&self, ca: &str, path: &str) -> Ran {
@@ -222,6 +230,35 @@ fn three_machines_make_a_cluster_that_grows_and_changes_its_authority_under_load
     site.start_units(machine, "m4");
     site.wait_for(4, 3);
     load.stop().assert_on(uri);
+}
+
+/// K50.
+#[test]
+fn off_loopback_metrics_need_a_token_that_can_do_nothing_else_and_ends_with_its_authority() {
+    let mut site = Site::new();
+    site.found("m1", "--as node,host");
+    site.wait_for(1, 1);
+    let paths =
+        ["7402/metrics", "7403/metrics", "7404/metrics", "7404/metrics/volumes", "7404/targets"];
+    let urls = paths.map(|it| format!("10.0.0.1:{it}"));
+    for url in &urls {
+        site.scrape(url, &site.metrics_token).ok();
+        for other in ["", "00", &site.token] {
+            site.scrape(url, other).failed(22, "401");
+        }
+    }
+    wait_until("it was ready", || site.scrape("10.0.0.1:7404/ready", "").code == Some(0));
+    site.scrape("--cacert ca.pem https://10.0.0.1:7400/v1/status", &site.metrics_token)
+        .failed(22, "401");
+
+    site.baton("cert replace-authority").ok();
+    let new = site.baton("cert metrics-token").ok();
+    for url in &urls {
+        wait_until("the old token had ended", || {
+            site.scrape(url, &site.metrics_token).code == Some(22)
+        });
+        site.scrape(url, new.trim()).ok();
+    }
 }
 
 #[test]
@@ -312,7 +349,7 @@ fn a_controller_serves_calls_while_it_is_cut_off_from_its_machines_or_from_its_p
 fn a_leader_that_reaches_only_etcd_gives_way() {
     let site = Site::with_three_controllers();
     let leads = |n: &u32| {
-        let metrics = site.run(&format!("curl -sS --noproxy * 10.0.0.{n}:7402/metrics")).ok();
+        let metrics = site.scrape(&format!("10.0.0.{n}:7402/metrics"), &site.metrics_token).ok();
         metrics.lines().any(|line| line == "baton_control_leader 1")
     };
     let mut leaders = Vec::new();
@@ -400,7 +437,10 @@ fn systemd_finds_no_fault_with_the_units() {
 
 #[test]
 fn the_alerts_fire_when_they_should() {
-    run(&format!("promtool check config {DEPLOY}/prometheus/prometheus.yml")).ok();
+    let dir = temporary_folder();
+    run(&format!("cp -rT {DEPLOY}/prometheus {}", dir.path().display())).ok();
+    fs::write(dir.path().join("baton-token"), "").unwrap();
+    run(&format!("promtool check config {}/prometheus.yml", dir.path().display())).ok();
     run(&format!("promtool test rules {DEPLOY}/prometheus/alerts-test.yml")).ok();
 }
 

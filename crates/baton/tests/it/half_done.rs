@@ -126,7 +126,8 @@ fn a_host_that_a_rebuild_has_forgotten_is_waited_for() {
 }
 
 fn revoke(api: &Api, role: &str, name: &str) -> u16 {
-    let body = json!({ "role": role, "name": name, "accept_data_loss": role == "node" });
+    let mut body = json!({ "role": role, "name": name, "accept_data_loss": role == "node" });
+    body["in_advance"] = (name == "n9").into();
     api.send("POST", "revocations", &body.to_string()).status
 }
 

@@ -3,11 +3,12 @@
 use std::fs;
 
 use baton_api::{Invitation, JoinToken, Joined};
+use baton_local::Shape;
 use baton_net::{Key, Trust, unix_s};
 use baton_proto::{Identity, Role};
 use serde_json::{Value, json};
 
-use crate::harness::{Answer, Api, TestCluster, temporary_folder, wait_until};
+use crate::harness::{Answer, Api, Ran, TestCluster, baton, temporary_folder, wait_until};
 
 pub fn invite(cluster: &TestCluster, body: Value) -> JoinToken {
     cluster.api.post("invitations", body).ok::<Invitation>().token.parse().unwrap()
@@ -89,6 +90,49 @@ fn a_token_dies_with_time_a_withdrawal_a_newer_token_a_revocation_or_its_authori
     use_up(&newer).ok::<Joined>();
     cluster.baton("cert replace-authority --timeout 0").failed(7, "host b");
     use_up(&late).refused(401, "before the authority was replaced");
+}
+
+/// K70.
+#[test]
+fn a_misspelt_name_passes_for_neither_revoked_nor_withdrawn() {
+    let cluster = TestCluster::start();
+    for member in ["host H1", "node h1", "control c2"] {
+        cluster.baton(&format!("cert revoke {member}")).failed(3, "--in-advance");
+    }
+    assert_eq!(cluster.api.get("revocations").body["items"], json!([]));
+    cluster.baton("cert revoke host h9 --in-advance").ok();
+    cluster.baton("cert revoke host h9").ok();
+    cluster.baton("invite h9 --as host").failed(4, "revoked");
+
+    cluster.baton("invite m7 --as host").ok();
+    cluster.baton("invite M7 --withdraw").failed(3, "check the name");
+    (0..2).for_each(|_| drop(cluster.baton("invite m7 --withdraw").ok()));
+}
+
+/// W457.
+#[test]
+fn a_reinstalled_node_keeps_its_rack_and_cores_and_never_falls_back_on_the_systems_disk() {
+    let cluster = TestCluster::with(Shape { drives_per_node: 2, ..Shape::default() });
+    let former = cluster.process("n2").entry();
+    let join = |root: &str, options: &str| {
+        let command = cluster.baton("invite n2 --as node --again").ok();
+        let mut join = baton(&format!("{} {options} --root", &command["baton ".len()..]));
+        let root = cluster.dir().join(root);
+        let ran = Ran::from(join.arg(&root));
+        assert_eq!(ran.code, Some(0), "{ran:?}");
+        let config = fs::read(root.join("etc/baton/node.toml")).unwrap();
+        (toml::from_slice::<baton_node::Config>(&config).unwrap(), ran.stderr)
+    };
+    cluster.process("n2").kill().unwrap();
+    let (config, said) = join("same", "");
+    assert_eq!((config.rack.as_str(), config.cores, config.drives), ("r2", 1, former.drives));
+    assert!(said.contains("not started, since n2 had the drives"), "{said}");
+
+    cluster.process("c1").kill().unwrap();
+    cluster.revive("c1");
+    let (config, said) = join("moved", "--rack r9 --cores 2");
+    assert_eq!((config.rack.as_str(), config.cores), ("r9", 2));
+    assert!(said.contains("not started, since the controller has not seen which drives"), "{said}");
 }
 
 #[test]

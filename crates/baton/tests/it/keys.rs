@@ -233,7 +233,7 @@ fn a_revoked_controller_does_not_get_back_in_under_another_name() {
     let cluster = TestCluster::start();
     // Every controller has this key.
     let its_key = Authority::load(credentials(&cluster, "c1")).unwrap();
-    cluster.baton("cert revoke control c2").ok();
+    cluster.baton("cert revoke control c2 --in-advance").ok();
     let _as_h9 = start_stranger(&cluster, &its_key, "h9", unix_s() + 3600);
     let has_joined = || cluster.api.get("hosts/h9").status == 200;
     wait_until("it was judged", || has_joined() || warnings(&cluster).contains("h9 is new here"));

@@ -332,7 +332,7 @@ fn a_catalog_from_just_before_a_power_cut_answers_no_call() {
 #[test]
 fn a_controller_and_a_node_that_are_restored_together_let_no_rebuild_undo_a_revocation_unasked() {
     let cluster = TestCluster::start();
-    cluster.baton("cert revoke host first").ok();
+    cluster.baton("cert revoke host first --in-advance").ok();
     kill(&cluster, &["h1", "h2", "n1", "n3", "c1"]);
     copy_machine(&cluster, false);
     let go_back = crate::roster::back_up(&cluster, "n1");

@@ -140,7 +140,7 @@ fn members_can_change_after_three_controllers_have_rebuilt_the_catalog_at_once()
                 scope.spawn(|| api.post("catalog/rebuild", Value::Null).ok::<Rebuild>());
             }
         });
-        cluster.baton(&format!("cert revoke host gone{round}")).ok();
+        cluster.baton(&format!("cert revoke host gone{round} --in-advance")).ok();
     }
 }
 
@@ -156,7 +156,7 @@ pub fn back_up(cluster: &TestCluster, node: &str) -> impl FnOnce() + use<> {
 /// Only n1 and n2 hear of a revocation. Then n2 dies, and the catalog is lost.
 fn revoke_and_lose_a_witness(other_goes_back: bool, other_reboots: bool) -> TestCluster {
     let cluster = TestCluster::start();
-    cluster.baton("cert revoke host earlier").ok();
+    cluster.baton("cert revoke host earlier --in-advance").ok();
     kill(&cluster, &["h1", "h2", "n1", "n3"]);
     let go_back = back_up(&cluster, "n1");
     cluster.revive("n1");

@@ -156,7 +156,8 @@ fn a_cluster_comes_up_again_without_the_members_that_have_been_revoked() {
     let uri = &api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
     let written = Load::start(uri).stop();
     for (role, name) in [("host", "h2"), ("node", "n4"), ("host", "n1")] {
-        api.post("revocations", json!({ "role": role, "name": name })).ok::<Value>();
+        api.post("revocations", json!({ "role": role, "name": name, "in_advance": true }))
+            .ok::<Value>();
     }
     first.end_with(Signal::TERM);
     let (_up, _, api) = up(parent.path(), "");

@@ -76,7 +76,11 @@ impl Run {
     /// Nothing, if the node can't be asked.
     pub async fn metrics(&self, node: usize) -> Option<Metrics> {
         let url = self.stage.local().process(Role::Node, node).url("/metrics");
-        if self.holds.is_node_up(node) { http::get(url).await.ok().map(Metrics) } else { None }
+        if self.holds.is_node_up(node) {
+            http::get(url, String::new()).await.ok().map(Metrics)
+        } else {
+            None
+        }
     }
 
     /// Does `work`, and tells what the devices did meanwhile, if the cluster is the run's own.

@@ -301,7 +301,8 @@ impl Run {
     /// An agent's record of targets ends with its process, so this comes before every kill too.
     async fn gather_services(&self, hosts: impl IntoIterator<Item = usize>) {
         let awake = hosts.into_iter().filter(|host| self.holds.is_host_up(*host));
-        let fetches = awake.map(|host| self.workers.services(&self.stage.hosts[host]));
+        let Stage { hosts, metrics_token, .. } = &self.stage;
+        let fetches = awake.map(|host| self.workers.services(&hosts[host], metrics_token));
         let gathered =
             self.note_failure("fetching an agent's targets", try_join_all(fetches).await);
         let mut services = self.services.borrow_mut();

@@ -20,6 +20,8 @@ pub struct Stage {
     pub nodes: Vec<String>,
     /// Each node's rack.
     pub racks: Vec<String>,
+    /// Empty where the agents need none: on loopback, or under release 0.3.0.
+    pub metrics_token: String,
     /// Absent if the cluster was already running.
     pub cluster: Option<Arc<Local>>,
 }
@@ -89,7 +91,10 @@ impl Stage {
         let workers = Workers::gather(loopback, workers, Some(agents.collect())).await?;
         let api = persistent(Client::new(&[cluster.api()], cluster.token()));
         let (hosts, nodes) = (names(Role::Host), names(Role::Node));
-        Ok((Self { api, hosts, nodes, racks, cluster: Some(local) }, workers))
+        Ok((
+            Self { api, hosts, nodes, racks, metrics_token: String::new(), cluster: Some(local) },
+            workers,
+        ))
     }
 
     async fn join(
@@ -100,6 +105,10 @@ impl Stage {
     ) -> Result<(Self, Workers), Error> {
         let (nodes, racks) =
             api.all::<Node>().await?.into_iter().map(|it| (it.name, it.rack)).unzip();
+        let metrics_token = match api.metrics_token().await {
+            Err(error) if error.code() == Some(baton_api::Code::NotFound) => String::new(),
+            answer => answer?.token,
+        };
         let workers = Workers::gather(listen, workers, None).await?;
         let hosts = Vec::from_iter(workers.hosts().cloned().collect::<BTreeSet<_>>());
         let (found, wanted) = (hosts.len(), workload.cluster.hosts);
@@ -107,7 +116,10 @@ impl Stage {
             let problem = format!("the workload has {wanted} hosts, but the workers reach {found}");
             return Err(Error::Impossible(problem));
         }
-        Ok((Self { api: persistent(api), hosts, nodes, racks, cluster: None }, workers))
+        Ok((
+            Self { api: persistent(api), hosts, nodes, racks, metrics_token, cluster: None },
+            workers,
+        ))
     }
 
     /// Only faults ask, and a run with faults has a cluster of its own.

@@ -133,9 +133,9 @@ impl Workers {
         try_join_all(self.all.iter().map(|worker| worker.order(order.clone()))).await
     }
 
-    pub async fn services(&self, host: &str) -> Result<Vec<Service>, Error> {
+    pub async fn services(&self, host: &str, token: &str) -> Result<Vec<Service>, Error> {
         let worker = self.all.iter().find(|worker| worker.hosts.contains(host));
-        let instruction = Instruction::Services { host: host.into() };
+        let instruction = Instruction::Services { host: host.into(), metrics_token: token.into() };
         match worker.expect("each host has a worker").call(instruction).await? {
             Answer::Services(services) => Ok(services),
             _ => Err(Error::WorkerLost),

@@ -69,8 +69,11 @@ async fn serve(coordinator: &str, agents: HashMap<String, String>) -> io::Result
                 engine.send(engine::Input::Order(call, order));
                 continue;
             }
-            (Instruction::Services { host }, Some((clock, _))) if agents.contains_key(&host) => {
-                let (fetch, answers) = (services(agents[&host].clone(), *clock), answers.clone());
+            (Instruction::Services { host, metrics_token }, Some((clock, _)))
+                if agents.contains_key(&host) =>
+            {
+                let (fetch, answers) =
+                    (services(agents[&host].clone(), metrics_token, *clock), answers.clone());
                 tokio::spawn(async move {
                     let failed = |error: io::Error| Answer::Failed(format!("{host}: {error}"));
                     let _ = answers.send((call, fetch.await.map_or_else(failed, Answer::Services)));
@@ -84,8 +87,8 @@ async fn serve(coordinator: &str, agents: HashMap<String, String>) -> io::Result
     planned.map(drop).ok_or_else(|| io::Error::other("it hung up at once; is the secret the same?"))
 }
 
-async fn services(address: String, clock: Clock) -> io::Result<Vec<Service>> {
-    let body = http::get(format!("http://{address}/targets")).await?;
+async fn services(address: String, token: String, clock: Clock) -> io::Result<Vec<Service>> {
+    let body = http::get(format!("http://{address}/targets"), token).await?;
     let mut services: Vec<Service> = serde_json::from_str(&body)?;
     for service in &mut services {
         for time in [&mut service.first_answered_us, &mut service.last_issued_us] {

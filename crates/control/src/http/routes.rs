@@ -94,6 +94,7 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(revoke, revocations))
             .routes(routes!(certificates))
             .routes(routes!(authority))
+            .routes(routes!(metrics_token))
             .routes(routes!(replace_authority))
             .routes(routes!(retire_authority))
             .routes(routes!(versions))
@@ -762,6 +763,13 @@ async fn authority(State(control): Control) -> Result<Json<Authority>> {
     repeat(|| control.certificates.authority()).await.map(Json)
 }
 
+/// A token for every member's metrics port. Each call gives another, and all of them are good.
+#[utoipa::path(get, path = "/v1/metrics-token",
+    responses((status = OK, body = baton_api::MetricsToken)))]
+async fn metrics_token(State(control): Control) -> Result<Json<baton_api::MetricsToken>> {
+    repeat(|| control.certificates.metrics_token()).await.map(Json)
+}
+
 /// Starts to replace the authority. It is retired once every member has its successor.
 #[utoipa::path(post, path = "/v1/authority/replace", request_body = AuthorityNumber,
     responses((status = OK, body = Authority)))]
@@ -811,7 +819,8 @@ async fn invite(
     repeat(|| control.certificates.invite(&body, &admin)).await.map(Json)
 }
 
-/// Makes a machine's token useless. Members that have joined with it stay.
+/// Makes a machine's token useless. Members that have joined with it stay. A name that was never
+/// invited gets 404.
 #[utoipa::path(delete, path = "/v1/invitations/{name}", params(("name" = String, Path)),
     responses((status = NO_CONTENT)))]
 async fn withdraw_invitation(

@@ -99,11 +99,11 @@ impl Invitations {
 
     pub async fn withdraw(&self, name: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        if let Some(invitation) = transaction.get::<Invitation>(name).await? {
-            let digest = Fingerprint::of(new_secret().as_bytes());
-            transaction.put(&Invitation { digest, expires_s: 0, ..invitation });
-            transaction.commit().await?;
-        }
+        let invitation = transaction.get::<Invitation>(name).await?;
+        let invitation = invitation.ok_or_else(|| Failure::NeverInvited(name.into()))?;
+        let digest = Fingerprint::of(new_secret().as_bytes());
+        transaction.put(&Invitation { digest, expires_s: 0, ..invitation });
+        transaction.commit().await?;
         Ok(())
     }
 
@@ -238,7 +238,8 @@ impl Invitations {
         transaction.commit().await?;
         tracing::info!(target: "audit", %member, key = %key.fingerprint(), "joined");
         let secrets = (member.role == Role::Control).then(|| self.secrets(&signing.authority));
-        Ok(api::Joined { chain, trusted, controllers: self.controllers().await?, secrets })
+        let controllers = self.controllers().await?;
+        Ok(api::Joined { chain, trusted, controllers, secrets, former: None })
     }
 
     /// Returns the serial for the key's certificate.
@@ -307,32 +308,41 @@ impl Invitations {
         }
     }
 
-    /// Members are shut out by id, so revoking a stranger's name must not take a namesake with it.
-    pub async fn check_revocable(&self, member: &Identity) -> Result<()> {
+    /// A misspelt name must not pass for the member that was meant. And members are shut out by id, so
+    /// revoking a stranger's name must not take a namesake with it.
+    pub async fn check_revocable(&self, member: &Identity, in_advance: bool) -> Result<()> {
         let own = enrolments::load(&self.catalog, &mut self.catalog.transaction(), member).await?;
         match self.namesake(member).await? {
-            Some(other) if !own.has_key() => Err(Failure::RevokesNamesake(member.clone(), other)),
-            _ => Ok(()),
+            _ if own.has_key() => Ok(()),
+            Some(other) => Err(Failure::RevokesNamesake(member.clone(), other)),
+            None if in_advance || self.known(member.role).await?.contains(member) => Ok(()),
+            None => Err(Failure::RevokesStranger(member.clone())),
         }
     }
 
     /// Another name with the same id, which is all that nodes know a member by. Of two that are
     /// invited at once, each finds the other's invitation when it joins.
     async fn namesake(&self, member: &Identity) -> Result<Option<String>> {
-        let (catalog, role) = (&self.catalog, member.role);
+        let mut known = self.known(member.role).await?.into_iter();
+        Ok(known.find(|it| it != member && it.party(0) == member.party(0)).map(|it| it.name))
+    }
+
+    /// The members that the catalog has any trace of, and the names that are invited in this role.
+    async fn known(&self, role: Role) -> Result<Vec<Identity>> {
+        let catalog = &self.catalog;
         // A join uses its invitation and records its key at once, so this order misses neither.
         let invited = catalog.all::<Invitation>("").await?.into_iter();
         let invited = invited.filter(|it| it.expires_s > 0 && it.keys.contains_key(&role));
         let hosts = catalog.all::<Host>("").await?.into_iter();
         // A rebuild lists members without their keys.
         let nodes = catalog.all::<Node>("").await?.into_iter();
-        let mut all = (invited.map(|it| Identity::new(role, it.name)))
+        let all = (invited.map(|it| Identity::new(role, it.name)))
             .chain(hosts.map(|it| Identity::new(Role::Host, it.name)))
             .chain(nodes.map(|it| Identity::new(Role::Node, it.name)))
             .chain(catalog.all::<Holding>("").await?.into_iter().map(|it| it.member))
             .chain(catalog.all::<Enrolled>("").await?.into_iter().map(|it| it.member))
             .chain(catalog.all::<Identity>("").await?);
-        Ok(all.find(|it| it != member && it.party(0) == member.party(0)).map(|it| it.name))
+        Ok(all.collect())
     }
 }
 

@@ -113,6 +113,10 @@ impl Authority {
         aead::LessSafeKey::new(key.into())
     }
 
+    pub(super) fn key(&self) -> &KeyPair {
+        self.issuer.key()
+    }
+
     pub fn cluster(&self) -> ClusterId {
         self.name.cluster
     }

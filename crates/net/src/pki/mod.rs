@@ -14,6 +14,7 @@ mod authority;
 mod certificate;
 mod credentials;
 mod key;
+mod metrics_token;
 mod pinned;
 mod signed;
 

@@ -1,0 +1,22 @@
+# K70: the revocation of a misspelt name succeeded
+
+## Status
+
+Fixed.
+
+## How it showed
+
+`baton cert revoke host H1` exited with 0, and h1 went on writing.
+
+## Cause
+
+Any name was taken, so that one could be barred before it had connected.
+
+## Fix
+
+A name of which the catalog has no trace in that role gets 404, unless the call says `in_advance`. A key, a row, a revocation or an open invitation is a trace.
+`invite --withdraw` had the same fault, and left the real token good. A name that was never invited now gets 404.
+
+## Tests
+
+`a_misspelt_name_passes_for_neither_revoked_nor_withdrawn`. Older tests that revoke made-up names now say `in_advance`.
