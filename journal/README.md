@@ -154,6 +154,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 
 ## Evidence
 
+- [Leads from reading 0.3.0](leads-from-reading.md): which of them showed.
 - [The simulator](simulator.md), with the model check.
 - [Racks, shards and the real planner in the simulator](simulated-racks.md), and its check of P1.
 - [Bugs that the simulator found](bugs-the-simulator-found.md).

@@ -1,22 +1,24 @@
-# K60: a join token gains the time for which every controller's machine was off
+# K60: a join token gained the time for which every controller's machine was off
 
-**Open.** It is what the fix of [K44](K44-a-token-gains-an-outage.md) leaves.
+## Status
 
-## How it shows
+Fixed. It is what the fix of [K44](K44-a-token-gains-an-outage.md) left.
 
-Every controller is down. One returns after a reboot, with its clock set back by as long. A token then outlives its time by that outage.
+## How it showed
+
+Every controller is down. One returns after a reboot, with its clock set back by as long. A token then outlived its time by that outage.
 
 ## Cause
 
 Nothing on that machine shows that the time has passed.
 
-## Options
+## Fix
 
-None was built.
+A controller refuses an unused token that it finds at its start, and that no process of its machine's boot has timed. It does not save that token's age either.
+So if the age changes all the same, another controller has timed it throughout, and it is good again. That takes up to 10 s. A join whose answer the reboot cut off can be repeated.
 
-- A reboot could end every token. That would also refuse honest joins, and the repeat of one whose answer the reboot cut off.
-- The uptimes of nodes could be noted too. That needs a new message, and a join would wait for the nodes. It shows nothing after a power cut of the whole site.
+Noting the nodes' uptimes was rejected. It needs a new message, and shows nothing after a power cut of the whole site.
 
 ## Tests
 
-`an_invitation_ages_while_every_controllers_machine_is_off`, which is expected to fail.
+`an_invitation_ages_while_every_controllers_machine_is_off`, and `a_reboot_spares_an_invitation_that_is_used_or_that_another_controller_still_times`.

@@ -15,9 +15,10 @@ use baton_api::{self as api, ControllerSecrets, JoinToken};
 use baton_net::{Authority, Fingerprint, PublicKey, serial_after, unix_s};
 use baton_proto::admin::Certificates;
 use baton_proto::roster::Certified;
-use baton_proto::{Identity, Role, Serial, Version};
+use baton_proto::{Identity, Role, Serial, Since, Version};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::OnceCell;
 
 use super::signer::Signer;
 use crate::Config;
@@ -28,11 +29,13 @@ use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 use crate::members::enrolments::{self, is_listed};
 
+const REBOOTED: &str = "is from before the controller's machine rebooted";
 const VALID_DEFAULT_S: u64 = 15 * 60;
 const VALID_MAX_S: u64 = 24 * 3600;
 /// How far the clock of the controller that is asked may be behind that of the one that invited.
 const SKEW_MAX_S: u64 = 300;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+const FIRST_LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Invitations {
     signer: Arc<Signer>,
@@ -40,6 +43,8 @@ pub struct Invitations {
     config: Config,
     /// When this process first saw each open invitation, by its name and its `made_s`.
     seen: Mutex<HashMap<(String, u64), Instant>>,
+    /// The same keys, of the invitations that were there when this process first looked.
+    inherited: OnceCell<BTreeSet<(String, u64)>>,
     /// The id of this machine's boot.
     boot: Option<String>,
 }
@@ -47,7 +52,8 @@ pub struct Invitations {
 impl Invitations {
     pub fn new(config: &Config, signer: Arc<Signer>, catalog: Catalog) -> Self {
         let boot = std::fs::read_to_string(baton_daemon::BOOT_ID).ok().map(|it| it.trim().into());
-        Self { signer, catalog, config: config.clone(), seen: Mutex::default(), boot }
+        let (seen, inherited) = Default::default();
+        Self { signer, catalog, config: config.clone(), seen, inherited, boot }
     }
 
     pub async fn invite(&self, new: &api::NewInvitation, admin: &str) -> Result<api::Invitation> {
@@ -110,19 +116,23 @@ impl Invitations {
     /// Ends the invitations whose time is up, for ever, and saves how old the others are.
     pub async fn keep_sweeping(&self) {
         loop {
-            tokio::time::sleep(SWEEP_INTERVAL).await;
             // What fails is tried again in the next round.
             drop(self.sweep(unix_s()).await);
+            let pause =
+                if self.inherited.initialized() { SWEEP_INTERVAL } else { FIRST_LOOK_INTERVAL };
+            tokio::time::sleep(pause).await;
         }
     }
 
     async fn sweep(&self, now_s: u64) -> Result<()> {
+        self.inherited().await?;
         let mut open = self.catalog.all::<Invitation>("").await?;
         open.retain(|invitation| invitation.expires_s > 0);
         for Invitation { name, .. } in &open {
             let mut transaction = self.catalog.transaction();
             match transaction.get(name).await? {
                 Some(over) if self.has_expired(&over, now_s) => self.end(transaction, over).await?,
+                Some(invitation) if self.is_of_unknown_age(&invitation).await? => {}
                 Some(invitation) => self.save_age(transaction, invitation).await?,
                 None => {}
             }
@@ -175,6 +185,23 @@ impl Invitations {
             || self.first_seen(invitation).elapsed().as_secs() >= expires_s - made_s
     }
 
+    /// Nothing shows how long this machine was off, if its calendar is wrong. So an invitation from before
+    /// its boot counts only once a controller that has timed it throughout has saved its age again.
+    async fn is_of_unknown_age(&self, invitation: &Invitation) -> Result<bool> {
+        let Invitation { name, made_s, uptime_deadlines_s: Since(deadlines), .. } = invitation;
+        let is_untimed = |boot: &String| !deadlines.is_empty() && !deadlines.contains_key(boot);
+        Ok(self.boot.as_ref().is_some_and(is_untimed)
+            && self.inherited().await?.contains(&(name.clone(), *made_s)))
+    }
+
+    async fn inherited(&self) -> Result<&BTreeSet<(String, u64)>> {
+        let look = async || {
+            let all = self.catalog.all::<Invitation>("").await?.into_iter();
+            Ok(all.filter(|it| it.expires_s > 0).map(|it| (it.name, it.made_s)).collect())
+        };
+        self.inherited.get_or_try_init(look).await
+    }
+
     fn first_seen(&self, invitation: &Invitation) -> Instant {
         let key = (invitation.name.clone(), invitation.made_s);
         *self.seen.lock().entry(key).or_insert_with(Instant::now)
@@ -224,6 +251,9 @@ impl Invitations {
             Some(Some(first)) if first == key.fingerprint() => true,
             Some(Some(_)) => return Err(Failure::Uninvited("has been used, by another machine")),
         };
+        if !is_repeat && self.is_of_unknown_age(&invitation).await? {
+            return Err(Failure::Uninvited(REBOOTED));
+        }
         self.check_free(&mut transaction, &member, invitation.again || is_repeat).await?;
         let fingerprint = key.fingerprint().into();
         if !enrolments::load(&self.catalog, &mut transaction, &member).await?.knows(fingerprint) {
@@ -441,16 +471,39 @@ mod tests {
     /// K44.
     #[tokio::test(flavor = "multi_thread")]
     async fn an_invitation_ages_while_no_controller_runs() {
-        assert_ages_in_an_outage(|_| ()).await;
+        assert_ages_in_an_outage(|_| (), "has expired").await;
+    }
+
+    /// K60.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_invitation_ages_while_every_controllers_machine_is_off() {
+        assert_ages_in_an_outage(|it| it.boot = Some("another".into()), REBOOTED).await;
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn an_invitation_ages_while_every_controllers_machine_is_off() {
-        baton_known_bug::known_bug!("K60" fails with "it has outlived its time");
-        assert_ages_in_an_outage(|it| it.boot = Some("another".into())).await;
+    async fn a_reboot_spares_an_invitation_that_is_used_or_that_another_controller_still_times() {
+        let rebooted = |it: &Invitations| Invitations {
+            boot: Some("another".into()),
+            ..Invitations::new(&it.config, it.signer.clone(), it.catalog.clone())
+        };
+        let age = async |it: &Invitations| {
+            it.sweep(unix_s()).await.unwrap();
+            it.seen.lock().values_mut().for_each(|it| *it -= Duration::from_secs(10));
+            it.sweep(unix_s()).await.unwrap();
+        };
+        let Invited { invitations, join, .. } = &invite(600).await;
+        invitations.join(join, yes()).await.unwrap();
+        assert!(rebooted(invitations).join(join, yes()).await.is_ok());
+
+        let Invited { invitations: survivor, join, .. } = &invite(600).await;
+        let returned = rebooted(survivor);
+        age(&returned).await;
+        assert_eq!(returned.join(join, yes()).await.err(), Some(Failure::Uninvited(REBOOTED)));
+        age(survivor).await;
+        assert!(returned.join(join, yes()).await.is_ok());
     }
 
-    async fn assert_ages_in_an_outage(meanwhile: fn(&mut Invitations)) {
+    async fn assert_ages_in_an_outage(meanwhile: fn(&mut Invitations), why: &'static str) {
         let (now_s, Invited { invitations, join, .. }) = (unix_s(), &mut invite(1).await);
         let deadline_s = uptime_s() + 1;
         while uptime_s() <= deadline_s {
@@ -459,7 +512,7 @@ mod tests {
         invitations.seen.lock().clear();
         meanwhile(invitations);
         let refusal = invitations.join_at(join, yes(), now_s).await.err();
-        assert_eq!(refusal, Some(Failure::Uninvited("has expired")), "it has outlived its time");
+        assert_eq!(refusal, Some(Failure::Uninvited(why)), "it has outlived its time");
     }
 
     /// K43.

@@ -27,8 +27,11 @@ pub fn judge(
     let (drive_us, awaited) = awaited_drive(disk, replicas).unwrap_or((0, target));
     let drive = || {
         let (path, node) = (awaited.slowest_drive.as_deref().unwrap_or("?"), &awaited.node);
-        let why =
-            format!("requests take {mean}, and drive {path} of node {node} takes {}", ms(drive_us));
+        let why = format!(
+            "requests take {mean}, and drive {path} of node {node} takes {}. It is slow, or other VMs \
+             keep it busy: see `baton top`",
+            ms(drive_us)
+        );
         (WaitsFor::Drive, why)
     };
     let network_us = u64::from(disk.path.ping_us);
