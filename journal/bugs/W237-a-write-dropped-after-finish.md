@@ -1,6 +1,6 @@
 # W237: a write sent after `finish`, and before an orderly disconnect, is dropped
 
-**Open.**
+**Narrowed.** What is left is a limit, for the reason below. A second reader attacked that argument, with the order of epoll's events and with an agent that is cut off, and it stood.
 
 ## How it showed
 
@@ -26,8 +26,16 @@ The client talks only to the agent, so the logs and the catalog are the same in 
 | Ask the lead volume's log before dropping a write | It says "lifted" in both. A build that kept such writes until that answer passed B, and in A overwrote the source's acknowledged write. |
 | Have the kernel say when the bytes came | With `SO_TIMESTAMP`, a Unix stream socket gave no time. A `SOCK_SEQPACKET` one did, but NBD clients can't connect to that. It would also rest P9 on two machines' clocks. |
 | Keep the write if the source has written nothing since the agent last looked | That lands a departed client's held write in A. |
-| Let `finish` answer only once the destination has heard | That rules B out. But `switch` and `finish` would then fail for as long as a destination is down, and a bounded wait only moves the gap. |
+| Let `finish` answer only once the destination has heard | That rules B out. But `switch` and `finish` would then fail for as long as a destination is down. |
+
+## Fix
+
+`switch` and `finish` of a held migration send the destination its export as claimed, and wait up to 3 s for the answer if that host is connected. The agent answers once it has lifted the hold. So B needs an agent that is paused for all of those 3 s, or cut off from the controllers.
 
 ## Tests
 
-`a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish` is B, and is expected to fail. `a_paused_agent_drops_a_write_whose_client_disconnected_before_finish` is A.
+`a_paused_agent_drops_a_write_whose_client_disconnected_before_finish` is A, and shows the wait. `an_agent_that_is_paused_once_finish_has_answered…` is B with an agent that has heard.
+
+## Cost
+
+Each of those calls takes one more round trip, and a flush of the agent's folder.

@@ -23,6 +23,8 @@ struct Waiting {
     caller: Caller,
     generation: Generation,
     revision: Revision,
+    /// If so, it also waits for the end of any hold.
+    is_claimed: bool,
 }
 
 /// It may be a late copy of a command, for a generation that is over. Or a VM is waiting for it, since
@@ -100,13 +102,14 @@ impl Exports {
                 let is_new = agent.standing(generation).is_none();
                 match self.serve(now, *export, agent, frontend) {
                     Ok(export) => {
+                        let is_claimed = export.claimed;
                         let revision = self.archive.save(export);
                         self.unconfirmed.remove(&generation);
                         if is_new {
                             self.untried
                                 .insert(generation, Untried { revision, is_presented: false });
                         }
-                        return self.wait(Waiting { caller, generation, revision });
+                        return self.wait(Waiting { caller, generation, revision, is_claimed });
                     }
                     Err(error) => Err(error),
                 }
@@ -226,7 +229,10 @@ impl Exports {
         }
         for waiting in std::mem::take(&mut self.waiting) {
             let result = match agent.standing(waiting.generation) {
-                Some(Standing::Open) if waiting.revision <= self.saved => {
+                Some(Standing::Open)
+                    if waiting.revision <= self.saved
+                        && !(waiting.is_claimed && agent.is_held(waiting.generation)) =>
+                {
                     self.present(waiting.generation, agent);
                     let socket = frontend.socket(waiting.generation).display().to_string();
                     Ok(Done::Exported { socket })

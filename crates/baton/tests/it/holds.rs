@@ -1,6 +1,7 @@
 //! By default a migration's destination writes only once its source has let go.
 
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use baton_api::{Exports, Migration, MigrationState};
 use baton_nbd_client::{Client, Error};
@@ -102,4 +103,51 @@ fn a_migration_shows_its_hold_until_that_is_lifted() {
     api.post("migrations", other).refused(409, "other arguments");
     write(&new["data"], 1).unwrap();
     assert_eq!(shown("m"), (MigrationState::Switched, true, false));
+}
+
+/// A held destination's client, whose source has written 1s. Also its export.
+fn held_client(cluster: &TestCluster) -> (Client, String) {
+    let source = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    cluster.baton("migration begin move --attachment vm --to h2 --hold-writes").ok();
+    write(source, 1).unwrap();
+    let uri = cluster.api.get("migrations/move").ok::<Migration>().exports["disk"].clone();
+    (Client::connect(&uri).unwrap(), uri)
+}
+
+fn write_and_leave(mut client: Client) {
+    client.send_write(0, &[2; 4096]).unwrap();
+    client.send_disconnect().unwrap();
+}
+
+fn first_byte_after_a_later_write(uri: &str) -> u8 {
+    Client::connect(uri).unwrap().write(4096, &[3; 4096]).unwrap();
+    read(uri)
+}
+
+/// W237. The call waits for the agent, though not for ever.
+#[test]
+fn a_paused_agent_drops_a_write_whose_client_disconnected_before_finish() {
+    let cluster = TestCluster::start();
+    let (client, uri) = held_client(&cluster);
+    cluster.process("h2").pause().unwrap();
+    write_and_leave(client);
+    let began = Instant::now();
+    cluster.api.step("move", "finish").ok::<Migration>();
+    assert!(began.elapsed() >= Duration::from_secs(3), "it did not wait for the destination");
+    cluster.process("h2").resume().unwrap();
+    assert_eq!(first_byte_after_a_later_write(&uri), 1);
+}
+
+/// W237. The agent has had no write, and so has not asked the log.
+#[test]
+fn an_agent_that_is_paused_once_finish_has_answered_finishes_a_write_whose_client_then_leaves() {
+    for step in ["finish", "switch"] {
+        let cluster = TestCluster::start();
+        let (client, uri) = held_client(&cluster);
+        cluster.api.step("move", step).ok::<Migration>();
+        cluster.process("h2").pause().unwrap();
+        write_and_leave(client);
+        cluster.process("h2").resume().unwrap();
+        assert_eq!(first_byte_after_a_later_write(&uri), 2, "the write was dropped");
+    }
 }

@@ -88,44 +88,6 @@ fn a_held_write_ends_with_its_client() {
     assert!(living.read(0, 5 * 4096).unwrap() == [&[3; 4 * 4096][..], &[2; 4096]].concat());
 }
 
-/// The destination's agent is paused across `finish`, and across one client's write and disconnect.
-/// Returns the first byte of the disk: the source's 1, or that client's 2.
-fn leave_a_write_beside_finish(is_after_finish: bool) -> u8 {
-    let cluster = TestCluster::start();
-    let source = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
-    cluster.baton("migration begin move --attachment vm --to h2 --hold-writes").ok();
-    Client::connect(source).unwrap().write(0, &[1; 4096]).unwrap();
-    let uri = &cluster.api.get("migrations/move").ok::<Migration>().exports["disk"];
-    let mut client = Client::connect(uri).unwrap();
-    let finish = || cluster.api.step("move", "finish").ok::<Migration>();
-
-    cluster.process("h2").pause().unwrap();
-    if is_after_finish {
-        finish();
-    }
-    client.send_write(0, &[2; 4096]).unwrap();
-    client.send_disconnect().unwrap();
-    drop(client);
-    if !is_after_finish {
-        finish();
-    }
-    cluster.process("h2").resume().unwrap();
-    let mut disk = Client::connect(uri).unwrap();
-    disk.write(4096, &[3; 4096]).unwrap();
-    disk.read(0, 4096).unwrap()[0]
-}
-
-#[test]
-fn a_paused_agent_drops_a_write_whose_client_disconnected_before_finish() {
-    assert_eq!(leave_a_write_beside_finish(false), 1);
-}
-
-#[test]
-fn a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish() {
-    baton_known_bug::known_bug!("W237" fails with "the write was dropped");
-    assert!(leave_a_write_beside_finish(true) == 2, "the write was dropped");
-}
-
 /// W99, L230. The limit keeps the writes in the agent until well after the call has come.
 #[test]
 fn a_detach_lets_the_writes_before_an_orderly_disconnect_finish_but_does_not_wait_for_long() {

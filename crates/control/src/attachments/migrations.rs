@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
 use baton_plan::handoff::{Handoff, Next, Verdict, Wish};
+use baton_proto::admin::Export;
 use baton_proto::planted::Bug;
 use baton_proto::{
     ClaimKey, Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record, Since,
@@ -398,6 +399,9 @@ impl UnderWay<'_> {
                 None => {}
             }
         }
+        if self.migration.state == State::Switched && matches!(wish, Wish::Switch | Wish::Finish) {
+            self.tell_destination().await;
+        }
         if self.migration.state == State::Switched && wish == Wish::Finish {
             self.detach_source().await?;
         }
@@ -587,6 +591,15 @@ impl UnderWay<'_> {
     async fn has_had(&self, volume: &Volume, owner: Generation) -> Result<bool> {
         let described = self.targets.describe(volume).await?;
         Ok(described.description.state.ownership.has_owned(owner))
+    }
+
+    /// Until its agent has heard that the hold is over, it drops the writes of clients that leave. It is
+    /// waited for only while it is connected, and for a few seconds, since it may be the one that has died.
+    async fn tell_destination(&self) {
+        if has_hold(&self.migration) {
+            let export = self.exports.for_destination(&self.migration, &self.volumes);
+            drop(self.hosts.export(Export { claimed: true, holds_writes: false, ..export }).await);
+        }
     }
 
     async fn detach_source(&mut self) -> Result<()> {
