@@ -312,7 +312,7 @@ pub struct Report {
     pub quarantined: Sample,
     /// Targets here with blocks that no replica can read.
     pub unreadable: Sample,
-    /// Targets here whose voters are all current, and yet not all whole, and not just for a fill.
+    /// Targets here whose placed members are all current voters, and yet not all whole, and not just for a fill.
     pub lacking: Sample,
     /// Replicas here that have long been unable to get the rest of their origins.
     pub stalled_fills: Sample,

@@ -235,6 +235,11 @@ fn without_a_good_token_the_page_asks_for_one_and_shows_nothing() {
     }
     tab.submit("#login", &format!("“{}” ", cluster.manifest().read_token));
     tab.wait_for("#figures", "Nodes up 3");
+
+    // W463. With no token it asks no more, so nothing that it has shown may stay.
+    tab.on("html", "ownerDocument.location.assign('#token=')");
+    tab.wait_for("title", "a token is needed");
+    assert!(![" ok ", " up ", "updated"].iter().any(|it| tab.text("body").contains(it)));
 }
 
 /// W89, W95

@@ -75,7 +75,7 @@ fn bookmark(cluster: &TestCluster) -> PathBuf {
 }
 
 /// A copy of the file is as void as one from an earlier boot.
-fn reboot_controller(cluster: &TestCluster) {
+pub fn reboot_controller(cluster: &TestCluster) {
     let copy = bookmark(cluster).with_extension("copy");
     fs::copy(bookmark(cluster), &copy).unwrap();
     fs::rename(copy, bookmark(cluster)).unwrap();

@@ -103,7 +103,8 @@ impl Reports {
             }
         }
         // A replica that is cut off, or left over from a move, knows of no target though there is one.
-        let mut lost = BTreeSet::from_iter(self.listed(|it| &it.leaderless).chain(unheld));
+        let idle = self.listed(|it| &it.leaderless).chain(self.listed(|it| &it.quarantined));
+        let mut lost = BTreeSet::from_iter(idle.chain(unheld));
         lost.retain(|it| !served.contains(*it) && !degraded.listed.contains(it));
         lost.retain(|it| !self.1.contains(it));
         lost.extend(waiting);
@@ -206,19 +207,26 @@ mod tests {
         assert_eq!([served, snapshots, filling], [VOLUMES, 2 * VOLUMES, 7]);
     }
 
+    /// W510
+    #[test]
+    fn a_volume_that_has_only_quarantined_copies_is_unavailable() {
+        let reports = reports(3, |report, volume, rank| match rank {
+            0 if volume.0 >= 5 => report.add_served(served(volume)),
+            _ => report.quarantined.add(volume),
+        });
+        assert_eq!(reports.service(BTreeSet::new()).unavailable.count(), 5);
+    }
+
+    fn served(volume: VolumeId) -> Served {
+        let base = Default::default();
+        Served { volume, snapshots: 0, is_filling: false, footprint_bytes: 0, base }
+    }
+
     /// W90
     #[test]
     fn a_healthy_volume_is_not_unavailable_for_a_leftover_replica_that_knows_of_no_target() {
         let reports = reports(2, |report, volume, rank| match rank {
-            0 if volume.0 >= 5 => {
-                report.add_served(Served {
-                    volume,
-                    snapshots: 0,
-                    is_filling: false,
-                    footprint_bytes: 0,
-                    base: Default::default(),
-                });
-            }
+            0 if volume.0 >= 5 => report.add_served(served(volume)),
             _ => report.leaderless.add(volume),
         });
         let service = reports.service(BTreeSet::new());

@@ -9,8 +9,8 @@ use baton_proto::admin::{Command, CommandError};
 use baton_proto::{Party, Reader, ShardId};
 use futures_util::future::join_all;
 
-use crate::catalog::Catalog;
 use crate::catalog::rows::{RosterVersion, VolumeName};
+use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Machine, Sighting, Tally};
 use crate::part::part;
@@ -86,6 +86,21 @@ impl Doubts {
         let reports = self.fleet.reports();
         let for_good = reports.by_replicas(|report| &report.in_doubt_for_good.0);
         let for_now = reports.by_replicas(|report| &report.in_doubt).without(&for_good);
+        let unwitnessed = reports.by_replicas(|report| &report.unwitnessed);
+        // The controller's word may be all that these lack, and that risks nothing.
+        if self.catalog.guard().check() == Err(CatalogError::Unconfirmed)
+            && !for_now.listed().is_disjoint(unwitnessed.listed())
+        {
+            let api::Sample { count, first } = named(&self.catalog.unguarded(), &for_now).await;
+            return vec![critical(
+                format!(
+                    "{count} volumes wait after a reboot, with their I/O held, while the catalog is \
+                     not confirmed: {}",
+                    list(&first)
+                ),
+                "Start the nodes, or run `baton catalog trust`. Then ask again: they may need no more.",
+            )];
+        }
         let (absent, frozen) = tokio::join!(
             self.doubt_problem(
                 &for_now,

@@ -1,12 +1,12 @@
 //! Nodes, as the API shows them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_api::{self as api, NodeMode, Page, Paging, Problem};
-use baton_proto::Party;
 use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
+use baton_proto::{NodeId, Party};
 use futures_util::future::join_all;
 
 use crate::Upkeep;
@@ -19,6 +19,18 @@ use crate::nodes::stakes::Stakes;
 use crate::part::part;
 use crate::problems::{NAMED_MAX, list, or_else, warning};
 use crate::room::Room;
+
+/// What would become of a node's replicas if it never returned, as far as its first few volumes show.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Rebuild {
+    Whole,
+    Partial,
+    /// No other node can take any of them.
+    NoPlace,
+    /// None of them has a majority, or the catalog does not answer.
+    #[default]
+    Held,
+}
 
 part! {
     pub struct NodeViews {
@@ -65,18 +77,47 @@ impl NodeViews {
         shown
     }
 
-    /// Only its first few volumes are asked. The others leave, and then those that can't come first.
-    async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
+    pub async fn rebuilds_of_absentees(&self) -> BTreeMap<NodeId, Rebuild> {
+        let roster = self.fleet.roster();
+        let foresee = async |node: &Node| {
+            let places = self.places(node).await?;
+            let has = |answer| places.iter().any(|(_, it)| *it == answer);
+            let rebuild = match (has(Some(true)), has(Some(false)), has(None)) {
+                (_, false, false) => Rebuild::Whole,
+                (true, ..) => Rebuild::Partial,
+                (false, true, _) => Rebuild::NoPlace,
+                (false, false, true) => Rebuild::Held,
+            };
+            Some((node.id(), rebuild))
+        };
+        let is_absent = |it: &&Node| !it.running_shards().all(|shard| self.fleet.is_up(shard));
+        let asked = Vec::from_iter(roster.nodes_in_use().filter(is_absent).map(foresee));
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// Whether another node could take the replica, for each of the node's first few volumes. The others
+    /// leave, and then those that can't come first. It is `None` for one whose target does not answer.
+    async fn places(&self, node: &Node) -> Option<Vec<(String, Option<bool>)>> {
         let prefix = format!("{}/", node.id());
-        let placed = self.catalog.page::<Placed>(&prefix, None, NAMED_MAX).await.ok()?;
+        let placed = async { self.catalog.page::<Placed>(&prefix, None, NAMED_MAX).await.ok() };
+        let placed = or_else(placed, || None).await?;
         let ask = async |placed: &Placed| {
             let volume = self.catalog.get::<Volume>(&placed.name).await.ok()??;
+            if !self.targets.is_served(&volume).await {
+                return None;
+            }
             let description = self.targets.describe(&volume).await.ok()?.description;
             let cluster = self.fleet.recent_cluster(self.upkeep.policy());
-            (!cluster.can_leave(node.id(), &description)).then_some(volume.name)
+            Some(cluster.can_leave(node.id(), &description))
         };
         let asked: Vec<_> = placed.iter().map(|it| or_else(ask(it), || None)).collect();
-        let stuck: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
+        let answers = join_all(asked).await;
+        Some(placed.into_iter().map(|it| it.name).zip(answers).collect())
+    }
+
+    async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
+        let places = self.places(node).await?.into_iter();
+        let stuck = Vec::from_iter(places.filter(|it| it.1 == Some(false)).map(|it| it.0));
         let (Node { name, rack, .. }, volumes) = (node, list(&stuck));
         (!stuck.is_empty()).then(|| {
             warning(

@@ -61,6 +61,7 @@ impl Status {
         self.node_views.await_admissions().await;
         self.hosts.await_dialling().await;
         self.unheld.ask_targets().await;
+        or_else(self.unheld.catch_up(), || ()).await;
         let roster = self.fleet.roster();
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());
@@ -97,7 +98,8 @@ impl Status {
             async { tokio::join!(self.doubts.problems(), self.holdups.problems()) },
             async {
                 let racks = or_else(self.volume_problems.of_changed_racks(), || None);
-                tokio::join!(self.volume_problems.of_last_copies(&reports), racks)
+                let last_copies = self.volume_problems.of_last_copies(&reports);
+                tokio::join!(last_copies, racks, self.node_views.rebuilds_of_absentees())
             },
         );
         let (((stranded, remedies), degraded), unavailable, unreadable, set_aside, waits) = volumes;
@@ -141,11 +143,11 @@ impl Status {
         }
         // An old roster would mislead.
         if status.catalog != CatalogState::Old {
-            problems.extend(self.volume_problems.list(&status, &reports));
+            problems.extend(self.volume_problems.list(&status, &reports, &service.unavailable));
             problems.extend(remedies);
             problems.extend(risks.0.into_iter().chain(risks.1));
             problems.extend(waits.problem());
-            problems.extend(self.node_problems.list(&status.nodes));
+            problems.extend(self.node_problems.list(&status, &risks.2));
             problems.extend(self.control_problems(&absent_hosts));
             let stalled = Vec::from_iter(self.waits.stalled());
             let holds = or_else(self.migration_holds.problems(&stalled), || Ok(Vec::new())).await;

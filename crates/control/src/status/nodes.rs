@@ -1,16 +1,17 @@
 //! What is wrong with nodes and their drives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_api::{self as api, DriveState, NodeMode, Problem};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
-use baton_proto::{Identity, Party, Role};
+use baton_proto::{Identity, NodeId, Party, Role};
 
 use crate::Upkeep;
 use crate::catalog::rows::Node;
 use crate::members::{Fleet, Links, Versions, WriteOffs};
+use crate::nodes::views::Rebuild;
 use crate::part::part;
 use crate::problems::{STUCK_FLUSH_US, critical, list, warning};
 
@@ -30,14 +31,21 @@ part! {
 }
 
 impl NodeProblems {
-    pub fn list(&self, nodes: &[api::Node]) -> Vec<Problem> {
-        let roster = self.fleet.roster();
+    pub fn list(&self, status: &api::Status, rebuilds: &BTreeMap<NodeId, Rebuild>) -> Vec<Problem> {
+        let (roster, nodes) = (self.fleet.roster(), &status.nodes);
         let mut problems: Vec<_> = nodes.iter().flat_map(|node| node.problems.clone()).collect();
         let in_use: Vec<_> = nodes.iter().filter(|node| node.mode != NodeMode::Removed).collect();
         if in_use.len() < REPLICAS {
             let message =
                 format!("only {} nodes have joined, and a volume needs three", in_use.len());
             problems.push(critical(message, "Start more nodes."));
+        } else if in_use.iter().filter(|node| node.up).count() < REPLICAS - 1
+            && status.unavailable.count == 0
+            && !status.waiting_for_reports
+        {
+            // To count the volumes takes the catalog, and some time.
+            let message = "fewer than two nodes are up, so no volume can be served".into();
+            problems.push(critical(message, "Start the nodes."));
         }
         let cramped: BTreeSet<_> = (self.fleet.sightings().into_iter())
             .filter(|(_, sighting)| sighting.report.health.space != Space::Ample)
@@ -47,7 +55,8 @@ impl NodeProblems {
             if !up && let Some(node) = roster.nodes.get(&baton_proto::NodeId::named(name)) {
                 // One that waits for a write-off is running, and is listed below.
                 let is_absent = self.write_offs.of(node.id()).is_none();
-                problems.extend(is_absent.then(|| self.absence(node)));
+                let rebuild = rebuilds.get(&node.id()).copied().unwrap_or_default();
+                problems.extend(is_absent.then(|| self.absence(node, rebuild)));
             } else if *mode == NodeMode::Draining {
                 let row = roster.nodes.get(&baton_proto::NodeId::named(name));
                 let advice = match row.filter(|it| it.window_left_s() > 0) {
@@ -112,14 +121,27 @@ impl NodeProblems {
         })
     }
 
-    fn absence(&self, node: &Node) -> Problem {
+    fn absence(&self, node: &Node, rebuild: Rebuild) -> Problem {
         let name = &node.name;
+        let obstacle = match rebuild {
+            Rebuild::Whole | Rebuild::Partial => None,
+            Rebuild::NoPlace => Some(format!(
+                "No other node can take its replicas: add a node or free space, in rack {} or in one \
+                 that its volumes don't use.",
+                node.rack
+            )),
+            Rebuild::Held => {
+                Some("A replica can be rebuilt only while its volume has a majority, and the catalog is in use.".into())
+            }
+        };
         if self.fleet.roster().is_revoked(node) {
             return warning(
                 format!("node {name} in rack {} is revoked, and can't return", node.rack),
                 format!(
-                    "Its replicas are rebuilt at once, as far as other nodes can take them. \
-                     `baton node remove {name}` waits for that, and ends this warning."
+                    "{} `baton node remove {name}` waits for the rebuild, and ends this warning.",
+                    obstacle.as_deref().unwrap_or(
+                        "Its replicas are rebuilt at once, as far as other nodes can take them."
+                    )
                 ),
             );
         }
@@ -150,19 +172,19 @@ impl NodeProblems {
         };
         let window_s = Some(node.window_left_s()).filter(|&it| it > 0);
         let left_s = self.upkeep.grace_s.checked_sub(away_s).max(window_s);
-        let advice = match left_s {
-            Some(left_s) if node.mode != NodeMode::Removing => format!(
-                "{remedy} Otherwise its replicas are rebuilt elsewhere in {left_s} s, \
+        let left_s = left_s.filter(|_| node.mode != NodeMode::Removing);
+        let some = if rebuild == Rebuild::Whole { "" } else { "some of " };
+        let advice = match (obstacle, left_s) {
+            (Some(obstacle), _) => format!("{remedy} {obstacle}"),
+            (None, Some(left_s)) => format!(
+                "{remedy} Otherwise {some}its replicas are rebuilt elsewhere in {left_s} s, \
                  or at once after `baton node remove {name}`."
             ),
-            _ => format!(
-                "Its replicas are rebuilt as far as other nodes can take them: with only three racks, \
-                 that needs one in rack {}. If it is gone for good: `baton node remove {name}`.",
-                node.rack
+            (None, None) => format!(
+                "{remedy} Its replicas are rebuilt as far as other nodes can take them. If it is gone \
+                 for good: `baton node remove {name}`."
             ),
         };
-        let is_due = left_s.is_none() || node.mode == NodeMode::Removing;
-        let advice = if is_starting && is_due { format!("{remedy} {advice}") } else { advice };
         warning(format!("node {name} in rack {} {state} for {away_s} s", node.rack), advice)
     }
 }
@@ -174,7 +196,7 @@ fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {
         DriveState::Failed => (
             format!("has failed{why}"),
             format!(
-                "What it held is rebuilt from other nodes. Replace it, and then \
+                "What it held is rebuilt from other nodes, as far as there is room. Replace it, and then \
                  `baton node drive add {node} {path}`; or `baton node drive remove {node} {path}`."
             ),
         ),

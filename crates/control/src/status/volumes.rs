@@ -12,7 +12,7 @@ use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Move, Placed, Volume};
 use crate::failure::Result;
-use crate::members::{Fleet, Reports, Targets};
+use crate::members::{Fleet, Reports, Tally, Targets};
 use crate::part::part;
 use crate::problems::{LISTED_MAX, NAMED_MAX, critical, list, named, or_else, warning};
 use crate::volumes::views::VolumeViews;
@@ -64,7 +64,7 @@ impl VolumeProblems {
         Ok((extents > 0).then(|| extents.div_ceil(per_s)))
     }
 
-    pub fn list(&self, status: &api::Status, reports: &Reports) -> Vec<Problem> {
+    pub fn list(&self, status: &api::Status, reports: &Reports, unserved: &Tally) -> Vec<Problem> {
         let api::Status { unavailable, unreadable, set_aside, degraded, .. } = status;
         let mut problems = Vec::new();
         // Those that wait for a frozen replica have no node to bring back, and a problem of their own.
@@ -73,8 +73,8 @@ impl VolumeProblems {
             problems.push(critical(
                 format!("{count} volumes have no majority, and their I/O is held: {names}"),
                 "Bring their nodes back, with the disks that they had: a machine that was replaced can \
-                 join again. If two of a volume's three are gone for good, \
-                 `baton volume salvage` makes a new one from the third, which may lack acknowledged \
+                 join again. If two or more of a volume's three disks are gone or written off, \
+                 `baton volume salvage` makes a new one from the best copy that is left, which may lack acknowledged \
                  writes, and needs a second node in another rack.",
             ));
         }
@@ -100,7 +100,8 @@ impl VolumeProblems {
             let roster = self.fleet.roster();
             let outlook = match roster.nodes_in_use().any(|node| roster.is_revoked(node)) {
                 true => {
-                    "A revoked node's are rebuilt elsewhere, and any other catches up once its node is up."
+                    "A revoked node's are rebuilt as far as other nodes can take them, and any other \
+                     catches up once its node is up."
                 }
                 false => "They catch up by themselves once their nodes are up.",
             };
@@ -109,7 +110,7 @@ impl VolumeProblems {
                 format!("{outlook} Restart no other node until then."),
             ));
         }
-        let quarantined = reports.by_replicas(|report| &report.quarantined).count();
+        let quarantined = reports.by_replicas(|it| &it.quarantined).without(unserved).count();
         if quarantined > 0 {
             problems.push(warning(
                 format!(

@@ -9,7 +9,8 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{ShardId, VolumeId};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use crate::catalog::rows::{Placed, Unfinished, Volume, Work};
 use crate::catalog::{Catalog, Row};
@@ -22,7 +23,7 @@ use crate::upkeep::leftovers::Leftovers;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How often the catalog is read again for a shard that lacks some of its volumes.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
-const SHARDS_PER_ROUND: usize = 32;
+const SHARDS_AT_ONCE: usize = 32;
 /// A volume may have a target where it is not placed. Beyond this many, none is looked for.
 const ASKED_MAX: usize = 256;
 
@@ -35,12 +36,23 @@ part! {
     }
     owns {
         found: Mutex<BTreeSet<VolumeId>>,
+        as_of: watch::Sender<Option<Instant>>,
+        wake: Notify,
     }
 }
 
 impl Unheld {
     pub fn list(&self) -> BTreeSet<VolumeId> {
         self.found.lock().clone()
+    }
+
+    /// Waits until the list allows for every shard that has come or gone.
+    pub async fn catch_up(&self) {
+        let changed_at = Some(self.fleet.unsettled_at());
+        if self.catalog.is_open() && *self.as_of.borrow() < changed_at {
+            self.wake.notify_one();
+            drop(self.as_of.subscribe().wait_for(|it| *it >= changed_at).await);
+        }
     }
 
     pub async fn watch(self: Arc<Self>) {
@@ -58,12 +70,14 @@ impl Unheld {
     async fn keep_finding(&self) {
         let mut lacking = HashMap::new();
         loop {
-            sleep(INTERVAL).await;
+            drop(timeout(INTERVAL, self.wake.notified()).await);
             if self.catalog.is_open() {
+                let began = Instant::now();
                 self.refresh(&mut lacking).await;
                 let mut unheld = self.confirm(&lacking).await;
                 unheld.extend(self.unplaced().await.unwrap_or_default());
                 *self.found.lock() = unheld;
+                self.as_of.send_replace(Some(began));
             }
         }
     }
@@ -90,9 +104,14 @@ impl Unheld {
             }
             Ok((shard, Lacking { since, found_at: Instant::now(), volumes }))
         };
-        let found: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(find).collect();
-        // What fails is looked at afresh in the next round.
-        lacking.extend(join_all(found).await.into_iter().flatten());
+        // Each that has come or gone is looked at now, and the rest in turn.
+        let changed = due.iter().filter(|shard| !lacking.contains_key(shard)).count();
+        due.truncate(changed.max(SHARDS_AT_ONCE));
+        for some in due.chunks(SHARDS_AT_ONCE) {
+            let found = Vec::from_iter(some.iter().copied().map(find));
+            // What fails is looked at afresh in the next round.
+            lacking.extend(join_all(found).await.into_iter().flatten());
+        }
     }
 
     async fn confirm(&self, lacking: &HashMap<ShardId, Lacking>) -> BTreeSet<VolumeId> {
@@ -107,7 +126,9 @@ impl Unheld {
             if rank < ASKED_MAX {
                 let volume = self.catalog.get::<Volume>(&name).await.ok()??;
                 let is_founded = volume.id == id && volume.founders.is_none();
-                if !is_founded || self.targets.describe(&volume).await.is_ok() {
+                let mut shards = volume.placement.shards.iter().chain(&volume.leaving);
+                let may_have_target = shards.any(|&shard| self.fleet.is_up(shard));
+                if !is_founded || may_have_target && self.targets.describe(&volume).await.is_ok() {
                     return None;
                 }
             }

@@ -84,7 +84,10 @@ impl VolumeViews {
             0 if description.is_fill_stalled => {
                 Some("it can't get the rest of the snapshot that it fills from".into())
             }
-            0 if current >= REPLICAS && !description.are_copies_whole && !is_filling => {
+            0 if description.has_placed_voters()
+                && !description.are_copies_whole
+                && !is_filling =>
+            {
                 Some("its replicas lack blocks that none in reach can give them".into())
             }
             0 if current >= REPLICAS && fills_from_remnant => Some(

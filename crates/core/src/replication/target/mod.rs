@@ -354,7 +354,7 @@ impl Target {
             report.leaderless.add(group.volume);
         } else if !are_current {
             report.degraded.add(group.volume);
-        } else if !is_whole && !is_only_filling {
+        } else if !is_whole && !is_only_filling && self.followers.are_placed_current(cx, group) {
             report.lacking.add(group.volume);
         }
         let is_readable = group.unreadable_extents(cx) == 0;

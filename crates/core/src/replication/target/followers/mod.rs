@@ -115,7 +115,13 @@ impl Followers {
         self.conditions(cx, group).filter(is_current).map(|(member, _)| member)
     }
 
-    /// Those of them whose copies are whole.
+    /// Whether the three that are placed are among those, and vote. Until then a move is still copying.
+    pub fn are_placed_current(&self, cx: &Context, group: &Group) -> bool {
+        let is_placed = |it: &Member| it.is_new_voter() && group.placed.contains(&it.shard);
+        self.current(cx, group).filter(is_placed).count() >= group.placed.len()
+    }
+
+    /// The current members whose copies are whole.
     pub fn whole<'a>(&'a self, cx: &'a Context, group: &'a Group) -> impl Iterator<Item = Member> {
         let is_whole = |it: &Member| self.get(it.id).map_or(group.is_whole, |it| it.is_whole);
         self.current(cx, group).filter(is_whole)
