@@ -1315,12 +1315,13 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `backups_are_listed_and_pruned_as_they_were_made…` | Since W381's fix it counts the markers only after a backup with a later date. | Model-reviewed: it still demands that they go, and now also that they stay until then. |
 | `a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying` | It wants a write applied on each disk within 100 ms, over and over for a second. | A reviewer found its last form weaker, since that watched for only 110 ms, and asked for this one. Model-reviewed: stricter than that, but **narrower** than the first, which bounded reads and answers too. |
 
-## One device, one guest
+## One device, one guest; and the end of a hold
 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_devices_writes_fail_once_their_guest_has_ended…`, `a_hold_of_version_18_fails_an_ended_guests_write…`, `a_guest_has_ended_only_while_no_domain…` | Their mechanism is gone ([L235](bugs/L235-a-dead-guests-write-that-looks-new.md)). `hypervisor.sh` tells the first one's story on a real device. An end now counts even if another guest has started. | Not yet reviewed. |
 | `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` | It is `a_busy_sources_yield_frees_a_device_only_once…`, which demands that the hold stays. The other tests of devices' writes answer the agent's new question. | Not yet reviewed. |
+| `a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish` | It was marked, and its story is now a limit ([W237](bugs/W237-a-write-dropped-after-finish.md)). Its successor pauses the agent once the call has answered. Its twin also demands the wait of 3 s. | Not yet reviewed. |
 ## Seeds that a new format has moved
 
 | Test | What it does now | Review |
