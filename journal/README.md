@@ -127,6 +127,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [An unconfirmed expulsion](bugs/W111-an-unconfirmed-expulsion.md): a rebuild may start from a roster that was never confirmed.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
+- [Old versions wait](old-versions-wait.md): every version opens, and only the last two serve.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [Asking libvirt](asking-libvirt.md): how an agent learns that a guest has left, and how long that pauses its writes.
 - [Growing under a guest](growing-under-a-guest.md): the agent hangs up on clients that are sure to dial again.

@@ -1340,3 +1340,16 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | --- | --- | --- |
 | Seven that revoke a name which was never a member's, in `catalog`, `half_done`, `keys`, `rebuilds`, `roster`, `up` and `hostile/grants` | They say `in_advance`, which that needs since K70's fix. They demand the same. | |
 | `metrics_name_no_vm_to_a_caller_with_no_token` | It asked on loopback, which stays open. `off_loopback_metrics_need_a_token…` asks every port and route from another machine. | |
+
+## Versions 18 and 19 are no longer served
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `every_member_rolls_forward_and_back_under_load…` from 0.1.0 | Deleted: no such roll exists. The roll from the last release is the same test, and `upgrade::waiting` has the new way. | |
+| `upgrade::finalising_…`, `a_node_that_has_missed_its_labels…`, `upgrade::fetches` | They start from 0.3.0, and not 0.1.0. One no longer copies a node's ballast to its 1 MiB disk. | |
+| `Site::assert_refuses` | It compares a drive's first file by its bytes, and not its time, which 0.3.0 changes by opening it. | |
+| `upgrade::estate` | From 0.1.0 and from 0.2.0. All are killed while a clone fills, and start on this build. The roll under load then goes to 0.3.0 and back. | |
+| `upgrade::{deletions, histories, holds, members}` | The old release does all that a mixed cluster did, and the upgrade is one stop. Two on rebuilds through a rolled-back controller are replaced by `an_emptied_node_host_or_catalog…`. | |
+| `upgrade::standbys`, on rebuilds before finalising | 0.2.0 makes the old catalog, and the nodes' deposits are removed before it is restored. L140's test demands that no call is answered meanwhile. | |
+| `upgrade::room`, `members::…may_not_stop…`, `before_finalising_a_job_follows…`, `a_standbys_record_names_its_cluster_only_once_finalised`, and the rig's and simulator's tests at 18 or 19 | Deleted: they tested serving at those versions. | |
+| `without_a_controller_a_node_runs…`, `a_taken_port_and_another_cluster…` | They label the folder first, since an empty node now waits. | |

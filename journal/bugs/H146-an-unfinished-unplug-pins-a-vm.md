@@ -25,8 +25,12 @@ It may share its generation, and so its export, with the VM. Three things follow
 ## Cost
 
 No format changes, but a controller of 0.2.0 would close a shared export, and would confirm a repeated unplug. So until version 20 only a connection's disk with a generation of its own is set aside.
-`an_unfinished_unplug_does_not_pin_its_vm_in_version_19_either` is expected to fail.
+`an_unfinished_unplug_does_not_pin_its_vm_in_version_19_either` showed that.
 
 ## What a tester of the fix found
 
 A frozen host did no harm, nor did a lost catalog, except after a finished migration (W257).
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -28,3 +28,7 @@ It needs version 20: one record, and a field of the hold's report.
 ## What a tester of the fix found
 
 The controller was killed 22 times around the fence. Each idle source let its destination write, and the one late write kept the hold.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -22,8 +22,12 @@ The last step of `a_device_outlives_its_agent_and_ends_with_its_export` has a vo
 
 ## Cost
 
-One more command in version 20, which each host gets once a minute. Until a cluster is finalised such a device still waits: `a_device_that_a_migration_has_left_behind_is_ended_in_version_19_too` is expected to fail.
+One more command in version 20, which each host gets once a minute. Until a cluster is finalised such a device still waits: `a_device_that_a_migration_has_left_behind_is_ended_in_version_19_too` showed that.
 
 ## What a tester of the fix found
 
 The first case passes, and reading found no gap.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -15,7 +15,7 @@ The other disks take a host's claim only with [a key that the lead's claim gives
 ## Tests
 
 `an_abort_leaves_the_source_a_disk_that_the_destination_claimed_out_of_turn`, and `an_agent_that_restarts_between_its_claims_gets_the_leads_key_again`. The simulator's migrations are locked too.
-`an_abort_leaves_the_source_its_disks_in_version_19_too` shows what remains until finalising, and is expected to fail.
+`an_abort_leaves_the_source_its_disks_in_a_migration_that_began_at_version_19` shows what remains, and is expected to fail.
 
 ## Cost
 
@@ -24,3 +24,7 @@ It needs version 20: the records `Lock` and `ClaimWithKey`, and a field of a vol
 ## What a tester of the fix found
 
 About 6,400 migrations of three disks gave no wrong answer, with late writes, racing aborts and kills, on new, mixed and finalising clusters. No hostile destination was run. The fix brought in T103.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). A migration that was offered at those versions stays without a lock, and that part is open. `an_abort_leaves_the_source_its_disks_after_an_upgrade_from_19` tests the rest.

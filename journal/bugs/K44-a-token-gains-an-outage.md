@@ -25,3 +25,7 @@ A field in the row, and one more read whenever that is written.
 ## What a tester of the fix found
 
 A token expired across an outage with the clock set back, and valid ones outlasted restarts.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -27,3 +27,7 @@ A unit's sandbox binds each writable folder onto itself, which looks like a moun
 The label is also made with `If-None-Match`. Two first backups with different keys could each write it and read their own back, and one was then left under the wrong label.
 
 **Tests:** `the_first_backup_does_not_go_under_a_mount_point_on_which_nothing_is_mounted`, and `of_two_that_begin_a_repository_at_once_with_different_keys_only_one_opens_it`.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `an_unmounted_repository_that_has_left_no_snapshot_is_missed_after_an_upgrade_from_19` tests it.

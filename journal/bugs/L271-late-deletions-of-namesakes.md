@@ -31,3 +31,7 @@ A cluster that is not finalised has no such guard.
 ## What a tester of the fix found
 
 Stale ids of connections and schedules got 409. Mixed releases, a rollback, finalising, rebuilds and a salvage all worked. A standby's late deletion was not tried.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -23,3 +23,7 @@ One more field in the record. The `baton standby` commands of 0.2.0 can't read a
 ## What a tester of the fix found
 
 Three standbys followed through an upgrade, rebuilds, replaced authorities, full backups and restores, and then refused another cluster's backup. One that 0.2.0 made is still applied, which is W380.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). A record that 0.2.0 last updated still names no cluster.

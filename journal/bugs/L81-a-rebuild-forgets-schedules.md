@@ -30,3 +30,7 @@ Setting or deleting a schedule needs a majority of the nodes. After a rebuild, e
 ## What a tester of the fix found
 
 Schedules outlasted new authorities, absent and expelled nodes, and old catalogs. Finalising returned too early (L140), and a warning ended too soon (W201).
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `a_schedule_outlasts_the_catalog_after_an_upgrade_from_19` tests it.

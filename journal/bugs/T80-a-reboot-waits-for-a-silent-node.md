@@ -18,7 +18,7 @@ If neither can hear a move's destination, the wait guards a write ([T115](T115-a
 ## Tests
 
 `a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third`, and `an_old_disk_waits_for_the_members_that_neither_it_nor_the_controller_can_hear`.
-`a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_18_too`, and its like for 19, are expected to fail.
+`a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_18_too`, and its like for 19, showed what was left.
 
 ## Cost
 
@@ -27,3 +27,7 @@ A new field in `Witness`, from version 20. Until that is finalised, the wait rem
 ## What a tester of the fix found
 
 The first case passes.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

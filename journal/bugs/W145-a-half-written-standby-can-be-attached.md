@@ -25,3 +25,7 @@ Cases that start a VM on a standby which is not promoted, such as L96's, now sto
 ## Cost
 
 A drill needs a clone of the standby's snapshot. Before finalising, a lost catalog forgets the standby, and so its guard. A save reads each volume's row.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `a_standbys_guard_outlasts_the_catalog_after_an_upgrade_from_19` tests it.

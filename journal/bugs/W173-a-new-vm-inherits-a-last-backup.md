@@ -17,3 +17,7 @@ A job knows its VM's volumes, and a backup that lacks one does not count: see [t
 ## What a tester of the fix found
 
 They held for jobs that 0.2.0 had stored, but brought in W210 and H190.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `a_job_knows_its_last_backups_volumes_without_its_snapshot_after_an_upgrade_from_19` tests it.

@@ -17,3 +17,7 @@ A detached VM's job rests, and keeps its times: see [the design](../what-a-job-v
 ## What a tester of the fix found
 
 They held for jobs that 0.2.0 had stored, but brought in W210 and H190.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `a_job_keeps_its_times_through_a_detach_after_an_upgrade_from_19` tests it.

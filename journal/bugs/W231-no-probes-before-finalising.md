@@ -1,6 +1,6 @@
 # W231: before finalising, `can-stop` and `drain` test no host's links and no large packets
 
-This bug is open. It is what is left of [W215](W215-a-drain-strands-a-host.md) at versions 18 and 19.
+It was what was left of [W215](W215-a-drain-strands-a-host.md) at versions 18 and 19.
 
 ## How it shows
 
@@ -20,4 +20,8 @@ No message of those versions has a host speak to a follower, or a follower send 
 
 ## Tests
 
-`upgrade::members::the_only_node_that_a_host_reaches_may_not_stop_before_finalising` is expected to fail.
+`the_only_node_that_a_host_reaches_may_not_stop_before_finalising` showed it.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -41,3 +41,7 @@ The six tests in `drive_outages.rs` fail without the fix. None of the cases was 
 ## What a tester of the fix found
 
 Reads waited 42 s for a follower's failed or hung drive. They ended at its return, a write-off or an overwrite. Clones, remnants and mixed releases were not tried.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -22,8 +22,12 @@ A first fix used the highest generation that had been offered, and was undone. A
 ## Cost
 
 A field in the attachment's row, from version 20. Before that, or with `if_generation` alone, the late call still can't be told from a new try.
-`a_late_beginning_does_nothing_in_version_19_either` is expected to fail.
+`a_late_beginning_does_nothing_in_version_19_either` showed that.
 
 ## What a tester of the fix found
 
 A late `begin` got 409 after an abort, a rebuild, a disk's removal and a finished move. Repeats, 0.2.0's command line and an unfinalised cluster all work.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -11,7 +11,7 @@ Upgrading again mends it, and no data is lost.
 
 0.2.0 counts 64 KiB for each row that such a trim makes. That is its own bug, [W217](W217-trims-around-two-snapshots.md).
 
-## Why it is open
+## Why it stayed open
 
 The new build can't keep those rows from being made: no trim may be refused (C17), and each must hide its block from the volume but not from the snapshot.
 
@@ -21,4 +21,8 @@ The fix of [W155](W155-a-fragmented-node-loses-a-drive.md) needs no such choice,
 
 ## Test
 
-`upgrade::room::trims_between_snapshots_take_no_more_room_after_a_rollback`, which is marked as expected to fail.
+`upgrade::room::trims_between_snapshots_take_no_more_room_after_a_rollback` showed it.
+
+## Versions 18 and 19
+
+What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). Nothing that this build writes can be rolled back to 0.2.0. `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.

@@ -557,8 +557,8 @@ impl Client {
         self.call(Method::GET, "upgrade").await
     }
 
-    pub async fn finalise(&self, version: u8) -> Result<Versions, Error> {
-        self.post("upgrade/finalise", &Finalisation { version }).await
+    pub async fn finalise(&self, version: u8, without: &[String]) -> Result<Versions, Error> {
+        self.post("upgrade/finalise", &Finalisation { version, without: without.into() }).await
     }
 
     pub async fn invite(&self, invitation: &NewInvitation) -> Result<Invitation, Error> {

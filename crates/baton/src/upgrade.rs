@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use baton_api::{Build, Client, Role, VersionGroup, Versions};
+use baton_proto::Version;
 use serde::Serialize;
 
 use crate::error::Error;
@@ -12,7 +13,8 @@ use crate::remote::Remote;
 const EXAMPLES: &str = "\
 Examples:
   baton upgrade status
-  baton upgrade finalise";
+  baton upgrade finalise
+  baton upgrade finalise --without n3";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A member that is connected hears of a finalisation within a second.
@@ -36,8 +38,11 @@ enum Verb {
     /// Start what is new in the release that every member runs. No member can be rolled back after it
     #[command(alias = "finalize")]
     Finalise {
-        /// [default: the newest that a member knows]
+        /// [default: the newest that a member knows; with --without, while the cluster waits, the oldest that is served]
         version: Option<u8>,
+        /// Pass over a member that is dead. It follows if it returns on a release that knows the version
+        #[arg(long, value_name = "NAME")]
+        without: Vec<String>,
     },
 }
 
@@ -47,17 +52,25 @@ impl Upgrade {
             Verb::Status => {
                 self.remote.call(async |api, out| out.show(&api.versions().await?, describe))
             }
-            Verb::Finalise { version } => {
-                self.remote.call(async |api, out| finalise(api, out, version).await)
+            Verb::Finalise { version, without } => {
+                self.remote.call(async |api, out| finalise(api, out, version, &without).await)
             }
         }
     }
 }
 
-async fn finalise(api: &Client, out: Output, version: Option<u8>) -> Result<(), Error> {
+async fn finalise(
+    api: &Client,
+    out: Output,
+    version: Option<u8>,
+    without: &[String],
+) -> Result<(), Error> {
     let before = api.versions().await?;
+    // To end a wait must not also end the chance to roll back.
+    let ends_wait = !without.is_empty() && !Version(before.cluster).is_served();
+    let version = version.or(ends_wait.then_some(Version::OLDEST_SERVED.0));
     let version = version.or(builds(&before).map(|it| it.newest).max()).unwrap_or(before.cluster);
-    let (mut now, start) = (api.finalise(version).await?, Instant::now());
+    let (mut now, start) = (api.finalise(version, without).await?, Instant::now());
     while builds(&now).any(|build| build.in_force < version) {
         if start.elapsed() > PATIENCE {
             return Err(Error::Unfinished(format!(

@@ -49,7 +49,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub etcd_credentials: Option<PathBuf>,
     /// The version at which the cluster was founded, and so that of an empty catalog. Without it,
-    /// an empty one begins at the oldest, since the members may be half-way through an upgrade.
+    /// an empty one waits to hear a version from the nodes, which may be half-way through an upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub founded_at_version: Option<Version>,
     #[serde(default)]

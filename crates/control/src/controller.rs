@@ -80,6 +80,7 @@ use crate::volumes::gathering::Gatherings;
 use crate::volumes::last_copies::LastCopies;
 use crate::volumes::v18::OldDeletions;
 use crate::volumes::views::VolumeViews;
+use crate::waiting::Waiting;
 
 /// The parts that the process runs or serves.
 pub struct Controller {
@@ -311,6 +312,7 @@ impl Controller {
         let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
         let deposits = Deposits::new(&catalog, &links, &versions);
+        let waiting = Waiting::new(&catalog, &fleet, &registrar, &versions, &continuity, &deposits);
         let certificates = Certificates::new(
             &name,
             &catalog,
@@ -459,6 +461,7 @@ impl Controller {
             volume_deletions,
             volume_views,
             votes,
+            waiting,
         });
         Self {
             calls,

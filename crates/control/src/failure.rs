@@ -7,6 +7,8 @@ use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, PINS_MAX, SNAPSHOTS_MAX, VOLUME_BLOCKS_MAX};
 use baton_proto::{Identity, NAME_RULE, Refusal, Version};
 
+use crate::waiting::Holdup;
+
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 /// What a call has read is out of date. It starts again, which every call is safe to do.
@@ -289,6 +291,10 @@ pub enum Failure {
     OlderMembers(Version, String),
     #[error("what {0} would run is unknown: start each one that is away, or remove or revoke it")]
     AbsentMembers(String),
+    #[error("this build serves from version {served}, and waits to get there: {0}", served = Version::OLDEST_SERVED)]
+    Waiting(Holdup),
+    #[error("the cluster can't yet be taken to version {served}: {0}", served = Version::OLDEST_SERVED)]
+    Unfinalisable(Holdup),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
     #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
@@ -516,7 +522,9 @@ impl Failure {
             | ReplacesLastCopies(..)
             | ExpelsLastCopies(_)
             | ExpelsLastRosters(_) => Code::Unsafe,
-            OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
+            Unfinalisable(holdup) if holdup.ends_by_itself() => Code::Unavailable,
+            OlderMembers(..) | AbsentMembers(_) | Unfinalisable(_) => Code::Unsafe,
+            Waiting(_) => Code::Unavailable,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,

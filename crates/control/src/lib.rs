@@ -50,6 +50,7 @@ mod tls;
 mod upkeep;
 mod usage;
 mod volumes;
+mod waiting;
 
 pub use config::*;
 pub use process::{Error, check, run};

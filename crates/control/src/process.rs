@@ -3,11 +3,11 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use baton_daemon::{ClusterVersion, DataFolder, FolderError, Monitor};
+use baton_daemon::{ClusterVersion, DataFolder, FolderError, Monitor, NOT_READY};
 use baton_net::{Authority, Credentials, PkiError, Place};
 use baton_proto::{Identity, Role, Version};
 use prometheus_client::registry::Registry;
@@ -19,6 +19,7 @@ use crate::keys::{Keys, Signer};
 use crate::members::{Links, Peers, VersionError, Versions};
 use crate::metrics::Metrics;
 use crate::tls::{self, TlsError};
+use crate::waiting::Waiting;
 use crate::{Config, ConfigError, http};
 
 /// Few, so that a pileup can't take the cores of nodes on the same machine.
@@ -85,9 +86,13 @@ async fn serve(config: Config) -> Result<(), Error> {
     common.register_collector(credentials.metrics());
     common.register_collector(version.metrics());
     let ready = Arc::new(AtomicBool::new(false));
-    let is_ready = ready.clone();
-    let monitor = Monitor::new(registry, credentials.metrics_guard(&version), move || {
-        is_ready.load(Ordering::Relaxed)
+    let waiting = Arc::<OnceLock<Arc<Waiting>>>::default();
+    let monitor = Monitor::explaining(registry, credentials.metrics_guard(&version), {
+        let (ready, waiting) = (ready.clone(), waiting.clone());
+        move || match waiting.get().and_then(|it| it.problem()) {
+            Some(problem) => Some(problem.message),
+            None => (!ready.load(Ordering::Relaxed)).then(|| NOT_READY.into()),
+        }
     });
     monitor.serve(at(config.metrics_port)).map_err(listening(config.metrics_port))?;
     baton_daemon::announce_start();
@@ -102,9 +107,10 @@ async fn serve(config: Config) -> Result<(), Error> {
         let credentials = config.etcd_credentials.as_ref().unwrap_or(&config.credentials);
         Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(credentials)?)
     };
-    settle_version(&catalog, &version, config.founded_at_version.unwrap_or(Version::OLDEST))
-        .await?;
-    folder.label()?;
+    settle_version(&catalog, &version, config.founded_at_version.unwrap_or(Version::NONE)).await?;
+    if version.get().is_served() {
+        folder.label(version.get())?;
+    }
     let mark = config.credentials.join("catalog.mark");
     let mut guard = Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?;
     let bookmark = match std::env::var_os("RUNTIME_DIRECTORY")
@@ -129,21 +135,58 @@ async fn serve(config: Config) -> Result<(), Error> {
     let controller = Controller::new(name, upkeep, catalog, links, keys, version, metrics);
     let controller = Arc::new(controller);
     // Until then, it would not know whom to shut out.
-    while let Err(failure) = controller.registrar.refresh().await {
+    let begin = async || {
+        controller.registrar.refresh().await?;
+        controller.calls.waiting.begin().await
+    };
+    while let Err(failure) = begin().await {
         tracing::warn!(%failure, "waiting for the catalog");
         tokio::time::sleep(CATALOG_RETRY).await;
     }
+    waiting.get_or_init(|| controller.calls.waiting.clone());
 
     controller.links.open();
 
-    // A new cluster has no node to wait for. What fails here is tried again at once.
-    drop(controller.continuity.round(&controller.registrar).await);
+    if controller.versions.in_force().is_served() {
+        // A new cluster has no node to wait for. What fails here is tried again at once.
+        drop(controller.continuity.round(&controller.registrar).await);
+    }
+
+    let router = http::router(controller.calls.clone(), controller.metrics.clone(), &config);
+    let reception = tokio::spawn(controller.reception.clone().run(notices));
+    tokio::select! {
+        biased;
+        () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
+        error = controller.versions.run() => Err(error.into()),
+        error = work(&controller, &config, &ready) => Err(error),
+        served = http::serve(api, api_tls, router) => {
+            served.map_err(listening(config.api_port))
+        }
+        _ = reception => Err(Error::Stopped),
+    }
+}
+
+/// Runs the parts that change anything, once the cluster is at a version that is served.
+async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool) -> Error {
+    let at = |port| SocketAddr::new(config.address, port);
+    let Controller { catalog, links, fleet, calls, .. } = &**controller;
+    let (name, address) = (config.name.clone(), at(config.port));
+    let peers = Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone());
+    tokio::select! {
+        biased;
+        () = calls.waiting.wait() => {}
+        never = peers.keep_dialling() => match never {},
+    }
 
     let mut parts = JoinSet::new();
-    let Controller { catalog, links, fleet, .. } = &*controller;
-    let (name, address) = (config.name.clone(), at(config.port));
-    parts.spawn(Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone()).run());
-    parts.spawn(controller.reception.clone().run(notices));
+    parts.spawn(peers.run());
+    parts.spawn({
+        let it = calls.waiting.clone();
+        async move {
+            it.finish().await;
+            std::future::pending().await
+        }
+    });
     parts.spawn({
         let it = controller.clone();
         async move { it.registrar.keep_publishing(&it.versions, |why| it.continuity.condemn(why)).await }
@@ -165,21 +208,17 @@ async fn serve(config: Config) -> Result<(), Error> {
     };
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
-    let router = http::router(controller.calls.clone(), controller.metrics.clone(), &config);
     let revoked = || controller.fleet.roster().former_members();
     let sign_anew = || controller.calls.certificates.sign_anew();
     tokio::select! {
         biased;
-        () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
-        () = controller.registrar.follow_joins() => Err(Error::Replaced(identity.clone())),
-        () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
-        error = controller.versions.run() => Err(error.into()),
-        () = controller.keys.issuer.keep_renewing(revoked, sign_anew) => Err(Error::Stopped),
-        () = controller.keys.invitations.keep_sweeping() => Err(Error::Stopped),
-        served = http::serve(api, api_tls, router) => {
-            served.map_err(listening(config.api_port))
+        () = controller.registrar.follow_joins() => {
+            Error::Replaced(links.credentials().identity().clone())
         }
-        _ = parts.join_next() => Err(Error::Stopped),
+        () = controller.continuity.run(&controller.registrar) => Error::Stopped,
+        () = controller.keys.issuer.keep_renewing(revoked, sign_anew) => Error::Stopped,
+        () = controller.keys.invitations.keep_sweeping() => Error::Stopped,
+        _ = parts.join_next() => Error::Stopped,
     }
 }
 
@@ -198,7 +237,7 @@ async fn settle_version(
                 tracing::warn!(%error, "waiting for the catalog");
                 tokio::time::sleep(CATALOG_RETRY).await;
             }
-            settled => return settled,
+            settled => return settled.map(drop),
         }
     }
 }

@@ -93,7 +93,7 @@ impl DataFolder {
     pub fn claim(path: impl AsRef<Path>, cluster: &str, member: &str) -> Result<Self, FolderError> {
         let path = path.as_ref().to_owned();
         let ours = FolderLabel {
-            format: Version::OLDEST,
+            format: Version::NONE,
             edition: EDITION,
             cluster: cluster.into(),
             member: member.into(),
@@ -120,13 +120,19 @@ impl DataFolder {
         if self.found.is_some() { Ok(()) } else { check().map_err(|it| self.error(it.into())) }
     }
 
+    /// What its label said when it was claimed.
+    pub fn version(&self) -> Version {
+        self.found.unwrap_or(Version::NONE)
+    }
+
     /// Labels a folder that had none. That comes once the process has found its data to be of a
     /// version that it knows, or the label would shut out the build that wrote them.
-    pub fn label(&self) -> Result<(), FolderError> {
+    pub fn label(&self, version: Version) -> Result<(), FolderError> {
+        assert!(version.is_served(), "nothing is labelled until the cluster's version is known");
         if self.found.is_none() {
             // The folder itself may be new too.
             let flush = |()| File::open(self.path().join(".."))?.sync_all();
-            self.file.write(Version::OLDEST).and_then(flush).map_err(|it| self.error(it.into()))?;
+            self.file.write(version).and_then(flush).map_err(|it| self.error(it.into()))?;
         }
         Ok(())
     }
@@ -134,7 +140,7 @@ impl DataFolder {
     /// The version that the label has, and keeps from now on. The process may have data `elsewhere` too.
     pub fn cluster_version(&self, elsewhere: Option<Box<dyn Labelled>>) -> ClusterVersion {
         let places = elsewhere.into_iter().chain([Box::new(self.file.clone()) as _]);
-        ClusterVersion::new(self.found.unwrap_or(Version::OLDEST), places.collect())
+        ClusterVersion::new(self.version(), places.collect())
     }
 
     fn error(&self, problem: Problem) -> FolderError {
@@ -253,7 +259,7 @@ mod tests {
 
     fn second_claim(cluster: &str, member: &str) -> Result<DataFolder, Problem> {
         let folder = tempfile::tempdir().unwrap();
-        DataFolder::claim(&folder, "c1", "n1").unwrap().label().unwrap();
+        DataFolder::claim(&folder, "c1", "n1").unwrap().label(Version::NEWEST).unwrap();
         DataFolder::claim(&folder, cluster, member).map_err(|error| error.problem)
     }
 
@@ -271,6 +277,21 @@ mod tests {
         fs::write(folder.path().join(LABEL_FILE), label).unwrap();
         let error = DataFolder::claim(&folder, "c1", "n1").unwrap_err();
         assert!(error.to_string().contains("an unreleased form of version 18"), "{error}");
+    }
+
+    #[test]
+    fn an_empty_folder_gets_no_label_until_a_version_that_is_served_is_heard() {
+        let path = tempfile::tempdir().unwrap();
+        let version = DataFolder::claim(&path, "c1", "n1").unwrap().cluster_version(None);
+        version.raise(Version(19)).unwrap();
+        assert_eq!((version.get(), version.spoken()), (Version::NONE, Version::OLDEST));
+        assert!(!is_labelled(path.path()));
+
+        version.raise(Version::OLDEST_SERVED).unwrap();
+        while version.recorded() == Version::NONE {
+            thread::yield_now();
+        }
+        assert_eq!(DataFolder::claim(&path, "c1", "n1").unwrap().version(), Version::OLDEST_SERVED);
     }
 
     #[test]

@@ -9,7 +9,7 @@ pub use folder::{
     DataFolder, FolderError, Problem, create_folder, file_id, is_labelled, write_atomically,
     write_secret,
 };
-pub use monitor::{Monitor, Response};
+pub use monitor::{Monitor, NOT_READY, Response};
 pub use version::{ClusterVersion, Labelled, Labelling};
 
 /// Linux draws this file afresh at each boot.

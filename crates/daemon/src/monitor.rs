@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use prometheus_client::registry::Registry;
 
 const READY: &str = "/ready";
+pub const NOT_READY: &str = "not ready";
 const CLIENTS_MAX: usize = 32;
 const HEAD_BYTES_MAX: usize = 8 * 1024;
 const CLIENT_PATIENCE: Duration = Duration::from_secs(2);
@@ -65,11 +66,20 @@ impl Monitor {
         admits: impl Fn(&str) -> bool + Send + Sync + 'static,
         ready: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
+        Self::explaining(registry, admits, move || (!ready()).then(|| NOT_READY.into()))
+    }
+
+    /// `unready` says why the process is not ready, if it is not.
+    pub fn explaining(
+        registry: Registry,
+        admits: impl Fn(&str) -> bool + Send + Sync + 'static,
+        unready: impl Fn() -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
         Self { routes: Vec::new(), admits: Box::new(admits) }
             .route("GET", "/metrics", move |_| Response::metrics(&registry))
-            .route("GET", READY, move |_| match ready() {
-                true => Response::text(200, "ready\n"),
-                false => Response::text(503, "not ready\n"),
+            .route("GET", READY, move |_| match unready() {
+                None => Response::text(200, "ready\n"),
+                Some(why) => Response::text(503, why + "\n"),
             })
     }
 
@@ -88,13 +98,26 @@ impl Monitor {
     pub fn serve(self, address: SocketAddr) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind(address)?;
         let address = listener.local_addr()?;
-        thread::Builder::new().name("monitor".into()).spawn(|| self.accept(listener))?;
+        thread::Builder::new().name("monitor".into()).spawn(|| self.accept(listener, || true))?;
         Ok(address)
     }
 
-    fn accept(self, listener: TcpListener) {
+    /// Serves while `work` runs. The port is free again when this returns.
+    pub fn serve_during<T>(self, address: SocketAddr, work: impl FnOnce() -> T) -> io::Result<T> {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        thread::scope(|scope| {
+            let working = Arc::new(());
+            let watched = Arc::downgrade(&working);
+            let accept = || self.accept(listener, move || watched.strong_count() > 0);
+            thread::Builder::new().name("monitor".into()).spawn_scoped(scope, accept)?;
+            Ok(work())
+        })
+    }
+
+    fn accept(self, listener: TcpListener, is_wanted: impl Fn() -> bool) {
         let monitor = Arc::new(self);
-        loop {
+        while is_wanted() {
             // Each client's thread holds a reference, so the count is of those being served.
             let has_room = Arc::strong_count(&monitor) <= CLIENTS_MAX;
             let served = has_room

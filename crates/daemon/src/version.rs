@@ -27,7 +27,7 @@ pub trait Labelled: Send {
     fn adopt(&self, _: Version) {}
 }
 
-/// A handle that a process's threads share. The version only rises.
+/// A handle that a process's threads share. The version only rises, and only to one that is served.
 ///
 /// A full or hung disk must not cut the process off, so it rises even if no label can be written.
 /// That is safe because a store's records and the catalog state their own version.
@@ -50,9 +50,9 @@ impl ClusterVersion {
     }
 
     /// The version to send messages in. It rises first, since a store may begin what is new before
-    /// [`get`](Self::get) shows it.
+    /// [`get`](Self::get) shows it. A process with none speaks the oldest, which is news to nobody.
     pub fn spoken(&self) -> Version {
-        Version(self.spoken.load(Ordering::Acquire))
+        Version(self.spoken.load(Ordering::Acquire)).max(Version::OLDEST)
     }
 
     /// The latest that some label has.
@@ -74,7 +74,7 @@ impl ClusterVersion {
 
     fn rise(&self, to: Version, patience: Duration) {
         let places = self.places.lock().expect("no thread panics while it raises the version");
-        if to <= self.get() {
+        if to <= self.get() || !to.is_served() {
             return;
         }
         self.spoken.store(to.0, Ordering::Release);

@@ -28,9 +28,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use baton_daemon::{DataFolder, FolderError};
-use baton_net::{Credentials, Directory, PkiError};
-use baton_proto::{Identity, Role};
+use baton_daemon::{ClusterVersion, DataFolder, FolderError};
+use baton_net::{Credentials, Directory, PkiError, WaitError, Waiter};
+use baton_proto::{Identity, Role, Version};
 
 pub use crate::config::{Config, ConfigError};
 use crate::server::Server;
@@ -43,6 +43,8 @@ pub enum Error {
     Credentials(#[from] PkiError),
     #[error(transparent)]
     Folder(#[from] FolderError),
+    #[error(transparent)]
+    Wait(#[from] WaitError),
     #[error("can't keep sockets in {}: {source}", folder.display())]
     Sockets { folder: PathBuf, source: io::Error },
     #[error(
@@ -71,12 +73,34 @@ pub fn run(config: Config) -> Result<(), Error> {
     let cluster = credentials.cluster().to_string();
     let folder = DataFolder::claim(&config.data, &cluster, &config.name)?;
     folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
-    folder.label()?;
-    let mut server = Server::new(&config, &credentials, &folder.cluster_version(None))?;
+    let version = await_version(&config, &credentials, &folder)?;
+    let mut server = Server::new(&config, &credentials, &version)?;
     // Only now, so that the other threads keep long ones.
     baton_net::ask_for_short_slices();
     baton_daemon::announce_start();
     loop {
         server.turn()?;
     }
+}
+
+/// An agent with no label need not wait here. It has lines only to members that serve, and takes its
+/// version from the first.
+fn await_version(
+    config: &Config,
+    credentials: &Credentials,
+    folder: &DataFolder,
+) -> Result<ClusterVersion, Error> {
+    let version = folder.cluster_version(None);
+    if version.get() != Version::NONE {
+        let waiter = Waiter {
+            credentials,
+            address: config.address,
+            metrics_port: config.metrics_port,
+            ports: None,
+            controllers: &config.controllers,
+            directory: &folder.path().join("directory"),
+        };
+        version.raise(waiter.wait(version.get())?).expect("a version that was heard is known");
+    }
+    Ok(version)
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
-use baton_api::{CatalogState, Node, NodeMode, Page, Revocation, Status};
+use baton_api::{CatalogState, Node, NodeMode, Page, Revocation, Status, Versions};
 use baton_net::{Credentials, Directory};
 use baton_proto::admin::Done;
 use baton_proto::roster::RosterCommand;
@@ -84,7 +84,8 @@ impl Cluster {
                 process.start()?;
             }
             for process in wave() {
-                let ready = self.wait_unless_revoked(process, || process.is_ready());
+                let is_up = || process.is_ready() || self.waits_for_members(process);
+                let ready = self.wait_unless_revoked(process, is_up);
                 // A revoked controller ends, and the others can't say why until the nodes are up.
                 let is_excused = process.role() == Role::Control
                     && !process.is_running()
@@ -161,6 +162,14 @@ impl Cluster {
     }
 
     /// A member is ready once it has connected, which is a moment before the controller can use it.
+    /// Whether it is a controller with an old release's catalog, which is ready only once they run.
+    fn waits_for_members(&self, process: &Process) -> bool {
+        let url = format!("{}/v1/upgrade", self.layout.api(process.entry().address));
+        let answer = (process.role() == Role::Control).then(|| http::get(&url, Some(self.token())));
+        let versions = answer.flatten().and_then(|it| serde_json::from_str::<Versions>(&it).ok());
+        versions.is_some_and(|it| !baton_proto::Version(it.cluster).is_served())
+    }
+
     fn is_all_known_to(&self, controller: &Process) -> bool {
         let url = format!("{}/v1/status", self.layout.api(controller.entry().address));
         let status = http::get(&url, Some(self.token()));

@@ -46,6 +46,7 @@ struct Shared {
     /// Held while the file is written, which `contents` must not be.
     file: Mutex<()>,
     bookmark: Option<RosterBookmark>,
+    is_read_only: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -97,7 +98,15 @@ impl Directory {
     }
 
     pub fn open_with(path: impl Into<PathBuf>, bookmark: Option<RosterBookmark>) -> Self {
-        let path = path.into();
+        Self::load(path.into(), bookmark, false)
+    }
+
+    /// What it learns is never saved.
+    pub(crate) fn open_read_only(path: &Path) -> Self {
+        Self::load(path.into(), None, true)
+    }
+
+    fn load(path: PathBuf, bookmark: Option<RosterBookmark>, is_read_only: bool) -> Self {
         let contents = fs::read(&path).and_then(|bytes| Contents::decode(&bytes));
         let mut contents = contents.unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
@@ -107,7 +116,8 @@ impl Directory {
         });
         contents.is_roster_sure =
             bookmark.as_ref().is_some_and(|it| it.clears(&contents.rosters.register));
-        Self(Arc::new(Shared { path, contents: contents.into(), file: Mutex::new(()), bookmark }))
+        let (contents, file) = (contents.into(), Mutex::new(()));
+        Self(Arc::new(Shared { path, contents, file, bookmark, is_read_only }))
     }
 
     /// Fails if the file is one that version 17 wrote, which no other file of a member's would show.
@@ -307,6 +317,7 @@ impl Directory {
 
     /// Returns once all that has been learnt so far is durable.
     pub fn save(&self) -> io::Result<()> {
+        assert!(!self.0.is_read_only);
         let _file = self.0.file.lock().expect("no thread panics while it saves");
         let is_there = self.0.path.exists();
         let mut contents = self.contents();
@@ -330,7 +341,7 @@ impl Directory {
 
     /// Changes are rare, so each gets a thread, and none stands by in between.
     fn save_soon(&self, mut contents: MutexGuard<Contents>) {
-        if contents.unsaved && !contents.save_is_due {
+        if contents.unsaved && !contents.save_is_due && !self.0.is_read_only {
             let directory = self.clone();
             let save = move || {
                 if let Err(error) = directory.save() {

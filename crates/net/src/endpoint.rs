@@ -231,7 +231,8 @@ impl Endpoint {
     }
 
     /// Speaks this version from now on, and raises it when another member is found to be ahead.
-    /// Until this is called, the endpoint keeps a version in memory alone.
+    /// Until this is called, the endpoint keeps a version in memory alone, and begins at the oldest that
+    /// is served. So only a process that knows the cluster to be that far may leave it uncalled.
     pub fn follow(&mut self, version: ClusterVersion) {
         self.version = version::Following::new(version);
     }

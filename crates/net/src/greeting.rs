@@ -1,6 +1,6 @@
 //! The first frame each way. The dialler says hello, and the acceptor answers it.
 //!
-//! Two members connect if each one's build knows the version that the other is at.
+//! Two members connect if each one's range has the version that the other is at.
 
 use baton_proto::{BootId, ShardId, Version};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ pub(crate) enum Greeting {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    /// The range of versions that the sender's build knows.
+    /// The range of versions that the sender lets the other end be at.
     pub oldest: Version,
     pub newest: Version,
     /// Which of its node's shards the sender is. The certificate says the rest.
@@ -42,7 +42,7 @@ pub(crate) enum Refusal {
     WrongNumber,
     #[error("the two have another connection")]
     Duplicate,
-    #[error("the build of one does not know the version that the other is at")]
+    #[error("the build of one does not serve at the version that the other is at")]
     Version,
     #[error("the key has been replaced, by a machine that has joined under the same name")]
     ReplacedKey,

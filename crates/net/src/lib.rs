@@ -22,6 +22,7 @@ mod records;
 mod slice;
 mod socket;
 mod tls;
+mod waiting;
 
 pub use clock::{NEVER, entropy, now, until};
 pub use directory::{Directory, RosterBookmark};
@@ -31,6 +32,7 @@ pub use pki::{Authority, CERTIFICATE_LIFE, Certificate, ClusterId, Credentials, 
 pub use pki::{Key, PkiError, PublicKey, Trust, serial_after, trusting_only, unix_s};
 pub use poller::Poller;
 pub use slice::ask_for_short_slices;
+pub use waiting::{WaitError, Waiter};
 
 #[cfg(test)]
 mod tests;

@@ -134,9 +134,9 @@ impl Config {
         require(!self.controllers.is_empty(), ConfigError::NoController)
     }
 
-    pub(crate) fn store(&self) -> baton_store::Config {
+    pub(crate) fn store(&self, version_if_new: Version) -> baton_store::Config {
         let divisor = self.emulate.and_then(|it| it.cache_divisor).map_or(1, NonZeroU32::get);
-        baton_store::Config { version_if_new: Version::OLDEST, ..Default::default() }
+        baton_store::Config { version_if_new, ..Default::default() }
             .with_caches_divided(divisor.into())
     }
 

@@ -36,6 +36,15 @@ pub struct Drives {
     saved: Roster,
 }
 
+/// What a blank drive is labelled with.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    /// Names the node and its cluster.
+    pub owner: u64,
+    /// Unless the other drives have one.
+    pub version: Version,
+}
+
 /// The drives in the configuration, and those added, less those removed.
 struct List {
     data: PathBuf,
@@ -69,20 +78,15 @@ struct Changes {
 impl Drives {
     /// A drive that can't be opened, is someone else's or was given up, is left out if there is another. One that
     /// is in use, forbidden or not mounted stops the start. For `cleared`, see [`Pool::open_warily`].
-    pub fn open(config: &Config, owner: u64, cleared: &BTreeSet<String>) -> Result<Self, Error> {
-        let mut list = List::open(config)?;
-        let absent = list.entries.iter().find(|entry| entry.device.is_err()).map(Entry::name);
+    pub fn open(config: &Config, stamp: Stamp, cleared: &BTreeSet<String>) -> Result<Self, Error> {
+        let (mut list, Stamp { owner, version }) = (List::open(config)?, stamp);
+        let absent = list.absent();
         let file = config.data.join(ROSTER_FILE);
         let roster = roster_file::read(&file).map_err(|error| Error::File { path: file, error })?;
         loop {
-            let specs: Vec<_> = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
-            if let Some(absent) =
-                absent.clone().filter(|_| specs.iter().all(DriveSpec::holds_nothing))
-            {
-                return Err(PoolError::MayHoldPool(absent).into());
-            }
+            let specs = list.specs(absent.as_ref())?;
             let has_another = specs.len() > 1;
-            let store = config.store();
+            let store = config.store(version);
             match Pool::open_warily(specs, &roster, owner, config.cores, store, entropy(), cleared)
             {
                 Ok(pool) => return Ok(Self { pool, list, saved: roster.clone(), roster }),
@@ -95,6 +99,19 @@ impl Drives {
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// The latest version that a drive's label has. It labels none.
+    pub fn version(config: &Config, owner: u64) -> Result<Version, Error> {
+        let list = List::open(config)?;
+        let (specs, mut latest) = (list.specs(list.absent().as_ref())?, Version::NONE);
+        for spec in &specs {
+            match spec.version(owner) {
+                Err(PoolError::Io(..) | PoolError::Foreign(_)) if specs.len() > 1 => {}
+                version => latest = latest.max(version?.unwrap_or(Version::NONE)),
+            }
+        }
+        Ok(latest)
     }
 
     pub fn pool(&self) -> &Pool<FileDevice> {
@@ -353,6 +370,20 @@ impl List {
             list.spare.save(&saved);
         }
         Ok(list)
+    }
+
+    /// One that could not be opened.
+    fn absent(&self) -> Option<String> {
+        self.entries.iter().find(|entry| entry.device.is_err()).map(Entry::name)
+    }
+
+    /// Of those that are open. It fails if they hold nothing while another is `absent`.
+    fn specs(&self, absent: Option<&String>) -> Result<Vec<DriveSpec<FileDevice>>, PoolError> {
+        let specs: Vec<_> = self.entries.iter().filter_map(|entry| self.spec(entry)).collect();
+        match absent.filter(|_| specs.iter().all(DriveSpec::holds_nothing)) {
+            Some(absent) => Err(PoolError::MayHoldPool(absent.clone())),
+            None => Ok(specs),
+        }
     }
 
     fn spec(&self, entry: &Entry) -> Option<DriveSpec<FileDevice>> {

@@ -28,14 +28,14 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use baton_daemon::{DataFolder, FolderError};
-use baton_net::{Credentials, Directory, PkiError};
-use baton_proto::{Identity, NodeId, Role};
+use baton_net::{Credentials, Directory, PkiError, WaitError, Waiter};
+use baton_proto::{Identity, NodeId, Role, Version};
 use baton_store::PoolError;
 
 pub use self::config::{Config, ConfigError, default_drive};
 pub use self::disk_id::reported_disk;
 use self::driver::Driver;
-use self::drives::Labels;
+use self::drives::{Drives, Labels, Stamp};
 use self::keeper::Keeper;
 use self::stop::Stop;
 use self::threads::Threads;
@@ -79,11 +79,13 @@ pub fn run(config: Config) -> Result<(), Error> {
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string())?;
     folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
     let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
-    let (drives, stores) = stores::open(&config, &credentials, owner)?;
-    folder.label()?;
-    let version = folder.cluster_version(Some(Box::new(Labels(drives.pool().clone()))));
+    let heard = await_version(&config, &credentials, &folder, owner)?;
+    let (drives, stores) = stores::open(&config, &credentials, Stamp { owner, version: heard })?;
     // The folder or the drives may be new, or may have missed a rise.
-    version.raise(drives.pool().version()).map_err(|it| Error::Store(io::Error::other(it)))?;
+    let latest = heard.max(drives.pool().version());
+    folder.label(latest)?;
+    let version = folder.cluster_version(Some(Box::new(Labels(drives.pool().clone()))));
+    version.raise(latest).map_err(|it| Error::Store(io::Error::other(it)))?;
     drives.pool().raise_version(version.get());
     drives
         .pool()
@@ -137,6 +139,31 @@ pub fn run(config: Config) -> Result<(), Error> {
         spawn(format!("shard-{index}"), &ends, run)?;
     }
     first_end.recv().expect("this thread holds a sender")
+}
+
+/// Returns a version that the cluster has reached, and that is served.
+fn await_version(
+    config: &Config,
+    credentials: &Credentials,
+    folder: &DataFolder,
+    owner: u64,
+) -> Result<Version, Error> {
+    let stored = match folder.version() {
+        Version::NONE => Drives::version(config, owner)?,
+        labelled => labelled,
+    };
+    let waiter = Waiter {
+        credentials,
+        address: config.address,
+        metrics_port: config.metrics_port,
+        ports: Some(config.port..=config.port + (config.cores - 1)),
+        controllers: &config.controllers,
+        directory: &folder.path().join("directory"),
+    };
+    waiter.wait(stored).map_err(|error| match error {
+        WaitError::Listen(address, error) => Error::Listen { address, error },
+        WaitError::Poll(error) => Error::System(error),
+    })
 }
 
 /// Starts a thread whose end is the node's.

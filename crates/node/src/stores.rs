@@ -18,7 +18,7 @@ use baton_store::drive::{FileDevice, FileQueue};
 use baton_store::{DriveId, Lack, Pool, Replayed, ShardStore};
 
 use crate::approval::Approval;
-use crate::drives::Drives;
+use crate::drives::{Drives, Stamp};
 use crate::{Config, Error};
 
 /// How often a start that waits looks for its drives again.
@@ -34,7 +34,7 @@ pub type Store = ShardStore<FileQueue>;
 pub fn open(
     config: &Config,
     credentials: &Credentials,
-    owner: u64,
+    stamp: Stamp,
 ) -> Result<(Drives, Vec<Store>), Error> {
     let mut approved: Option<Finding> = None;
     // The blank drives that may be labelled.
@@ -42,13 +42,13 @@ pub fn open(
     // A shard whose roots can't be read stays, however often it is dropped.
     let mut has_dropped = false;
     loop {
-        let mut drives = Drives::open(config, owner, &cleared)?;
+        let mut drives = Drives::open(config, stamp, &cleared)?;
         let replayed = replay(drives.pool()).map_err(Error::Store)?;
         let found = Finding::new(&replayed, &mut drives);
         cleared.retain(|name| found.drives.get(name).is_none_or(Option::is_none));
         if found.wanted.is_some() && !approved.as_ref().is_some_and(|it| it.covers(&found)) {
             drop((replayed, drives));
-            approved = match wait(config, credentials, owner, &cleared, &found)? {
+            approved = match wait(config, credentials, stamp, &cleared, &found)? {
                 true => Some(found.and(approved)),
                 false => None,
             };
@@ -90,7 +90,7 @@ pub fn open(
 fn wait(
     config: &Config,
     credentials: &Credentials,
-    owner: u64,
+    stamp: Stamp,
     cleared: &BTreeSet<String>,
     asked: &Finding,
 ) -> Result<bool, Error> {
@@ -119,7 +119,7 @@ fn wait(
         // It would log the same complaints each time.
         let quiet = tracing::subscriber::NoSubscriber::new();
         if tracing::subscriber::with_default(quiet, || {
-            Drives::open(config, owner, cleared).is_ok_and(&mut has_changed)
+            Drives::open(config, stamp, cleared).is_ok_and(&mut has_changed)
         }) {
             return Ok(false);
         }

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use baton_daemon::Problem;
+use baton_daemon::{DataFolder, Problem};
 use baton_net::{Authority, Credentials, Endpoint, Event, Place, entropy, now};
 use baton_node::{Config, ConfigError, Error, run};
 use baton_proto::admin::AdminMessage;
@@ -44,6 +44,15 @@ impl Fixture {
         ));
         let (config, controller) = (config.unwrap(), controller.unwrap());
         Self { config, poll, controller, heard: Vec::new(), _folder: folder }
+    }
+
+    /// As if the node had run before.
+    fn label(&self) {
+        let credentials = Credentials::load(&self.config.credentials).unwrap();
+        let (cluster, member) = (credentials.cluster(), credentials.identity());
+        let folder =
+            DataFolder::claim(&self.config.data, &cluster.to_string(), &member.to_string());
+        folder.unwrap().label(baton_proto::Version::NEWEST).unwrap();
     }
 
     fn start(&self) {
@@ -111,7 +120,7 @@ fn a_node_joins_before_its_shards_report_over_its_one_connection_and_is_then_rea
         catalog: None,
     };
     assert_eq!(fixture.heard[0].1, joins);
-    assert_eq!(fixture.controller.stats().opened, 1);
+    assert_eq!(fixture.controller.stats().opened, 2, "the first only told it the version");
     assert!(fixture.ask("GET /metrics").contains("baton_node_requests_total{shard=\"1\"} 0\n"));
     assert!(fixture.answers("POST /faults/disk-delay?ms=1", 404), "faults must be asked for");
 }
@@ -139,12 +148,30 @@ fn without_a_controller_a_node_runs_but_is_not_ready() {
     let mut fixture = Fixture::new();
     fixture.config.controllers[0] = std::net::SocketAddr::new(fixture.config.address, 1).into();
     fixture.config.fault_injection = true;
+    fixture.label();
     fixture.start();
     let has_turned = |line: &str| line.starts_with("baton_node_turns") && !line.ends_with(" 0");
     fixture.control_until(|f| f.ask("GET /metrics").lines().filter(|l| has_turned(l)).count() == 2);
     assert!(fixture.answers("GET /ready", 503));
     assert!(fixture.answers("POST /faults/disk-delay?ms=1", 200));
     assert!(fixture.answers("POST /faults/disk-delay?ms=soon", 400));
+}
+
+#[test]
+fn an_empty_node_labels_nothing_until_a_controller_has_told_it_the_version() {
+    let mut fixture = Fixture::new();
+    let data = fixture.config.data.clone();
+    fixture.start();
+    // The controller takes no turn yet.
+    while !fixture.ask("GET /ready").contains("waiting to hear the cluster's version") {
+        thread::sleep(Duration::from_millis(5));
+    }
+    assert!(!baton_daemon::is_labelled(&data));
+    let homes = fs::read(data.join("drive/homes-0")).unwrap();
+    assert!(homes.iter().all(|byte| *byte == 0));
+
+    fixture.control_until(|f| f.answers("GET /ready", 200));
+    assert!(fs::read_to_string(data.join("baton.toml")).unwrap().contains("format = 20"));
 }
 
 #[test]
@@ -162,6 +189,7 @@ fn a_taken_port_and_another_cluster_each_stop_the_start() {
     let config = || fixture.config.clone();
     let _taken = TcpListener::bind((config().address, 7411)).unwrap();
     assert!(matches!(run(config()), Err(Error::Listen { address, .. }) if address.port() == 7411));
+    fixture.label();
     let Err(Error::Folder(error)) = run(Config { data: config().data, ..other.config }) else {
         panic!("another cluster's folder was taken");
     };

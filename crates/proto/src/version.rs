@@ -14,10 +14,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub struct Version(pub u8);
 
 impl Version {
-    /// No release knows an earlier one.
-    const FIRST: Self = Self(18);
-    /// The oldest that a cluster may be at, for this build to run in it.
+    /// That of an empty folder, drive or catalog. It is never stored.
+    pub const NONE: Self = Self(0);
+    /// The oldest whose data opens. It is the first release's, and never rises.
     pub const OLDEST: Self = Self(18);
+    /// The oldest that a member serves at. Below it a member waits, and writes nothing.
+    pub const OLDEST_SERVED: Self = Self(20);
     pub const NEWEST: Self = Self(21);
 
     /// A migration's hold on the destination's writes is in the volume's log.
@@ -89,13 +91,13 @@ thread_local! {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "version {0}, and this build of Baton ({RELEASE}) knows {known}; {advice}",
-    known = Version::known(),
+    "version {0}, and this build of Baton ({RELEASE}) knows versions {oldest} to {newest}; {advice}",
+    oldest = Version::OLDEST,
+    newest = Version::NEWEST,
     advice = match *.0 > Version::NEWEST {
         true => "there is no way back once an upgrade is finalised, so install a later release",
-        false if *.0 < Version::FIRST => "no release can upgrade it, so copy its volumes to a new cluster: \
+        false => "no release can upgrade it, so copy its volumes to a new cluster: \
             `baton volume export` with the build that made it, and `baton volume import` with this one",
-        false => "upgrade by way of the releases in between, and finalise each",
     }
 )]
 pub struct UnknownVersion(pub Version);
@@ -104,7 +106,11 @@ pub struct UnknownVersion(pub Version);
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 impl Version {
-    /// Whether this build can run in a cluster that is at this version.
+    pub fn is_served(self) -> bool {
+        self >= Self::OLDEST_SERVED
+    }
+
+    /// Whether this build can open what was stored at this version.
     pub fn check(self) -> Result<Self, UnknownVersion> {
         (Self::OLDEST..=Self::NEWEST).contains(&self).then_some(self).ok_or(UnknownVersion(self))
     }
@@ -115,8 +121,8 @@ impl Version {
         self.coding(|| encode(buffer));
     }
 
-    /// Undoes [`stamp`](Self::stamp). It takes versions below [`OLDEST`](Self::OLDEST) too, since a
-    /// record can lie in a store through any number of upgrades.
+    /// Undoes [`stamp`](Self::stamp). It takes every earlier version, since a record can lie in a store
+    /// through any number of upgrades.
     pub fn unstamp<T>(
         bytes: &[u8],
         decode: impl FnOnce(&[u8]) -> T,
@@ -140,13 +146,6 @@ impl Version {
     /// The one that this thread is [coding](Self::coding) in, for a type whose layout has changed.
     pub fn being_coded() -> Self {
         CODING.get()
-    }
-
-    fn known() -> String {
-        match Self::OLDEST == Self::NEWEST {
-            true => format!("only version {}", Self::NEWEST),
-            false => format!("versions {} to {}", Self::OLDEST, Self::NEWEST),
-        }
     }
 }
 
@@ -194,6 +193,11 @@ pub struct Build {
 impl Build {
     pub fn ours(in_force: Version) -> Self {
         Self { newest: Version::NEWEST, release: RELEASE.into(), in_force }
+    }
+
+    /// Whether it is so old that it would serve below [`Version::OLDEST_SERVED`], and not wait.
+    pub fn serves_old_versions(&self) -> bool {
+        self.newest <= Version::OLDEST_SERVED
     }
 }
 

@@ -50,7 +50,12 @@ impl Successor {
     }
 
     pub fn start(&self) -> Background {
-        let mut command = Background::command(&format!("{BATON} {} run --config", self.role));
+        self.start_on(BATON.as_ref())
+    }
+
+    pub fn start_on(&self, program: &Path) -> Background {
+        let words = format!("{} {} run --config", program.display(), self.role);
+        let mut command = Background::command(&words);
         Background::spawn(command.arg(self.config()).stderr(Stdio::inherit()))
     }
 }

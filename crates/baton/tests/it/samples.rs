@@ -65,7 +65,11 @@ fn lay_out(dir: &Path) -> Cluster {
 
 fn check(dir: &Path, version: Version) {
     let cluster = lay_out(dir);
-    // No controller runs yet, so the members go by their own folders.
+    let controller = cluster.process("c1");
+    // No controller runs yet, so the members go by their own folders. Unless they wait for one.
+    if !version.is_served() {
+        controller.start().unwrap();
+    }
     for member in cluster.processes().iter().filter(|it| it.role() != Role::Control) {
         member.start().unwrap();
     }
@@ -87,10 +91,12 @@ fn check(dir: &Path, version: Version) {
     assert_holds(&source, 100);
     assert_holds(&uri("h2", "data"), 50);
 
-    let controller = cluster.process("c1");
-    controller.start().and_then(|()| controller.wait_ready(PATIENCE)).unwrap();
+    if version.is_served() {
+        controller.start().unwrap();
+    }
+    controller.wait_ready(PATIENCE).unwrap();
     let api = Api::new(&cluster.api(), cluster.token());
-    assert_eq!(api.get("upgrade").ok::<Versions>().cluster, version.0);
+    assert_eq!(api.get("upgrade").ok::<Versions>().cluster, version.max(Version::OLDEST_SERVED).0);
     assert_eq!(api.get("snapshots/before").ok::<Snapshot>().volumes, ["root", "data"]);
     assert_eq!(api.get("migrations/move").ok::<Migration>().state, MigrationState::Open);
     api.step("move", "finish").ok::<Migration>();

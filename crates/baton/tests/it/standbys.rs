@@ -7,12 +7,11 @@ use std::thread;
 use baton_known_bug::known_bug;
 use baton_local::Shape;
 use baton_nbd_client::Client;
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::control_edges::{kill, revive};
 use crate::half_done::{lose_catalog, rebuild};
-use crate::harness::{Api, Background, MIB, TestCluster, noise, temporary_folder, wait_until};
+use crate::harness::{Api, MIB, TestCluster, noise, temporary_folder, wait_until};
 use crate::upgrade::standbys::{FOLLOW, Pair};
 
 fn save_next(api: &Api, mut record: Value, key: &str, value: Value) {
@@ -331,30 +330,6 @@ fn a_job_ends_though_its_snapshots_are_out_of_reach_and_they_go_later() {
     wait_until("its job had ended", || count("backup-jobs") == Some(0));
     revive(&cluster, &["n1", "n2"]);
     wait_until("they were deleted", || count("snapshots") == Some(0));
-}
-
-/// W173, for a cluster whose jobs can't store their volumes.
-#[test]
-fn before_finalising_a_job_follows_its_volumes_and_stores_nothing_new() {
-    let pair = Pair::at_version_19();
-    pair.upgrade();
-    let (api, job) = (&pair.second.api, || pair.items("backup-jobs")[0].clone());
-    api.vm("own", "h1", &["own"], MIB);
-    pair.run("backup schedule --all --every 1w").ok();
-    for volume in ["second", "third"] {
-        let worker = Background::spawn(&mut pair.command(&pair.second, "backup serve --host h2"));
-        wait_until("it had a backup", || job()["last"].is_string());
-        worker.end_with(Signal::TERM);
-        pair.run(&format!("volume create {volume} --size 1M")).ok();
-        pair.run(&format!("attachment add-disk own {volume}")).ok();
-        assert_eq!(job()["last"], Value::Null);
-    }
-    pair.run("attachment delete own").ok();
-    wait_until("its job had ended", || job().is_null());
-    let file = std::fs::read(pair.second.process("c1").entry().data.join("catalog.redb")).unwrap();
-    let text = String::from_utf8_lossy(&file);
-    let [all, empty] = [r#""rests_since_ms":"#, r#""volumes":[],"rests_since_ms":null"#];
-    assert_eq!(text.matches(all).count(), text.matches(empty).count());
 }
 
 #[test]

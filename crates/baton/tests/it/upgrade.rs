@@ -6,8 +6,8 @@ mod fetches;
 mod histories;
 mod holds;
 mod members;
-mod room;
 pub mod standbys;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use baton_api::{Attachment, Migration, Status, Versions, Volume};
 use baton_local::{Process, Program, Role, Shape};
@@ -31,9 +31,20 @@ use crate::harness::{Api, BATON, Background, GIB, Load, Ran, TestCluster, fetch,
 use crate::harness::{temporary_folder, wait_until};
 
 const STALL_MAX: Duration = Duration::from_secs(2);
+/// That of the first release.
 const OLD: u8 = Version::OLDEST.0;
+const SERVED: u8 = Version::OLDEST_SERVED.0;
 const LAST: u8 = NEW - 1;
 const NEW: u8 = Version::NEWEST.0;
+
+/// The last build whose newest version this is.
+fn build_for(version: u8) -> PathBuf {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+    match version {
+        NEW => BATON.into(),
+        _ => Ran::from(Command::new(script).arg(version.to_string())).ok().trim().into(),
+    }
+}
 
 /// A cluster whose processes start from a link, which is changed as a package would change it.
 struct Site {
@@ -47,24 +58,14 @@ struct Site {
 
 impl Site {
     fn start(folder: &Path, etcd: &Etcd) -> Self {
-        Self::with_hosts(folder, etcd, 2)
-    }
-
-    fn with_hosts(folder: &Path, etcd: &Etcd, hosts: usize) -> Self {
-        Self::with_flags(folder, etcd, &format!("--hosts {hosts}"))
-    }
-
-    fn with_flags(folder: &Path, etcd: &Etcd, flags: &str) -> Self {
-        Self::founded_at(OLD, folder, etcd, flags)
+        Self::founded_at(LAST, folder, etcd, "--hosts 2")
     }
 
     /// That version's release founds the cluster, so that it makes the certificates too.
     fn founded_at(version: u8, folder: &Path, etcd: &Etcd, flags: &str) -> Self {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
-        let old = Ran::from(Command::new(script).arg(version.to_string())).ok().trim().to_owned();
-        let (link, builds) =
-            (folder.join("baton"), [(version, (&old).into()), (NEW, BATON.into())]);
-        std::os::unix::fs::symlink(&old, &link).unwrap();
+        let link = folder.join("baton");
+        let builds = BTreeMap::from([version, LAST, NEW].map(|it| (it, build_for(it))));
+        std::os::unix::fs::symlink(&builds[&version], &link).unwrap();
 
         let (dir, urls) = (temporary_folder(), etcd.urls());
         let up = format!("up --controllers 3 --cores-per-node 2 {flags} --etcd");
@@ -76,7 +77,7 @@ impl Site {
         let shape = Shape::of(dir.path()).unwrap().unwrap();
         let cluster = TestCluster::in_folder(dir, &shape, &Program::at(&link));
         let apis = Self::urls(&cluster).iter().map(|url| Api::new(url, cluster.token())).collect();
-        Self { cluster, apis, link, builds: builds.into(), old: version }
+        Self { cluster, apis, link, builds, old: version }
     }
 
     fn urls(cluster: &TestCluster) -> Vec<String> {
@@ -109,8 +110,32 @@ impl Site {
         }
     }
 
-    /// The step of an upgrade while most nodes are down.
-    fn trust_catalog(&self) {
+    fn kill_all(&self) {
+        self.cluster.processes().iter().for_each(|process| _ = process.kill());
+    }
+
+    /// It waits for none of them.
+    fn start_on(&self, build: u8, names: &[&str]) {
+        self.install(build);
+        names.iter().for_each(|name| self.cluster.process(name).start().unwrap());
+    }
+
+    /// The upgrade from a version that is no longer served: all are killed, and start on this build.
+    fn upgrade_at_once(&self) {
+        self.kill_all();
+        self.install(NEW);
+        self.cluster.launch().unwrap();
+    }
+
+    /// The same, for a cluster of which only these members are left.
+    fn upgrade_without(&self, left: &[&str], dead: &[&str]) {
+        self.kill_all();
+        self.start_on(NEW, left);
+        let body = json!({ "version": SERVED, "without": dead }).to_string();
+        wait_until("the wait was over", || {
+            self.apis[0].send("POST", "upgrade/finalise", &body);
+            self.apis[0].send("GET", "upgrade", "").body["cluster"] == SERVED
+        });
         for api in &self.apis {
             wait_until("it was trusted", || api.send("POST", "catalog/trust", "").status == 204);
         }
@@ -144,11 +169,17 @@ impl Site {
     }
 }
 
-fn files_in(folder: &Path) -> BTreeMap<PathBuf, SystemTime> {
+/// Each with a value that changes when it is written.
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, String> {
+    let state = |path: &Path| match path.ends_with("homes-0") {
+        // To open a drive reserves this file's first block, which changes its time.
+        true => baton_proto::checksum(&fs::read(path).unwrap()).to_string(),
+        false => format!("{:?}", path.metadata().unwrap().modified().unwrap()),
+    };
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let files = entries.flat_map(|path| match path.is_dir() {
         true => files_in(&path),
-        false => [(path.clone(), path.metadata().unwrap().modified().unwrap())].into(),
+        false => [(path.clone(), state(&path))].into(),
     });
     files.collect()
 }
@@ -215,18 +246,9 @@ impl Nomad<'_> {
 }
 
 #[test]
-fn every_member_rolls_forward_and_back_under_load_until_the_upgrade_is_finalised() {
-    roll_under_load(OLD);
-}
-
-#[test]
 fn every_member_of_the_latest_release_rolls_forward_and_back_under_load() {
-    roll_under_load(LAST);
-}
-
-fn roll_under_load(from: u8) {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::founded_at(from, folder.path(), &etcd, "--hosts 2");
+    let site = Site::start(folder.path(), &etcd);
     let api = &site.cluster.api;
     let vm = |name: &str, host| api.vm(name, host, &[name], GIB);
     let settled = [vm("a", "h1"), vm("b", "h2"), vm("c", "h1"), vm("d", "h2")];
@@ -303,8 +325,7 @@ fn upgrade(site: &Site, progress: impl Fn()) -> String {
     let archive = api.vm("archive", "h1", &["archive"], GIB).exports["archive"].clone();
     Client::connect(&archive).unwrap().write(0, &noise(1, 1 << 20)).unwrap();
     api.snapshot("archived", &["archive"]);
-    let had_holds = Version(site.old) >= Version::LOGGED_HOLDS;
-    assert_eq!(holds_by_default("early"), had_holds, "what is new must wait for finalising");
+    assert!(holds_by_default("early"));
     roll(site.old, "n2 h1 c2 n1 c1 h2 n3 c3");
     site.assert_builds(site.old, &all(site.old));
     for uri in [&archive, &api.export("archived", "h2", None)["archive"]] {
@@ -378,7 +399,7 @@ fn finalising_stops_no_writes_on_nodes_whose_system_disks_are_full() {
             crate::tight_pools::configure(process, |config| {
                 config.drives = config.drive_paths();
                 let files = fs::read_dir(&config.data).unwrap().map(|it| it.unwrap());
-                for file in files.filter(|it| it.path().is_file()) {
+                for file in files.filter(|it| it.path().is_file() && it.file_name() != "ballast") {
                     fs::copy(file.path(), disk.0.path().join(file.file_name())).unwrap();
                 }
                 config.data = disk.0.path().into();
@@ -387,7 +408,7 @@ fn finalising_stops_no_writes_on_nodes_whose_system_disks_are_full() {
         cluster.revive(process.name());
     }
     let all = cluster.processes().iter().map(|it| (it.name().into(), Some(NEW)));
-    site.assert_builds(OLD, &all.collect());
+    site.assert_builds(LAST, &all.collect());
     let mut disk = crate::tight_pools::disk(cluster, "disk", GIB);
     for (_, disk) in &disks {
         fs::write(disk.0.path().join("filler"), noise(1, 1 << 20)).unwrap_err();
@@ -412,7 +433,7 @@ fn roll_all(site: &Site, prepare: impl Fn(&Process)) {
         prepare(process);
         site.cluster.revive(process.name());
     }
-    site.assert_builds(OLD, &everyone_on(site, NEW));
+    site.assert_builds(LAST, &everyone_on(site, NEW));
 }
 
 fn everyone_on(site: &Site, build: u8) -> BTreeMap<String, Option<u8>> {
@@ -463,11 +484,11 @@ fn a_node_that_has_missed_its_labels_goes_by_its_log_and_a_host_that_is_ahead_is
     };
     let host = cluster.process("h1");
     host.stop().unwrap();
-    relabel(host, OLD, NEW);
+    relabel(host, LAST, NEW);
     cluster.revive("h1");
     let mut disk = crate::tight_pools::disk(cluster, "disk", GIB);
     disk.write(0, &[7; 4096]).unwrap();
-    assert_eq!(cluster.api.get("upgrade").ok::<Versions>().cluster, OLD);
+    assert_eq!(cluster.api.get("upgrade").ok::<Versions>().cluster, LAST);
 
     let drive = node.entry().data.join("drive/homes-0");
     let drive = fs::File::options().read(true).write(true).open(drive).unwrap();
@@ -481,7 +502,7 @@ fn a_node_that_has_missed_its_labels_goes_by_its_log_and_a_host_that_is_ahead_is
     cluster.api.wait_healthy("disk");
     node.stop().unwrap();
     cluster.processes().iter().for_each(|process| _ = process.kill());
-    relabel(node, NEW, OLD);
+    relabel(node, NEW, LAST);
     labels.iter().for_each(|(at, block)| drive.write_all_at(block, *at).unwrap());
 
     site.assert_refuses(node, &format!("its log has version {NEW}"));

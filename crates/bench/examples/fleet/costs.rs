@@ -62,7 +62,7 @@ pub async fn run(options: &Options, sizes: &[usize], only: &[Step]) -> Result {
     let mut all = Vec::new();
     for &size in sizes {
         let shape = Shape { nodes: NODES, racks: RACKS, hosts: HOSTS, ..Shape::default() };
-        let oldest = Version::OLDEST.0;
+        let oldest = Version::OLDEST_SERVED.0;
         let rig = Rig::start(options, shape, toml::toml! { founded_at_version = oldest })?;
         let vms = size * DISKS.len() / DISKS.iter().sum::<usize>();
         let volumes = DISKS.iter().cycle().take(vms).sum();
@@ -112,7 +112,7 @@ impl Fleet {
         };
         for_each(vms.min(VMS_ATTACHED), AT_ONCE, attach).await?;
         let finalise = async {
-            api.finalise(Version::NEWEST.0).await?;
+            api.finalise(Version::NEWEST.0, &[]).await?;
             until(async || {
                 let mut builds = api.versions().await?.groups.into_iter().map(|it| it.build);
                 Ok(builds.all(|it| it.is_some_and(|it| it.in_force == Version::NEWEST.0)))

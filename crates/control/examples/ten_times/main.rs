@@ -94,7 +94,7 @@ fn etcd_url() -> String {
 fn config(folder: &Path, index: usize) -> Config {
     let name = format!("c{index}");
     Config {
-        founded_at_version: None,
+        founded_at_version: Some(baton_proto::Version::NEWEST),
         also_named: Vec::new(),
         certificate_life_s: baton_net::CERTIFICATE_LIFE.as_secs(),
         address: address(1 + index as u8).into(),

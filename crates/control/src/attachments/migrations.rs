@@ -780,66 +780,57 @@ mod tests {
     /// W294
     #[tokio::test(flavor = "multi_thread")]
     async fn a_beginning_that_arrives_after_another_migration_was_aborted_does_nothing() {
-        begin_late_after_an_abort(Rig::new().await).await;
+        begin_late_after_an_abort(api::Attachment::meant_to_migrate).await;
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn a_late_beginning_does_nothing_in_version_19_either() {
+    async fn a_late_beginning_does_nothing_without_a_revision_either() {
         baton_known_bug::known_bug!("W294" fails with "the late call was carried out");
-        begin_late_after_an_abort(Rig::at(Version(19)).await).await;
+        begin_late_after_an_abort(|it| Meant::generation(it.generation)).await;
     }
 
+    /// H146
     #[tokio::test(flavor = "multi_thread")]
-    async fn an_unfinished_unplug_does_not_pin_its_vm_in_version_19_either() {
-        baton_known_bug::known_bug!("H146" fails with "it is pinned in version 19");
-        for version in [20, 19] {
-            let rig = Rig::at(Version(version)).await;
-            rig.add_volume("root").await;
-            rig.add_volume("lost").await;
-            let (name, host, volumes) =
-                ("vm".into(), "h1".into(), vec!["root".into(), "lost".into()]);
-            let (calls, intent) =
-                (&rig.calls.attachments, Intent::new(Meant::default(), Caller::new(|| true)));
-            calls.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
-            rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
-            tokio::select! {
-                ended = calls.remove_disk("vm", "lost", &intent) => panic!("{ended:?}"),
-                () = rig.until_a_record_is_delayed() => {}
-            }
-            let lost = rig.members.lock().delayed[0].0;
-            rig.members.lock().silent_volumes.insert(lost);
-            let begun = crate::repeat::repeat(|| begin(&rig)).await;
-            assert!(begun.is_ok(), "it is pinned in version {version}: {begun:?}");
+    async fn an_unfinished_unplug_does_not_pin_its_vm() {
+        let rig = Rig::at(Version::OLDEST_SERVED).await;
+        rig.add_volume("root").await;
+        rig.add_volume("lost").await;
+        let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["root".into(), "lost".into()]);
+        let (calls, intent) =
+            (&rig.calls.attachments, Intent::new(Meant::default(), Caller::new(|| true)));
+        calls.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
+        tokio::select! {
+            ended = calls.remove_disk("vm", "lost", &intent) => panic!("{ended:?}"),
+            () = rig.until_a_record_is_delayed() => {}
         }
+        let lost = rig.members.lock().delayed[0].0;
+        rig.members.lock().silent_volumes.insert(lost);
+        let begun = crate::repeat::repeat(|| begin(&rig)).await;
+        assert!(begun.is_ok(), "it is pinned: {begun:?}");
     }
 
+    /// H321
     #[tokio::test(flavor = "multi_thread")]
-    async fn a_device_that_a_migration_has_left_behind_is_ended_in_version_19_too() {
-        baton_known_bug::known_bug!("H321" fails with "it is left waiting in version 19");
-        for version in [20, 19] {
-            let rig = Rig::at(Version(version)).await;
-            rig.add_volume("disk").await;
-            let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
-            let vm =
-                rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
-            begin(&rig).await.unwrap();
-            rig.calls.migrations.wish("m", Wish::Finish).await.unwrap();
-            let device = (baton_proto::Generation(vm.unwrap().generation), "disk".into());
-            rig.members.lock().stray_devices.push(device);
-            rig.calls.migrations.exports.reconcile(HostId::named("h1"), &[]).await.unwrap();
-            assert_eq!(
-                rig.members.lock().stray_devices,
-                [],
-                "it is left waiting in version {version}"
-            );
-        }
+    async fn a_device_that_a_migration_has_left_behind_is_ended() {
+        let rig = Rig::at(Version::OLDEST_SERVED).await;
+        rig.add_volume("disk").await;
+        let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
+        let vm = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
+        begin(&rig).await.unwrap();
+        rig.calls.migrations.wish("m", Wish::Finish).await.unwrap();
+        let device = (baton_proto::Generation(vm.unwrap().generation), "disk".into());
+        rig.members.lock().stray_devices.push(device);
+        rig.calls.migrations.exports.reconcile(HostId::named("h1"), &[]).await.unwrap();
+        assert_eq!(rig.members.lock().stray_devices, [], "it is left waiting");
     }
 
-    async fn begin_late_after_an_abort(rig: Rig) {
+    async fn begin_late_after_an_abort(meant: fn(&api::Attachment) -> Meant) {
+        let rig = Rig::new().await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
         let seen = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
-        let intent = Intent::new(seen.unwrap().meant_to_migrate(), Caller::new(|| true));
+        let intent = Intent::new(meant(&seen.unwrap()), Caller::new(|| true));
         begin(&rig).await.unwrap();
         rig.calls.migrations.wish("m", Wish::Abort).await.unwrap();
         let (id, attachment, to) = ("late".into(), "vm".into(), "h2".into());

@@ -40,6 +40,7 @@ use crate::volumes::deletion::VolumeDeletions;
 use crate::volumes::gathering::Gatherings;
 use crate::volumes::last_copies::LastCopies;
 use crate::volumes::views::VolumeViews;
+use crate::waiting::Waiting;
 
 pub struct Calls {
     pub attachments: Arc<Attachments>,
@@ -76,4 +77,5 @@ pub struct Calls {
     pub volume_changes: Arc<VolumeChanges>,
     pub volume_deletions: Arc<VolumeDeletions>,
     pub volume_views: Arc<VolumeViews>,
+    pub waiting: Arc<Waiting>,
 }

@@ -18,6 +18,7 @@ use super::extract::malformed;
 use crate::failure::{Failure, Result};
 use crate::metrics::Call;
 use crate::metrics::Metrics;
+use crate::waiting::Waiting;
 use crate::{Config, Tokens};
 
 /// Calls of each kind that run at once. This bounds the load that a pileup puts on the nodes.
@@ -73,6 +74,19 @@ pub async fn guard(State(gate): State<Arc<Gate>>, request: Request, next: Next) 
     metrics.calls.get_or_create(&Call { method, route, status: response.status().as_u16() }).inc();
     metrics.call_seconds.observe(start.elapsed().as_secs_f64());
     response
+}
+
+/// While the controller [waits](crate::waiting), only the calls that show or end that pass.
+pub async fn hold(
+    State(waiting): State<Arc<Waiting>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let path = request.uri().path();
+    if !["/v1/status", "/v1/upgrade", "/v1/upgrade/finalise"].contains(&path) {
+        waiting.admit(path.starts_with("/v1/catalog/")).await?;
+    }
+    Ok(next.run(request).await)
 }
 
 impl Gate {

@@ -81,6 +81,7 @@ pub fn router(parts: Arc<Calls>, metrics: Arc<Metrics>, config: &Config) -> Rout
     calls
         .fallback(async || Failure::NoSuchCall)
         .method_not_allowed_fallback(async || Failure::NoSuchCall)
+        .layer(axum::middleware::from_fn_with_state(parts.waiting.clone(), gate::hold))
         .layer(axum::middleware::from_fn_with_state(gate, gate::guard))
         // These two say nothing about the cluster, and need no token.
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))

@@ -797,11 +797,12 @@ async fn versions(State(control): Control) -> Json<Versions> {
 }
 
 /// Raises the cluster's version, after which no member can be rolled back. It is refused while any
-/// member is older, or is not connected.
+/// member is older, or is not connected and not named in `without`.
 #[utoipa::path(post, path = "/v1/upgrade/finalise", request_body = Finalisation,
     responses((status = OK, body = Versions)))]
 async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
-    let versions = repeat(|| control.versions.finalise(Version(to.version))).await?;
+    control.waiting.end_without(&to.without).await?;
+    let versions = repeat(|| control.versions.finalise(Version(to.version), &to.without)).await?;
     // Full disks must not fail it. Until the first roster is saved, a rebuild goes by version 18's lists.
     drop(control.registrar.confirm().await);
     repeat(|| control.deposits.take_over()).await?;
@@ -872,7 +873,12 @@ async fn distrust_catalog(State(control): Control) -> Result<StatusCode> {
 /// Says what is wrong, and what to do about it.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(State(control): Control) -> Result<Json<Status>> {
-    repeat(|| control.status.get()).await.map(Json)
+    let mut status = repeat(|| control.status.get()).await?;
+    if let Some(problem) = control.waiting.problem() {
+        // The others would only follow from it.
+        (status.health, status.problems) = (problem.severity, vec![problem]);
+    }
+    Ok(Json(status))
 }
 
 /// Lists the busiest volumes, VMs, hosts or nodes.

@@ -35,5 +35,5 @@ pub use roster::{Roster, SAVING_TIME};
 pub use switchboard::{Machine, Notice};
 pub use tally::{Reports, Tally};
 pub use targets::{Described, Targets};
-pub use versions::{VersionError, Versions};
+pub use versions::{Members, VersionError, Versions, name_some};
 pub use write_offs::{Wanted, WriteOffs};

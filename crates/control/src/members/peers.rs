@@ -5,6 +5,7 @@
 //! cut off from each other, and each must let its machines go to where the other can reach them.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,15 @@ impl Peers {
         Self { me, catalog, links, fleet, watched: BTreeMap::new() }
     }
 
+    /// For a controller that waits: it dials the others, but changes no row and is nobody's gateway.
+    pub async fn keep_dialling(&self) -> Infallible {
+        loop {
+            // The catalog's troubles are reported elsewhere.
+            drop(self.dial().await);
+            tokio::time::sleep(ROUND_INTERVAL).await;
+        }
+    }
+
     pub async fn run(mut self) {
         loop {
             if self.round().await.is_ok() {
@@ -71,6 +81,18 @@ impl Peers {
         transaction.put(&self.me);
         transaction.commit().await?;
 
+        let peers = self.dial().await?;
+        let mut known = std::mem::take(&mut self.watched);
+        for Presence { controller, heartbeat, .. } in peers {
+            let mut peer = known.remove(&controller).unwrap_or_default();
+            peer.observe(heartbeat, self.links.hears(ControlId::named(&controller)));
+            self.watched.insert(controller, peer);
+        }
+        Ok(())
+    }
+
+    /// Returns the other controllers' rows.
+    async fn dial(&self) -> Result<Vec<Presence>, CatalogError> {
         let (mut peers, roster) = (self.catalog.all::<Presence>("").await?, self.fleet.roster());
         peers.retain(|peer| {
             let is_revoked =
@@ -80,14 +102,7 @@ impl Peers {
         // Only one of each two dials, or their connections would replace each other for ever.
         let dialled = peers.iter().filter(|peer| peer.controller > self.me.controller);
         self.links.dial_peers(dialled.map(|peer| peer.address).collect());
-
-        let mut known = std::mem::take(&mut self.watched);
-        for Presence { controller, heartbeat, .. } in peers {
-            let mut peer = known.remove(&controller).unwrap_or_default();
-            peer.observe(heartbeat, self.links.hears(ControlId::named(&controller)));
-            self.watched.insert(controller, peer);
-        }
-        Ok(())
+        Ok(peers)
     }
 }
 

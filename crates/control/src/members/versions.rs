@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use super::{Fleet, Links};
 use crate::catalog::rows::{Format, Presence, RosterVersion};
-use crate::catalog::{Catalog, CatalogError};
+use crate::catalog::{Catalog, CatalogError, Transaction};
 use crate::failure::{Failure, Result};
 use crate::problems::warning;
 
@@ -27,6 +27,8 @@ const LIST_LIFE: Duration = REPORT_INTERVAL.saturating_mul(3);
 const RELEASE_CHARS_MAX: usize = 40;
 const NAMED_MAX: usize = 8;
 
+/// With what each runs, unless it is away.
+pub type Members = BTreeMap<Identity, Option<Build>>;
 /// Members, by what they run.
 type Builds = Vec<(Build, Vec<Identity>)>;
 
@@ -55,6 +57,8 @@ struct Heard {
     elsewhere: HashMap<ControlId, (Instant, Builds)>,
     /// Those that have ever run.
     controllers: Vec<String>,
+    /// The later of the catalog's version and the label's.
+    stored: u8,
 }
 
 impl Versions {
@@ -69,23 +73,27 @@ impl Versions {
         Self { me, cluster, catalog, links, fleet, heard: Mutex::default() }
     }
 
-    /// Brings the catalog and this controller to the later of their two versions. The catalog is
-    /// behind if it has been restored. An empty one is taken to be at `if_empty`.
+    /// Brings the catalog and this controller to the later of their two versions, if that is served.
+    /// The catalog is behind if it has been restored. An empty one is taken to be at `if_empty`.
     pub async fn settle(
         catalog: &Catalog,
         cluster: &ClusterVersion,
         if_empty: Version,
-    ) -> Result<(), VersionError> {
+    ) -> Result<Version, VersionError> {
         let mut transaction = catalog.transaction();
         let recorded = transaction.get::<Format>("").await?.map(|Format(version)| version);
-        let version = recorded.map_or(Ok(if_empty), Version::check)?.max(cluster.get()).check()?;
-        if recorded != Some(version) {
-            transaction.put(&Format(version));
-            transaction.commit().await?;
+        let version = recorded.map_or(Ok(if_empty), Version::check)?.max(cluster.get());
+        if version.is_served() {
+            if recorded != Some(version.check()?) {
+                transaction.put(&Format(version));
+                transaction.commit().await?;
+            }
+            cluster.raise(version)?;
         }
-        Ok(cluster.raise(version)?)
+        Ok(version)
     }
 
+    /// It is one that is served, unless the controller [waits](crate::waiting).
     pub fn in_force(&self) -> Version {
         self.cluster.get()
     }
@@ -101,8 +109,7 @@ impl Versions {
         };
         let follow = async {
             loop {
-                match Self::settle(&self.catalog.unguarded(), &self.cluster, Version::OLDEST).await
-                {
+                match self.follow_catalog().await {
                     Err(error @ VersionError::Unknown(_)) => return error,
                     // The catalog's troubles are reported elsewhere.
                     _ => drop(self.list_controllers().await),
@@ -111,6 +118,12 @@ impl Versions {
             }
         };
         tokio::select! { never = share => never, error = follow => error }
+    }
+
+    pub async fn follow_catalog(&self) -> Result<(), VersionError> {
+        let stored = Self::settle(&self.catalog.unguarded(), &self.cluster, Version::NONE).await?;
+        self.heard.lock().stored = stored.0;
+        Ok(())
     }
 
     pub fn note_member(&self, member: &Identity, mut build: Build) {
@@ -134,22 +147,14 @@ impl Versions {
         self.heard.lock().elsewhere.insert(peer, (Instant::now(), builds));
     }
 
-    /// Raises the cluster's version, if every member is connected and knows the new one. A member
-    /// that is rolled back at this very moment is shut out, unharmed, until it is upgraded again.
-    pub async fn finalise(&self, version: Version) -> Result<api::Versions> {
-        let (asked_at, mut transaction) = (Instant::now(), self.catalog.transaction());
+    /// Raises the cluster's version, if every member is connected and knows the new one. Those named in
+    /// `without` may be away. A member that is rolled back at this very moment is shut out, unharmed,
+    /// until it is upgraded again.
+    pub async fn finalise(&self, version: Version, without: &[String]) -> Result<api::Versions> {
+        let mut transaction = self.catalog.transaction();
         if transaction.get::<Format>("").await?.is_none_or(|Format(at)| at < version) {
-            // No member joins between the check and the commit.
-            if transaction.get::<RosterVersion>("").await? != self.fleet.roster().version {
-                return Err(crate::failure::CONTENDED);
-            }
-            self.list_controllers().await?;
-            // A list from before the call may show a build that has since been rolled back.
-            let is_stale = |(at, _): &(Instant, _)| *at < asked_at && at.elapsed() < LIST_LIFE;
-            while self.heard.lock().elsewhere.values().any(is_stale) {
-                sleep(REPORT_INTERVAL / 20).await;
-            }
-            let members = self.members();
+            self.check_names(without)?;
+            let members = self.call_roll(&mut transaction, without).await?;
             if let Some(who) = name_some(&members, |it| it.is_some_and(|it| it.newest < version)) {
                 return Err(Failure::OlderMembers(version, who));
             } else if let Some(who) = name_some(&members, |it| it.is_none()) {
@@ -161,6 +166,36 @@ impl Versions {
         // Every member knows it, and so does this build.
         let _ = self.cluster.raise(version);
         Ok(self.show())
+    }
+
+    pub fn check_names(&self, names: &[String]) -> Result<()> {
+        let members = self.members();
+        match names.iter().find(|name| members.keys().all(|it| it.name != **name)) {
+            Some(name) => Err(Failure::Unknown("member", name.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// What each member runs just now. One that is away is left out if `without` names it. The
+    /// transaction then commits only if no member has joined since.
+    pub async fn call_roll(
+        &self,
+        transaction: &mut Transaction,
+        without: &[String],
+    ) -> Result<Members> {
+        let asked_at = Instant::now();
+        if transaction.get::<RosterVersion>("").await? != self.fleet.roster().version {
+            return Err(crate::failure::CONTENDED);
+        }
+        self.list_controllers().await?;
+        // A list from before the call may show a build that has since been rolled back.
+        let is_stale = |(at, _): &(Instant, _)| *at < asked_at && at.elapsed() < LIST_LIFE;
+        while self.heard.lock().elsewhere.values().any(is_stale) {
+            sleep(REPORT_INTERVAL / 20).await;
+        }
+        let mut members = self.members();
+        members.retain(|member, build| build.is_some() || !without.contains(&member.name));
+        Ok(members)
     }
 
     pub fn show(&self) -> api::Versions {
@@ -180,7 +215,8 @@ impl Versions {
         };
         let groups = groups.into_iter().rev();
         let groups = groups.map(|(build, it)| api::VersionGroup { build: build.map(show), ..it });
-        api::Versions { cluster: self.in_force().0, groups: groups.collect() }
+        let cluster = self.in_force().0.max(self.heard.lock().stored);
+        api::Versions { cluster, groups: groups.collect() }
     }
 
     pub fn problems(&self) -> impl Iterator<Item = Problem> + use<> {
@@ -237,7 +273,7 @@ impl Versions {
 
     /// Every member that counts, with what it runs if that is known. Where two gateways disagree,
     /// the older build is taken.
-    fn members(&self) -> BTreeMap<Identity, Option<Build>> {
+    fn members(&self) -> Members {
         let (roster, here) = (self.fleet.roster(), self.builds_here());
         let heard = self.heard.lock();
         let nodes = roster.nodes_in_use().map(|node| Identity::new(Role::Node, &node.name));
@@ -266,10 +302,7 @@ impl Versions {
 }
 
 /// Such as `node n1, host h3`.
-fn name_some(
-    members: &BTreeMap<Identity, Option<Build>>,
-    pick: impl Fn(Option<&Build>) -> bool,
-) -> Option<String> {
+pub fn name_some(members: &Members, pick: impl Fn(Option<&Build>) -> bool) -> Option<String> {
     let mut picked = members.iter().filter(|(_, build)| pick(build.as_ref()));
     let named: Vec<_> = picked.by_ref().take(NAMED_MAX).map(|(it, _)| it.to_string()).collect();
     match picked.count() {
@@ -299,7 +332,7 @@ mod tests {
         rig.calls.registrar.refresh().await.unwrap();
 
         let versions = &rig.calls.versions;
-        let refusal = versions.finalise(Version::NEWEST).await.err();
+        let refusal = versions.finalise(Version::NEWEST, &[]).await.err();
         assert_eq!(refusal, Some(Failure::AbsentMembers(format!("host h1, host h2, {member}"))));
         while versions.fleet.is_new() {
             sleep(REPORT_INTERVAL / 20).await;

@@ -146,11 +146,8 @@ impl Continuity {
             return Ok(());
         }
         let is_closed = self.check().is_err();
-        let own = [self.guard.mark(), self.guard.remembered()];
-        for mark in own.into_iter().flatten().filter(|_| is_closed) {
-            if !bears(mark, era, self.catalog.commits_of(mark.run).await?, false) {
-                return self.condemn("it lacks changes that a controller has made".into()).await;
-            }
+        if is_closed && let Some(why) = self.own_objection(era).await? {
+            return self.condemn(why).await;
         }
         let heard = self.unchecked();
         let (poll, mut marks) = match is_closed {
@@ -158,8 +155,8 @@ impl Continuity {
             false => Default::default(),
         };
         marks.extend(heard.iter().filter_map(|(name, mark)| Some((name.clone(), (*mark)?))));
-        if let Some(name) = self.objector(era, &marks).await? {
-            return self.condemn(format!("node {name} knows more than it does")).await;
+        if let Some(why) = self.nodes_objection(era, &marks).await? {
+            return self.condemn(why).await;
         }
         if poll.answers > 0 || !heard.is_empty() {
             self.is_vouched_for.store(true, Relaxed);
@@ -181,6 +178,16 @@ impl Continuity {
         }
         self.give_marks(heard);
         Ok(())
+    }
+
+    /// Checks the catalog as a round does, but changes nothing. Returns how many nodes have answered,
+    /// or else why it is old.
+    pub async fn examine(&self) -> Result<Result<usize, String>> {
+        let Era { number: era, old, .. } = self.catalog.get("").await?.unwrap_or_default();
+        let (poll, marks) = self.poll().await?;
+        let (own, nodes) =
+            (self.own_objection(era).await?, self.nodes_objection(era, &marks).await?);
+        Ok(old.or(own).or(nodes).map_or(Ok(poll.answers), Err))
     }
 
     pub fn may_be_restored(&self) -> bool {
@@ -252,8 +259,22 @@ impl Continuity {
         ))
     }
 
-    /// A node whose mark the catalog does not bear.
-    async fn objector(&self, era: u64, marks: &[(String, CatalogMark)]) -> Result<Option<String>> {
+    /// Why the catalog is old, if it does not bear this controller's marks.
+    async fn own_objection(&self, era: u64) -> Result<Option<String>> {
+        for mark in [self.guard.mark(), self.guard.remembered()].into_iter().flatten() {
+            if !bears(mark, era, self.catalog.commits_of(mark.run).await?, false) {
+                return Ok(Some("it lacks changes that a controller has made".into()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Why the catalog is old, if it does not bear a node's mark.
+    async fn nodes_objection(
+        &self,
+        era: u64,
+        marks: &[(String, CatalogMark)],
+    ) -> Result<Option<String>> {
         if marks.is_empty() {
             return Ok(None);
         }
@@ -265,7 +286,7 @@ impl Continuity {
         }
         for (name, mark) in marks {
             if !bears(*mark, era, commits[&mark.run], awaited.contains(&NodeId::named(name))) {
-                return Ok(Some(name.clone()));
+                return Ok(Some(format!("node {name} knows more than it does")));
             }
         }
         Ok(None)

@@ -211,7 +211,8 @@ impl Endpoint {
         self.hellos += 1;
         let line = self.lines.get_mut(&token).expect("the line is being read");
         let to = if let Some(Goal::Shard(shard)) = line.goal { Some(shard) } else { None };
-        let (oldest, newest, shard) = (Version::OLDEST, Version::NEWEST, self.place.shard);
+        let oldest = self.version.oldest_admitted(self.me);
+        let (newest, shard) = (Version::NEWEST, self.place.shard);
         let hello = Hello { oldest, newest, shard, to, boot: self.boot, serial: self.hellos };
         let carries_data = !matches!(self.me, Party::Control(_))
             && line.identity().is_some_and(|it| it.role != Role::Control);
@@ -223,9 +224,8 @@ impl Endpoint {
         if let Some(refusal) = self.revocations.bar(self.me, &self.lines[&token]) {
             return Err(refusal);
         }
-        if !(hello.oldest..=hello.newest).contains(&self.version.spoken())
-            || self.scratch.version.is_some_and(|theirs| theirs < Version::OLDEST)
-        {
+        let theirs = self.scratch.version.expect("a hello is in a version");
+        if !self.version.admits(self.me, party, hello, theirs) {
             return Err(Refusal::Version);
         }
         if party == self.me || hello.to.is_some_and(|shard| Party::Shard(shard) != self.me) {

@@ -11,6 +11,7 @@ use baton_daemon::ClusterVersion;
 use baton_proto::{Build, Party, Version};
 
 use crate::fault::Fault;
+use crate::greeting::Hello;
 
 pub(super) struct Following {
     cluster: ClusterVersion,
@@ -24,7 +25,7 @@ impl Following {
     }
 
     pub fn in_memory() -> Self {
-        Self { cluster: ClusterVersion::new(Version::OLDEST, Vec::new()), shown: None }
+        Self { cluster: ClusterVersion::new(Version::OLDEST_SERVED, Vec::new()), shown: None }
     }
 
     pub fn in_force(&self) -> Version {
@@ -43,6 +44,28 @@ impl Following {
     /// The same, for a caller that is about to tell them.
     pub fn take_rise(&mut self) -> bool {
         self.has_risen() && self.shown.replace(self.cluster.recorded()).is_some()
+    }
+
+    /// The oldest version that the other end may be at. An end that serves raises the other. A member
+    /// that waits must be refused by the builds that serve below that, and a controller must hear them.
+    pub fn oldest_admitted(&self, me: Party) -> Version {
+        match self.spoken().is_served() || matches!(me, Party::Control(_)) {
+            true => Version::OLDEST,
+            false => Version::OLDEST_SERVED,
+        }
+    }
+
+    /// Whether there can be a line to a party that has said this hello in that version.
+    pub fn admits(&self, me: Party, party: Party, hello: &Hello, theirs: Version) -> bool {
+        let ours = self.spoken();
+        match (me, party) {
+            _ if theirs < Version::OLDEST => false,
+            _ if ours.is_served() => (hello.oldest..=hello.newest).contains(&ours),
+            (Party::Control(_), _) | (_, Party::Control(_)) => true,
+            // Its hello ends our wait.
+            (_, Party::Shard(_)) => theirs.is_served(),
+            (_, Party::Host(_)) => false,
+        }
     }
 
     /// What to tell a controller.

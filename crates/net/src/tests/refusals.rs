@@ -32,7 +32,7 @@ fn config_of(cluster: &Cluster, name: &str) -> ClientConfig {
 }
 
 fn hello() -> Vec<u8> {
-    hello_in(Version::OLDEST, [Version::OLDEST, Version::NEWEST])
+    hello_in(Version::OLDEST_SERVED, [Version::OLDEST, Version::NEWEST])
 }
 
 fn hello_in(version: Version, [oldest, newest]: [Version; 2]) -> Vec<u8> {
@@ -98,11 +98,12 @@ fn a_dialler_talks_only_to_the_shard_that_it_wanted() {
 #[test]
 fn another_protocol_version_is_refused_and_told_ours() {
     let (ours, earlier, later) =
-        (Version::OLDEST, Version(Version::OLDEST.0 - 1), Version(Version::NEWEST.0 + 1));
+        (Version::OLDEST_SERVED, Version(Version::OLDEST.0 - 1), Version(Version::NEWEST.0 + 1));
     for bytes in [
         hello_in(later, [ours, later]),
         hello_in(earlier, [earlier, earlier]),
         hello_in(earlier, [earlier, ours]),
+        hello_in(Version(19), [Version::OLDEST, Version(19)]),
     ] {
         let cluster = Cluster::new();
         let mut node = cluster.start(Role::Node, "n1");

@@ -176,19 +176,9 @@ fn a_deleted_volume_stays_deleted_though_both_disks_that_logged_that_are_lost() 
 /// T80.
 #[test]
 fn a_reboot_beside_an_emptied_node_ends_though_the_controller_cannot_hear_the_third() {
-    reboot_beside_an_emptied_node_and_an_unheard_one(Version::NEWEST);
-}
-
-#[test]
-fn a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_18_too() {
-    baton_known_bug::known_bug!("T80" fails with "the doubt ends");
-    reboot_beside_an_emptied_node_and_an_unheard_one(Version(18));
-}
-
-#[test]
-fn a_reboot_beside_an_emptied_node_and_an_unheard_one_ends_in_version_19_too() {
-    baton_known_bug::known_bug!("T80" fails with "the doubt ends");
-    reboot_beside_an_emptied_node_and_an_unheard_one(Version(19));
+    for version in [Version::OLDEST_SERVED, Version::NEWEST] {
+        reboot_beside_an_emptied_node_and_an_unheard_one(version);
+    }
 }
 
 fn reboot_beside_an_emptied_node_and_an_unheard_one(version: Version) {

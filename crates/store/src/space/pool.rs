@@ -506,6 +506,11 @@ impl<D: Device> DriveSpec<D> {
         matches!(examine(&self.device), Ok(Contents::Blank))
     }
 
+    /// The version in its label, or `None` if it is blank. It only reads.
+    pub fn version(&self, owner: u64) -> Result<Option<Version>, PoolError> {
+        Ok(read_label(self, owner)?.map(|label| label.format.version))
+    }
+
     /// It is blank, or has a label and no store, as after a start that waited for a write-off.
     pub fn holds_nothing(&self) -> bool {
         self.has_none_of(u16::MAX)

@@ -191,18 +191,6 @@ fn a_standby_at_version_19_whose_clusters_backups_were_all_deleted_refuses_anoth
     });
 }
 
-/// L277. Release 0.2.0 could not read such a record after a rollback.
-#[test]
-fn a_standbys_record_names_its_cluster_only_once_finalised() {
-    let pair = Pair::at_version_19();
-    pair.upgrade();
-    pair.update(1);
-    assert_eq!(pair.items("standbys")[0].get("cluster"), None);
-    pair.run("upgrade finalise").ok();
-    pair.update(2);
-    assert!(pair.items("standbys")[0]["cluster"].is_string());
-}
-
 fn on_first(pair: &Pair, words: &str) {
     Ran::from(&mut pair.command(&pair.first, words)).ok();
 }

@@ -1,4 +1,4 @@
-//! Deletions and rebuilds of the catalog beside the last release, and after its rules.
+//! What the first release's deletions and rebuilds of the catalog have left.
 
 use baton_api::CatalogState;
 
@@ -7,12 +7,6 @@ use crate::control_edges::{create, first_byte, kill, revive, status, write};
 
 const CONTROLLERS: [&str; 3] = ["c1", "c2", "c3"];
 
-fn restart_on(site: &Site, build: u8, names: &[&str]) {
-    site.install(build);
-    kill(&site.cluster, names);
-    revive(&site.cluster, names);
-}
-
 fn lose_catalog(site: &Site, etcd: &Etcd) {
     etcd.control("del --prefix baton/");
     let is_old = || status(&site.cluster.api).catalog == CatalogState::Old;
@@ -20,7 +14,6 @@ fn lose_catalog(site: &Site, etcd: &Etcd) {
 }
 
 fn finalise_and_rebuild(site: &Site, etcd: &Etcd) {
-    roll_all(site, |_| ());
     site.baton("upgrade finalise").ok();
     site.assert_builds(NEW, &everyone_on(site, NEW));
     lose_catalog(site, etcd);
@@ -28,48 +21,33 @@ fn finalise_and_rebuild(site: &Site, etcd: &Etcd) {
 }
 
 #[test]
-fn deletions_on_either_release_last_and_a_catalog_that_is_lost_before_finalising_has_a_way_on() {
+fn deletions_that_a_node_has_missed_outlast_a_rebuild_by_either_release() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 2");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
-    ["by-old", "by-new", "held", "kept"].iter().for_each(|name| drop(create(api, name)));
-    ["by-old", "by-new", "kept"].iter().for_each(|name| drop(api.snapshot(name, &["held"])));
+    ["gone", "held", "kept"].iter().for_each(|name| drop(create(api, name)));
+    ["gone", "kept"].iter().for_each(|name| drop(api.snapshot(name, &["held"])));
     kill(cluster, &["n3"]);
-    restart_on(&site, NEW, &["c1"]);
-    let paths = [
-        "volumes/by-old",
-        "snapshots/by-old",
-        "volumes/by-new",
-        "snapshots/by-new",
-        "volumes/held",
-    ];
-    for path in paths {
-        assert_eq!(site.apis[usize::from(path.ends_with("old"))].delete(path).status, 204);
-    }
+    let paths = ["volumes/gone", "snapshots/gone", "volumes/held"];
+    paths.iter().for_each(|path| assert_eq!(api.delete(path).status, 204));
     let assert_listed = || {
-        assert_eq!(paths.map(|path| api.get(path).status), [404; 5]);
+        assert_eq!(paths.map(|path| api.get(path).status), [404; 3]);
         assert_eq!(["volumes/kept", "snapshots/kept"].map(|path| api.get(path).status), [200; 2]);
     };
-    api.post("volumes/kept/salvage", serde_json::json!({ "accept_data_loss": true }))
-        .refused(409, "finalise");
-    api.post("catalog/distrust", Value::Null).refused(409, "finalise");
-
     lose_catalog(&site, &etcd);
-    api.post("catalog/rebuild", Value::Null).refused(409, "roll the controllers back");
-    restart_on(&site, OLD, &["c1"]);
     site.baton("catalog rebuild").ok();
     assert_listed();
 
-    restart_on(&site, NEW, &CONTROLLERS);
-    cluster.revive("n3");
+    site.upgrade_at_once();
+    assert_listed();
     finalise_and_rebuild(&site, &etcd);
     assert_listed();
 }
 
 #[test]
-fn volumes_that_the_last_release_brought_back_heal_and_outlast_their_tombstones() {
+fn volumes_that_the_first_release_brought_back_heal_and_outlast_their_tombstones() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 2");
     let (cluster, api, names) = (&site.cluster, &site.cluster.api, ["db", "held"]);
     names.iter().for_each(|name| drop(create(api, name)));
     api.snapshot("golden", &["held"]);
@@ -83,13 +61,13 @@ fn volumes_that_the_last_release_brought_back_heal_and_outlast_their_tombstones(
     kill(cluster, &["n3"]);
     lose_catalog(&site, &etcd);
     // So that no order which is on its way reaches the logs.
-    restart_on(&site, OLD, &CONTROLLERS);
-    revive(cluster, &["n1", "n2"]);
+    kill(cluster, &CONTROLLERS);
+    revive(cluster, &["c1", "c2", "c3", "n1", "n2"]);
     site.baton("catalog rebuild").ok();
     let exports = api.vm("vm", "h1", &names, GIB).exports;
     exports.values().for_each(|uri| write(uri, 2));
 
-    restart_on(&site, NEW, &CONTROLLERS);
+    site.upgrade_without(&["c1", "c2", "c3", "n1", "n2", "h1", "h2"], &["n3"]);
     cluster.revive("n3");
     names.iter().for_each(|name| api.wait_healthy(name));
     finalise_and_rebuild(&site, &etcd);
@@ -97,11 +75,11 @@ fn volumes_that_the_last_release_brought_back_heal_and_outlast_their_tombstones(
     exports.values().for_each(|uri| assert_eq!(first_byte(uri), 2));
 }
 
-/// W79, with a catalog that the last release has rebuilt.
+/// W79, with a catalog that the first release has rebuilt.
 #[test]
 fn no_deletion_is_confirmed_of_what_an_incomplete_rebuild_may_have_left_out() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 2");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     kill(cluster, &["n3"]);
     create(api, "db");
@@ -110,25 +88,24 @@ fn no_deletion_is_confirmed_of_what_an_incomplete_rebuild_may_have_left_out() {
     cluster.revive("n3");
     site.baton("catalog rebuild --accept-incomplete").ok();
 
-    restart_on(&site, NEW, &CONTROLLERS);
-    site.trust_catalog();
+    site.upgrade_without(&["c1", "c2", "c3", "n3", "h1", "h2"], &["n1", "n2"]);
     assert_eq!(api.get("volumes/db").status, 404);
     assert_eq!(api.send("DELETE", "volumes/db", "").status, 503);
     revive(cluster, &["n1", "n2"]);
     wait_until("their return was noticed", || status(api).catalog == CatalogState::Old);
 }
 
-/// K18. The last release's rebuild lists a node that is away, and knows nothing of its key.
+/// K18. The first release's rebuild lists a node that is away, and knows nothing of its key.
 #[test]
 fn revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebuild() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 2");
     let api = &site.cluster.api;
     api.vm("vm", "h1", &["disk"], GIB);
     kill(&site.cluster, &["n3"]);
     lose_catalog(&site, &etcd);
     site.baton("catalog rebuild").ok();
-    restart_on(&site, NEW, &CONTROLLERS);
+    site.upgrade_without(&["c1", "c2", "c3", "n1", "n2", "h1", "h2"], &["n3"]);
     let name = crate::hostile::grants::name_with_the_id_of("n3");
     api.post("revocations", json!({ "name": name, "role": "node" }))
         .refused(409, "has the id of n3");
@@ -137,19 +114,14 @@ fn revoking_a_name_does_not_shut_out_a_node_with_the_same_id_that_missed_a_rebui
 #[test]
 fn a_catalog_that_is_lost_before_any_node_has_a_roster_is_rebuilt_whole() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::with_hosts(folder.path(), &etcd, 3);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 3");
     let (cluster, nodes) = (&site.cluster, ["n1", "n2", "n3"]);
     let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
     write(uri, 1);
-    roll_all(&site, |_| ());
     site.baton("cert revoke host h3").ok();
     let paths = nodes.map(|name| cluster.process(name).entry().data.join("directory"));
     let without_rosters = paths.each_ref().map(|path| std::fs::read(path).unwrap());
-    site.baton("upgrade finalise").ok();
-    wait_until("the nodes had heard of that", || {
-        let metrics = |name| fetch(&cluster.process(name).url("/metrics")).unwrap();
-        nodes.into_iter().all(|it| metrics(it).contains(&format!("baton_cluster_version {NEW}\n")))
-    });
+    site.upgrade_at_once();
 
     kill(cluster, &[CONTROLLERS, nodes].concat());
     paths.iter().zip(without_rosters).for_each(|(path, it)| std::fs::write(path, it).unwrap());
@@ -161,26 +133,4 @@ fn a_catalog_that_is_lost_before_any_node_has_a_roster_is_rebuilt_whole() {
     assert!(site.baton("cert revoked").ok().contains("h3"));
     assert_eq!(cluster.api.volume("disk").attachment.as_deref(), Some("vm"));
     assert_eq!(first_byte(uri), 1);
-}
-
-/// H100.
-#[test]
-fn a_catalog_that_is_lost_once_the_nodes_are_upgraded_is_rebuilt_before_finalising() {
-    let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
-    let api = &site.cluster.api;
-    let uri = &api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
-    write(uri, 1);
-    create(api, "deleted");
-    roll_all(&site, |_| ());
-    assert_eq!(api.delete("volumes/deleted").status, 204);
-
-    lose_catalog(&site, &etcd);
-    restart_on(&site, OLD, &["c1"]);
-    site.baton("catalog rebuild --retry-for 20").ok();
-    assert_eq!(api.volume("disk").attachment.as_deref(), Some("vm"));
-    assert_eq!((first_byte(uri), api.get("volumes/deleted").status), (1, 404));
-
-    finalise_and_rebuild(&site, &etcd);
-    assert_eq!((first_byte(uri), api.get("volumes/deleted").status), (1, 404));
 }

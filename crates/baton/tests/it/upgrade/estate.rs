@@ -1,10 +1,10 @@
-//! What the last release leaves half done, or stores by rules of its own, comes through an upgrade.
+//! What an old release leaves half done, or stores by rules of its own, comes through an upgrade.
 
 use baton_api::MigrationState;
 
 use super::*;
 use crate::failure_domains::delay_disk;
-use crate::harness::MIB;
+use crate::harness::{MIB, PATIENCE};
 
 const IMAGE_BYTES: usize = 24 * MIB as usize;
 const MEMBERS: [&str; 8] = ["c1", "c2", "c3", "n1", "n2", "n3", "h1", "h2"];
@@ -105,10 +105,19 @@ impl Estate<'_> {
 }
 
 #[test]
-fn migrations_a_filling_clone_a_salvage_and_a_revocation_outlast_a_roll_a_rollback_and_finalising()
-{
+fn what_the_first_release_left_outlasts_an_upgrade_a_rollback_and_finalising() {
+    leave_work_half_done_and_upgrade(OLD);
+}
+
+#[test]
+fn what_the_second_release_left_outlasts_an_upgrade_a_rollback_and_finalising() {
+    leave_work_half_done_and_upgrade(19);
+}
+
+/// Open migrations, a filling clone, a salvage and a revocation.
+fn leave_work_half_done_and_upgrade(from: u8) {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::with_hosts(folder.path(), &etcd, 3);
+    let site = Site::founded_at(from, folder.path(), &etcd, "--hosts 3");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     let mut estate = Estate { site: &site, contents: BTreeMap::new() };
     estate.add("image", IMAGE_BYTES);
@@ -120,10 +129,17 @@ fn migrations_a_filling_clone_a_salvage_and_a_revocation_outlast_a_roll_a_rollba
     assert_eq!(api.delete("volumes/deleted").status, 204);
     cluster.process("h3").stop().unwrap();
     site.baton("cert revoke host h3").ok();
+    estate.while_a_clone_fills("first-clone", || {
+        site.kill_all();
+        site.start_on(NEW, &MEMBERS);
+        MEMBERS.iter().for_each(|name| cluster.process(name).wait_ready(PATIENCE).unwrap());
+        site.assert_builds(SERVED, &MEMBERS.map(|name| (name.into(), Some(NEW))).into());
+    });
+    estate.assert_whole(2);
     let busy = [("a", "h1"), ("b", "h2")].map(|(vm, host)| api.vm(vm, host, &[vm], GIB));
     let loads = busy.each_ref().map(|vm| Load::start(&vm.exports[&vm.name]));
 
-    for (round, build) in (2..).zip([NEW, OLD, NEW]) {
+    for (round, build) in (3..).zip([LAST, NEW]) {
         site.install(build);
         estate.while_a_clone_fills(&format!("clone-{round}"), || {
             cluster.process("n2").kill().unwrap();
@@ -137,14 +153,14 @@ fn migrations_a_filling_clone_a_salvage_and_a_revocation_outlast_a_roll_a_rollba
             site.restart(cluster.process(name));
             loads.iter().for_each(|load| load.wait_for_writes(20));
         }
-        site.assert_builds(OLD, &MEMBERS.map(|name| (name.into(), Some(build))).into());
+        site.assert_builds(SERVED, &MEMBERS.map(|name| (name.into(), Some(build))).into());
         estate.assert_whole(round);
     }
     estate.while_a_clone_fills("last-clone", || _ = site.baton("upgrade finalise").ok());
     site.assert_builds(NEW, &MEMBERS.map(|name| (name.into(), Some(NEW))).into());
     estate.assert_whole(5);
 
-    // The nodes' own records must be enough, though the last release wrote them.
+    // The nodes' own records must be enough, though an old release wrote them.
     lose_and_rebuild_catalog(&site, &etcd);
     estate.assert_whole(6);
     for name in ["moving", "held"] {

@@ -1,4 +1,4 @@
-//! Volumes that the last release has salvaged.
+//! Volumes that the first release has salvaged.
 
 use baton_api::Copies;
 
@@ -7,9 +7,9 @@ use crate::control_edges::{first_byte, kill, revive, visiting, write};
 
 /// The two replicas of the earlier history are a majority of that, and return only after the upgrade.
 #[test]
-fn an_earlier_history_serves_nobody_and_can_be_salvaged_once_the_upgrade_is_finalised() {
+fn an_earlier_history_serves_nobody_and_can_be_salvaged() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 2");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     api.post("volumes", json!({ "name": "db", "size_bytes": GIB })).ok::<Volume>();
     api.wait_healthy("db");
@@ -20,12 +20,7 @@ fn an_earlier_history_serves_nobody_and_can_be_salvaged_once_the_upgrade_is_fina
     site.baton("volume salvage db --accept-data-loss").ok();
     visiting(api, "db", |uri| write(uri, 2));
 
-    site.install(NEW);
-    for name in ["c1", "c2", "c3", "h1", "h2", "n1"] {
-        cluster.process(name).stop().unwrap();
-        cluster.revive(name);
-    }
-    site.trust_catalog();
+    site.upgrade_without(&["c1", "c2", "c3", "h1", "h2", "n1"], &["n2", "n3"]);
     assert_eq!(visiting(api, "db", first_byte), 2, "its only voter serves on");
     kill(cluster, &["n1"]);
     revive(cluster, &["n2", "n3"]);
@@ -40,8 +35,6 @@ fn an_earlier_history_serves_nobody_and_can_be_salvaged_once_the_upgrade_is_fina
     let go_back =
         || api.post("volumes/db/salvage", json!({ "node": "n2", "accept_data_loss": true }));
     let old = crate::salvage::name_once_replaced(cluster, "db");
-    go_back().refused(409, "baton upgrade finalise");
-    site.baton("upgrade finalise").ok();
     wait_until("it went back", || go_back().status == 200);
     assert_eq!(["db", &old].map(|volume| visiting(api, volume, first_byte)), [1, 2]);
 }

@@ -1,23 +1,21 @@
-//! A hold that the last release began is in no log, and lasts until a call lifts it.
+//! A hold that the first release began is in no log, and lasts until a call lifts it.
 
 use super::*;
 use crate::holds::held_write;
 
 #[test]
-fn a_hold_of_the_last_release_lasts_through_the_upgrade_until_its_migration_is_finished() {
+fn a_hold_of_the_first_release_lasts_through_the_upgrade_until_its_migration_is_finished() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(OLD, folder.path(), &etcd, "--hosts 2");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     let old = api.vm("vm", "h1", &["disk"], GIB).exports;
     site.baton("migration begin m --attachment vm --to h2 --hold-writes").ok();
     let new = api.get("migrations/m").ok::<Migration>().exports;
 
-    site.install(NEW);
-    cluster.processes().iter().for_each(|process| site.restart(process));
-    let builds = cluster.processes().iter().map(|it| (it.name().into(), Some(NEW))).collect();
-    site.assert_builds(OLD, &builds);
+    site.upgrade_at_once();
+    site.assert_builds(SERVED, &everyone_on(&site, NEW));
     site.baton("upgrade finalise").ok();
-    site.assert_builds(NEW, &builds);
+    site.assert_builds(NEW, &everyone_on(&site, NEW));
 
     let held = held_write(cluster, &new["disk"], 2);
     Client::connect(&old["disk"]).unwrap().write(0, &[1; 4096]).unwrap();

@@ -4,6 +4,7 @@ mod undeposited;
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::process::Command;
 
 use baton_api::Attachment;
@@ -37,9 +38,8 @@ impl Pair {
     /// The second cluster runs release 0.2.0.
     pub fn at_version_19() -> Self {
         let (folder, dir) = (temporary_folder(), temporary_folder());
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
         let link = folder.path().join("baton");
-        symlink(Ran::from(Command::new(script).arg("19")).ok().trim(), &link).unwrap();
+        symlink(super::build_for(19), &link).unwrap();
         let up = format!("{} up --dir {}", link.display(), dir.path().display());
         let founder = Background::start(&up, &[]);
         wait_until("the cluster was up", || dir.path().join("cluster.json").exists());
@@ -54,15 +54,17 @@ impl Pair {
         Self { first, second, folder, live }
     }
 
-    /// It does not finalise.
+    /// It takes the second cluster to the oldest version that is served.
     pub fn upgrade(&self) {
+        self.stop_and_install();
+        self.second.launch().unwrap();
+    }
+
+    pub fn stop_and_install(&self) {
         let link = self.folder.path().join("baton");
         fs::remove_file(&link).unwrap();
         symlink(BATON, link).unwrap();
-        for process in self.second.processes() {
-            process.stop().unwrap();
-            self.second.revive(process.name());
-        }
+        self.second.processes().iter().for_each(|process| process.stop().unwrap());
     }
 
     pub fn run(&self, words: &str) -> Ran {
@@ -165,6 +167,26 @@ impl Pair {
         rebuild(&self.second);
     }
 
+    /// Leaves the nodes as they are until they have saved what version 19 kept in the catalog alone.
+    /// `harm` changes the controller's folder meanwhile.
+    fn rebuild_without_deposits(&self, harm: impl FnOnce(&Path)) {
+        let all = ["c1", "n1", "n2", "n3"];
+        kill(&self.second, &all);
+        for node in NODES {
+            // A majority has that folder.
+            _ = fs::remove_dir_all(self.second.process(node).entry().data.join("deposits"));
+        }
+        harm(&self.second.process("c1").entry().data.join("catalog.redb"));
+        revive(&self.second, &all);
+        rebuild(&self.second);
+    }
+
+    fn upgrade_and_restore_catalog(&self) {
+        self.upgrade();
+        let copy = self.folder.path().join("catalog");
+        self.rebuild_without_deposits(|file| _ = fs::copy(copy, file).unwrap());
+    }
+
     fn wait_for_deposits(&self, node: &str, count: usize) {
         let folder = self.second.process(node).entry().data.join("deposits");
         wait_until("the node had the deposits", || {
@@ -174,7 +196,7 @@ impl Pair {
     }
 }
 
-fn unfinalised() -> Pair {
+fn upgraded() -> Pair {
     let pair = Pair::at_version_19();
     pair.upgrade();
     pair
@@ -191,12 +213,12 @@ fn with_record_brought_back(back_up_catalog: fn(&Pair)) -> Pair {
     pair
 }
 
-fn promoted_standby_keeps_its_writes(pair: &Pair, back_up_catalog: fn(&Pair)) {
+fn promoted_standby_keeps_its_writes(pair: &Pair, back_up_catalog: fn(&Pair), restore: fn(&Pair)) {
     pair.update(1);
     back_up_catalog(pair);
     pair.run("standby promote vm").ok();
     pair.boot(1, 2);
-    pair.restore_catalog();
+    restore(pair);
     assert!(!pair.run("standby list").ok().contains("following"));
     pair.back_up(3);
     pair.run(FOLLOW);
@@ -209,16 +231,18 @@ fn promoted_standby_keeps_its_writes(pair: &Pair, back_up_catalog: fn(&Pair)) {
 #[test]
 fn a_promotion_outlasts_an_old_catalog() {
     let pair = Pair::new();
-    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog);
-    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog_early);
+    for back_up_catalog in [Pair::back_up_catalog, Pair::back_up_catalog_early] {
+        promoted_standby_keeps_its_writes(&pair, back_up_catalog, Pair::restore_catalog);
+    }
 }
 
 /// L77.
 #[test]
-fn a_promotion_outlasts_an_old_catalog_before_finalising() {
-    let pair = unfinalised();
-    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog);
-    promoted_standby_keeps_its_writes(&pair, Pair::back_up_catalog_early);
+fn a_promotion_outlasts_an_old_catalog_of_version_19() {
+    for back_up_catalog in [Pair::back_up_catalog, Pair::back_up_catalog_early] {
+        let (pair, restore) = (Pair::at_version_19(), Pair::upgrade_and_restore_catalog);
+        promoted_standby_keeps_its_writes(&pair, back_up_catalog, restore);
+    }
 }
 
 /// L77.
@@ -246,13 +270,15 @@ fn a_record_that_the_last_release_has_brought_back_locks_no_vm_out() {
 /// L77.
 #[test]
 fn a_standby_goes_on_from_its_last_update_after_an_old_catalog() {
-    for start in [Pair::new, unfinalised] {
-        let pair = start();
-        for byte in [1, 3] {
+    for (pair, first) in [
+        (Pair::new(), Pair::restore_catalog as fn(&Pair)),
+        (Pair::at_version_19(), Pair::upgrade_and_restore_catalog),
+    ] {
+        for (byte, restore) in [(1, first), (3, Pair::restore_catalog)] {
             pair.update(byte);
             pair.back_up_catalog();
             pair.update(byte + 1);
-            pair.restore_catalog();
+            restore(&pair);
         }
         pair.run("standby promote vm").ok();
         pair.boot(4, 4);
@@ -307,28 +333,27 @@ fn a_vms_writes_to_a_standby_outlast_its_history_and_go_only_with_a_revert() {
 
 /// H171.
 #[test]
-fn an_idle_vms_standby_outlasts_an_old_catalog_before_finalising() {
-    let pair = unfinalised();
+fn an_idle_vms_standby_outlasts_an_old_catalog_of_version_19() {
+    let pair = Pair::at_version_19();
     pair.update(1);
     Ran::from(&mut pair.command(&pair.first, "backup create vm --host h2")).ok();
     pair.run(FOLLOW).ok();
     pair.back_up_catalog();
     pair.run("volume create later --size 1M").ok();
-    pair.restore_catalog();
+    pair.upgrade_and_restore_catalog();
     pair.run("standby promote vm").ok();
     pair.boot(1, 2);
 }
 
 /// L81.
 #[test]
-fn schedules_and_standbys_of_the_last_release_outlast_the_catalog_once_finalised() {
+fn schedules_and_standbys_of_version_19_outlast_the_catalog_from_the_first_call_on() {
     let pair = Pair::at_version_19();
     pair.update(1);
     pair.run("backup schedule --all --every 1d --keep-last 3").ok();
     let before = (pair.record(), pair.schedules());
     pair.upgrade();
-    pair.run("upgrade finalise").ok();
-    pair.wait_for_deposits("n1", 3);
+    assert_eq!(pair.record(), before.0);
     pair.lose_catalog();
     assert_eq!((pair.record(), pair.schedules()), before);
     pair.update(2);
@@ -373,22 +398,22 @@ fn a_schedule_is_confirmed_by_a_majority_and_reaches_the_nodes_that_were_away() 
 
 /// L81.
 #[test]
-fn before_finalising_an_old_schedule_prunes_nothing_and_what_is_forgotten_is_told() {
-    let pair = unfinalised();
+fn an_old_schedule_of_version_19_prunes_nothing_and_what_is_forgotten_is_told() {
+    let pair = Pair::at_version_19();
     pair.update(1);
     pair.second.api.vm("own", "h1", &["own"], MIB);
     pair.run("backup create own --host h1").ok();
     pair.run("backup schedule own --every 1h --keep-last 1").ok();
     pair.back_up_catalog();
     pair.run("backup schedule own --every 1h --keep-last 100").ok();
-    pair.restore_catalog();
+    pair.upgrade_and_restore_catalog();
     let schedule = pair.schedules()[0].take();
     assert_eq!((&schedule["every_s"], &schedule["keep"]), (&json!(3600), &Value::Null));
     wait_until("it was told", || pair.has_problem("schedules of backups may be missing"));
     pair.run("backup schedule own --every 1h --keep-last 100").ok();
     wait_until("the warning had ended", || !pair.has_problem("schedules of backups"));
 
-    pair.lose_catalog();
+    pair.rebuild_without_deposits(|file| fs::remove_file(file).unwrap());
     wait_until("it was told", || pair.has_problem("schedules of backups may be missing"));
     assert!(pair.has_problem("1 standbys are forgotten"));
 }

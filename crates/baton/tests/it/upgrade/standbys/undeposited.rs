@@ -1,10 +1,9 @@
 //! Rebuilds around the end of version 19, whose schedules and standbys are in the catalog alone.
 
-use baton_known_bug::known_bug;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::{NODES, Pair, unfinalised};
+use super::{NODES, Pair, upgraded};
 use crate::harness::{Background, MIB, wait_until};
 
 /// While a file has their folder's name, the nodes can save no deposits.
@@ -15,27 +14,32 @@ fn without_deposits(pair: &Pair, act: impl FnOnce()) {
     paths.iter().for_each(|it| std::fs::remove_file(it).unwrap());
 }
 
-/// L140.
+/// L140. The controller is killed after it has committed the version.
 #[test]
-fn finalising_ends_only_once_the_nodes_have_the_schedules() {
-    let pair = unfinalised();
+fn no_call_is_answered_until_the_nodes_have_the_schedules() {
+    let pair = Pair::at_version_19();
     pair.run("backup schedule --all --every 1d --keep-last 3").ok();
     let before = pair.schedules();
     without_deposits(&pair, || {
-        pair.run("upgrade finalise --retry-for 3").failed(7, "");
+        pair.upgrade();
+        let list = || pair.second.api.send("GET", "backup-schedules", "").status;
+        assert_eq!(list(), 503);
+        pair.second.process("c1").kill().unwrap();
+        pair.second.revive("c1");
+        assert_eq!(list(), 503);
     });
-    pair.run("upgrade finalise").ok();
+    assert_eq!(pair.schedules(), before);
     pair.lose_catalog();
     assert_eq!(pair.schedules(), before);
 }
 
 /// L140.
 #[test]
-fn a_schedule_that_is_deleted_just_after_finalising_stays_deleted() {
-    let pair = unfinalised();
+fn a_schedule_that_is_deleted_just_after_an_upgrade_stays_deleted() {
+    let pair = Pair::at_version_19();
     pair.run("backup schedule --all --every 1d").ok();
     pair.back_up_catalog();
-    pair.run("upgrade finalise").ok();
+    pair.upgrade();
     pair.run("backup unschedule --all").ok();
     pair.restore_catalog();
     assert_eq!(pair.schedules(), json!([]));
@@ -55,15 +59,14 @@ fn an_updates_attachment_that_comes_again_after_a_promotion_is_not_believed() {
     api.post("standbys", record).ok::<Value>();
     pair.boot(1, 2);
     pair.run(&format!("attachment create {name} --host h1 disk")).ok();
-    pair.upgrade();
-    pair.restore_catalog();
+    pair.upgrade_and_restore_catalog();
     assert_eq!(pair.items("standbys"), json!([]));
 }
 
 /// W201.
 #[test]
 fn each_schedule_in_doubt_is_named_until_it_is_seen_to() {
-    let pair = unfinalised();
+    let pair = Pair::at_version_19();
     for vm in ["x", "y.z"] {
         pair.second.api.vm(vm, "h1", &[vm], MIB);
         pair.run(&format!("backup create {vm} --host h1")).ok();
@@ -78,35 +81,35 @@ fn each_schedule_in_doubt_is_named_until_it_is_seen_to() {
         pair.run(last).ok();
         wait_until("the warning had ended", || !pair.has_problem("schedules of backups"));
     };
-    pair.restore_catalog();
+    pair.upgrade_and_restore_catalog();
     see_to_both("backup schedule y.z --every 1h");
-    pair.lose_catalog();
+    pair.rebuild_without_deposits(|file| std::fs::remove_file(file).unwrap());
     see_to_both("backup unschedule y.z");
 }
 
+/// L81.
 #[test]
-fn a_schedule_outlasts_the_catalog_before_finalising() {
-    known_bug!("L81" fails with "it is forgotten");
-    let pair = unfinalised();
+fn a_schedule_outlasts_the_catalog_after_an_upgrade_from_19() {
+    let pair = upgraded();
     pair.run("backup schedule --all --every 1d").ok();
     pair.lose_catalog();
     assert_ne!(pair.schedules(), json!([]), "it is forgotten");
 }
 
+/// W145.
 #[test]
-fn a_standbys_guard_outlasts_the_catalog_before_finalising() {
-    known_bug!("W145" fails with "a VM has got it");
-    let pair = unfinalised();
+fn a_standbys_guard_outlasts_the_catalog_after_an_upgrade_from_19() {
+    let pair = upgraded();
     pair.update(1);
     pair.detach();
     pair.lose_catalog();
     assert_ne!(pair.run("attachment create vm --host h2 disk").code, Some(0), "a VM has got it");
 }
 
+/// L132.
 #[test]
-fn an_unmounted_repository_that_has_left_no_snapshot_is_missed_before_finalising() {
-    known_bug!("L132" fails with "it was begun afresh");
-    let pair = unfinalised();
+fn an_unmounted_repository_that_has_left_no_snapshot_is_missed_after_an_upgrade_from_19() {
+    let pair = upgraded();
     pair.second.api.vm("own", "h1", &["own"], MIB);
     pair.second.api.snapshot("monday", &["own"]);
     let back_up = || pair.run("backup create own --host h1 --snapshot monday");
@@ -121,7 +124,7 @@ fn job(pair: &Pair) -> Value {
 }
 
 fn with_a_scheduled_backup() -> Pair {
-    let pair = unfinalised();
+    let pair = upgraded();
     pair.second.api.vm("own", "h1", &["own"], MIB);
     pair.run("backup schedule --all --every 1w").ok();
     let worker = Background::spawn(&mut pair.command(&pair.second, "backup serve --host h2"));
@@ -130,9 +133,9 @@ fn with_a_scheduled_backup() -> Pair {
     pair
 }
 
+/// W173.
 #[test]
-fn a_job_knows_its_last_backups_volumes_without_its_snapshot_before_finalising() {
-    known_bug!("W173" fails with "a backup without that volume counts");
+fn a_job_knows_its_last_backups_volumes_without_its_snapshot_after_an_upgrade_from_19() {
     let pair = with_a_scheduled_backup();
     let snapshot = pair.items("snapshots")[0]["name"].take();
     pair.run(&format!("snapshot delete {}", snapshot.as_str().unwrap())).ok();
@@ -141,9 +144,9 @@ fn a_job_knows_its_last_backups_volumes_without_its_snapshot_before_finalising()
     assert_eq!(job(&pair)["last"], Value::Null, "a backup without that volume counts");
 }
 
+/// W174.
 #[test]
-fn a_job_keeps_its_times_through_a_detach_before_finalising() {
-    known_bug!("W174" fails with "its backup's age is forgotten");
+fn a_job_keeps_its_times_through_a_detach_after_an_upgrade_from_19() {
     let pair = with_a_scheduled_backup();
     pair.run("attachment delete own").ok();
     wait_until("it was let go of", || job(&pair).is_null());
