@@ -20,3 +20,7 @@ A name of which the catalog has no trace in that role gets 404, unless the call 
 ## Tests
 
 `a_misspelt_name_passes_for_neither_revoked_nor_withdrawn`. Older tests that revoke made-up names now say `in_advance`.
+
+## What went wrong
+
+A controller that had just become ready could be unknown to its peers for a moment, and a test that revoked it failed now and then. A controller now writes its row before it is ready, and that row counts.

@@ -23,7 +23,8 @@ pub fn bare_above(folder: &Path) -> Option<MountPoint> {
     let existing = folder.ancestors().find_map(|it| Some((it, it.canonicalize().ok()?)))?;
     let real = existing.1.join(folder.strip_prefix(existing.0).ok()?);
     let is_above = |it: &MountPoint| {
-        it.path.parent().is_some() && [folder, &real].iter().any(|path| path.starts_with(&it.path))
+        let point = it.path.canonicalize().unwrap_or_else(|_| it.path.clone());
+        point.parent().is_some() && (folder.starts_with(&it.path) || real.starts_with(point))
     };
     in_fstab().into_iter().chain(in_units()).filter(is_above).find(MountPoint::is_bare)
 }

@@ -171,7 +171,7 @@ async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool)
     let at = |port| SocketAddr::new(config.address, port);
     let Controller { catalog, links, fleet, calls, .. } = &**controller;
     let (name, address) = (config.name.clone(), at(config.port));
-    let peers = Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone());
+    let mut peers = Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone());
     tokio::select! {
         biased;
         () = calls.waiting.wait() => {}
@@ -179,7 +179,6 @@ async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool)
     }
 
     let mut parts = JoinSet::new();
-    parts.spawn(peers.run());
     parts.spawn({
         let it = calls.waiting.clone();
         async move {
@@ -206,6 +205,9 @@ async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool)
         true => parts.spawn(controller.leadership.clone().lead()),
         false => parts.spawn(controller.leadership.clone().stand_for_election()),
     };
+    // So the others know of one that is ready. If this fails, each round tries again.
+    drop(peers.announce().await);
+    parts.spawn(peers.run());
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     let revoked = || controller.fleet.roster().former_members();

@@ -366,9 +366,11 @@ impl Invitations {
         let hosts = catalog.all::<Host>("").await?.into_iter();
         // A rebuild lists members without their keys.
         let nodes = catalog.all::<Node>("").await?.into_iter();
+        let controllers = catalog.all::<Presence>("").await?.into_iter();
         let all = (invited.map(|it| Identity::new(role, it.name)))
             .chain(hosts.map(|it| Identity::new(Role::Host, it.name)))
             .chain(nodes.map(|it| Identity::new(Role::Node, it.name)))
+            .chain(controllers.map(|it| Identity::new(Role::Control, it.controller)))
             .chain(catalog.all::<Holding>("").await?.into_iter().map(|it| it.member))
             .chain(catalog.all::<Enrolled>("").await?.into_iter().map(|it| it.member))
             .chain(catalog.all::<Identity>("").await?);

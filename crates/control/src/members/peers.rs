@@ -75,12 +75,15 @@ impl Peers {
         }
     }
 
-    async fn round(&mut self) -> Result<(), CatalogError> {
+    pub async fn announce(&mut self) -> Result<(), CatalogError> {
         self.me.heartbeat = rand::random();
         let mut transaction = self.catalog.transaction();
         transaction.put(&self.me);
-        transaction.commit().await?;
+        transaction.commit().await
+    }
 
+    async fn round(&mut self) -> Result<(), CatalogError> {
+        self.announce().await?;
         let peers = self.dial().await?;
         let mut known = std::mem::take(&mut self.watched);
         for Presence { controller, heartbeat, .. } in peers {

@@ -320,7 +320,8 @@ fn the_first_backup_does_not_go_under_a_mount_point_on_which_nothing_is_mounted(
     let point = point.display().to_string();
     let line = format!("filer:/backups {} nfs noauto 0 0", point.replace(' ', "\\040"));
     fs::write(site.path("fstab"), format!("# / is there\n/dev/a / ext4 rw\n{line}\n")).unwrap();
-    fs::write(site.path("unit"), format!("[Mount]\nWhat=filer:/backups\nWhere={point}\n")).unwrap();
+    let link = site.path("link").display().to_string();
+    fs::write(site.path("unit"), format!("[Mount]\nWhat=filer:/backups\nWhere={link}\n")).unwrap();
     let back_up = |set_up: &str, folder: &str| {
         let script =
             format!("{set_up} && {BATON} backup create db --host h2 --repository '{folder}'");
@@ -329,7 +330,7 @@ fn the_first_backup_does_not_go_under_a_mount_point_on_which_nothing_is_mounted(
     let fstab = "mount --bind fstab /etc/fstab";
     let unit = "mount -t tmpfs units /etc/systemd && install -D unit /etc/systemd/system/b.mount";
     let sandboxed = &format!("{fstab} && mount --bind 'big disk' 'big disk'");
-    for (set_up, folder) in [(fstab, "big disk/new"), (unit, "link/made"), (sandboxed, "big disk")]
+    for (set_up, folder) in [(fstab, "link/new"), (unit, "big disk/made"), (sandboxed, "big disk")]
     {
         back_up(set_up, folder).failed(2, "nothing is mounted on");
     }
