@@ -64,6 +64,7 @@ a_maintenance_day_loses_nothing() {
     done
     for name in c1 c2 c3; do ssh $name systemctl restart baton-control; done
     end_load
+    ssh h1 systemctl reload baton-host
     # The sockets are open by the time that systemd calls the agent started.
     ssh h1 "systemctl restart baton-host && qemu-io -f raw -c 'read -P 1 0 1M' '$(export_of web)'"
     eventually is_healthy

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open.** A review of admitted limits found it. A guest that does I/O stays paused until `virsh resume` has been repeated (O1). Nothing is lost.
+**Narrowed** to crashes, stops and the upgrade from 0.3.0. A review of admitted limits found it. A guest that does I/O stays paused until `virsh resume` has been repeated (O1). Nothing is lost.
 
 ## Cause
 
@@ -10,8 +10,8 @@ Such a libvirt drops `<reconnect delay>`, so QEMU fails a request when its conne
 
 ## Fix
 
-None was built. The agent has only a read-only connection to libvirt, and can't resume a guest. A connection would survive only in another process, whose own restart would do the same. Block devices and libvirt 9.2 avoid it.
+An orderly restart [hands the connections over](../handover.md). After a crash nobody knows a stream's place, so it must close. Block devices and libvirt 9.2 avoid the pause.
 
 ## Tests
 
-`a_guest_is_not_paused_by_a_restart_of_its_agent`, which is expected to fail with Debian 12's libvirt.
+`a_guest_runs_through_restarts_of_its_agents_amid_a_failover_and_a_held_migration`. `a_guest_is_not_paused_by_a_crash_of_its_agent` is expected to fail with Debian 12's libvirt.

@@ -1,5 +1,7 @@
 //! `baton host`
 
+use std::path::PathBuf;
+
 use baton_api::Host;
 use baton_proto::Role;
 
@@ -12,6 +14,7 @@ use crate::role;
 const EXAMPLES: &str = "\
 Examples:
   baton host run --config /etc/baton/host.toml
+  baton host restart --config /etc/baton/host.toml
   baton host list
   baton host evacuate h1 h2 --to h3,h4 --parallel 4 -- --auto-converge";
 
@@ -37,6 +40,15 @@ enum Verb {
     /// It runs baton-virsh-migrate for each. Ctrl-C cancels the moves under way.
     /// If any VM is left it exits with 7, and can be run again.
     Evacuate(Evacuate),
+    /// Have this machine's agent hand its connections to a new process, and wait until that serves them
+    ///
+    /// The new process is of the program that is now at the agent's path, so this upgrades it.
+    /// Guests notice nothing. If that program can't take over, the agent goes on as it was.
+    Restart {
+        /// The agent's settings
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     #[command(flatten)]
     Process(role::Verb),
 }
@@ -49,6 +61,10 @@ impl Hosts {
                 self.remote.call(async |api, out| out.one(api.host(&name).await?))
             }
             Verb::Evacuate(evacuate) => evacuate.run(&self.remote),
+            Verb::Restart { config } => {
+                let config = role::load_config(&config).map_err(Error::Role)?;
+                baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
+            }
             Verb::Process(verb) => verb.run(Role::Host),
         }
     }

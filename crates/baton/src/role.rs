@@ -22,6 +22,12 @@ pub enum Verb {
         config: PathBuf,
         #[command(flatten)]
         logging: Box<Logging>,
+        /// For a host agent that restarts: only say whether this program can take over from it
+        #[arg(long = baton_host::ASK_FLAG, hide = true)]
+        is_asked: bool,
+        /// The same: take over from it
+        #[arg(long = baton_host::TAKE_OVER_FLAG, hide = true)]
+        takes_over: bool,
     },
     /// Check a config file and the certificates that it names, and start nothing
     Check {
@@ -34,7 +40,11 @@ pub enum Verb {
 impl Verb {
     pub fn run(self, role: Role) -> Result<(), Error> {
         match self {
-            Self::Run { config, logging } => {
+            Self::Run { config, is_asked: true, .. } => {
+                let answer = |config| Ok(baton_host::answer_predecessor(&config)?);
+                load_config(&config).and_then(answer).map_err(Error::Role)
+            }
+            Self::Run { config, logging, takes_over, .. } => {
                 baton_local::die_with_launcher()?;
                 logging.install();
                 if role == Role::Node {
@@ -42,7 +52,7 @@ impl Verb {
                 }
                 #[cfg(feature = "planted-bugs")]
                 plant_bug()?;
-                serve(role, &config).map_err(Error::Role)
+                serve(role, &config, takes_over).map_err(Error::Role)
             }
             Self::Check { config } => {
                 let checked = check(role, &config).map_err(Error::Role)?;
@@ -56,13 +66,14 @@ impl Verb {
     }
 }
 
-fn serve(role: Role, config: &Path) -> Outcome<()> {
+fn serve(role: Role, config: &Path, takes_over: bool) -> Outcome<()> {
     match role {
         Role::Node => Ok(baton_node::run(load_config(config)?)?),
         Role::Host => {
+            let inheritance = baton_host::Inheritance::take(takes_over);
             let config = load_config(config)?;
             crate::allocator::suit_an_agent();
-            Ok(baton_host::run(config)?)
+            Ok(baton_host::run(config, inheritance)?)
         }
         Role::Control => Ok(baton_control::run(load_config(config)?)?),
     }

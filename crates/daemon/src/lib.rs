@@ -3,6 +3,7 @@
 
 mod folder;
 mod monitor;
+mod systemd;
 mod version;
 
 pub use folder::{
@@ -10,14 +11,8 @@ pub use folder::{
     write_secret,
 };
 pub use monitor::{Monitor, NOT_READY, Response};
+pub use systemd::{announce_start, is_under_systemd, store_descriptor, take_stored_descriptor};
 pub use version::{ClusterVersion, Labelled, Labelling};
 
 /// Linux draws this file afresh at each boot.
 pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-
-/// Tells systemd, if it started this process, that the config is good, and that an agent's
-/// exports are open. It must not wait for any other member: they may start in any order.
-pub fn announce_start() {
-    // If this fails, systemd says that the start has timed out.
-    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
-}

@@ -49,10 +49,11 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Returns what the file holds, whose sockets are the first news. From then on, `wake` is
-    /// called whenever there is more for [`poll_news`](Self::poll_news).
+    /// Returns what the file holds, or the `inherited` exports, which are newer. Their sockets are the first
+    /// news. From then on, `wake` is called whenever there is more for [`poll_news`](Self::poll_news).
     pub fn open(
         path: &Path,
+        inherited: Option<Vec<Export>>,
         sockets: Sockets,
         directory: Directory,
         wake: impl Fn() + Send + 'static,
@@ -61,7 +62,9 @@ impl Archive {
         let saved: Vec<Export> = text.map_or(Ok(Vec::new()), |it| serde_json::from_slice(&it))?;
         let ((changes, inbox), (outbox, news)) = (mpsc::channel(), mpsc::channel());
         let (exports, bound) = Default::default();
-        let (unsaved_since, is_in_both) = (None, false);
+        let newer = inherited.filter(|exports| *exports != saved);
+        let (unsaved_since, is_in_both) = (newer.is_some().then(Instant::now), false);
+        let saved = newer.unwrap_or(saved);
         let mut writer =
             Writer { slots, sockets, bound, exports, unsaved_since, is_in_both, directory, outbox };
         for export in &saved {
@@ -232,7 +235,7 @@ mod tests {
     fn open(folder: &Path) -> (Archive, Vec<Export>) {
         let sockets = Sockets::prepare(&folder.join("sockets"), "c", None).unwrap();
         let directory = Directory::open(folder.join("directory"));
-        Archive::open(&folder.join("exports"), sockets, directory, || ()).unwrap()
+        Archive::open(&folder.join("exports"), None, sockets, directory, || ()).unwrap()
     }
 
     fn export(generation: u64) -> Export {

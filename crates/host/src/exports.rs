@@ -83,6 +83,10 @@ impl Exports {
         self.take_in_news(frontend)
     }
 
+    pub fn is_renewing_devices(&self) -> bool {
+        self.devices.as_ref().is_some_and(|devices| !devices.retiring().is_empty())
+    }
+
     pub fn may_be_old(&self) -> bool {
         !self.unconfirmed.is_empty()
     }

@@ -3,7 +3,8 @@
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
 //! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
 //! most of the time: one does all that touches a file (`archive`), one serves metrics, one talks to
-//! `libvirt`, and one may look after the kernel's block devices (`devices`).
+//! `libvirt`, and one may look after the kernel's block devices (`devices`). Those of
+//! `handover` wait for an order to restart.
 
 mod archive;
 mod client;
@@ -11,6 +12,7 @@ mod config;
 mod devices;
 mod exports;
 mod frontend;
+mod handover;
 mod histogram;
 mod latency;
 mod libvirt;
@@ -33,6 +35,9 @@ use baton_net::{Credentials, Directory, PkiError, WaitError, Waiter};
 use baton_proto::{Identity, Role, Version};
 
 pub use crate::config::{Config, ConfigError};
+pub use crate::handover::{
+    ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
+};
 use crate::server::Server;
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +61,8 @@ pub enum Error {
     Devices(io::Error),
     #[error("can't serve metrics on {address}: {source}")]
     Metrics { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    TakeOver(io::Error),
     #[error("can't wait for events: {0}")]
     Poll(#[from] io::Error),
 }
@@ -66,15 +73,15 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
     Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Host, &config.name))?)
 }
 
-/// Serves until the process is ended. There is nothing to do first: what was acknowledged is on
-/// the replicas, and clients send the rest again.
-pub fn run(config: Config) -> Result<(), Error> {
+/// Serves until the process is ended or [restarted](restart). A crash loses nothing: what was
+/// acknowledged is on the replicas, and clients send the rest again.
+pub fn run(config: Config, inheritance: Option<Inheritance>) -> Result<(), Error> {
     let credentials = check(&config)?;
     let cluster = credentials.cluster().to_string();
     let folder = DataFolder::claim(&config.data, &cluster, &config.name)?;
     folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
     let version = await_version(&config, &credentials, &folder)?;
-    let mut server = Server::new(&config, &credentials, &version)?;
+    let mut server = Server::new(&config, &credentials, &version, inheritance)?;
     // Only now, so that the other threads keep long ones.
     baton_net::ask_for_short_slices();
     baton_daemon::announce_start();

@@ -1,6 +1,6 @@
 //! Where the exports' sockets are, and who may open them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -28,6 +28,8 @@ pub struct Sockets {
     group: Option<u32>,
     /// Shared by all clones.
     bound: Arc<Mutex<BTreeSet<Generation>>>,
+    /// Those that the agent's last process has handed over, until they are asked for.
+    inherited: Arc<Mutex<BTreeMap<Generation, UnixListener>>>,
 }
 
 impl Sockets {
@@ -41,6 +43,7 @@ impl Sockets {
             cluster,
             group,
             bound: Arc::default(),
+            inherited: Arc::default(),
         };
         let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
         for entry in fs::read_dir(folder)? {
@@ -87,12 +90,23 @@ impl Sockets {
             .then_some(generation)
     }
 
+    /// Each is what the next [`bind`](Self::bind) of its generation returns, if its file is still there.
+    pub fn inherit(&self, listeners: BTreeMap<Generation, UnixListener>) {
+        *self.inherited.lock().expect("no holder panics") = listeners;
+    }
+
     pub fn bind(&self, generation: Generation) -> io::Result<UnixListener> {
         if !self.folder.exists() {
             make_folder(&self.home, self.group)?;
         }
-        fs::remove_file(self.path(generation)).ok();
-        let listener = UnixListener::bind(self.path(generation))?;
+        let inherited = self.inherited.lock().expect("no holder panics").remove(&generation);
+        let listener = match inherited.filter(|_| self.file_at(generation).is_some()) {
+            Some(listener) => listener,
+            None => {
+                fs::remove_file(self.path(generation)).ok();
+                UnixListener::bind(self.path(generation))?
+            }
+        };
         restrict(&self.path(generation), self.group, 0o660)?;
         self.bound.lock().expect("no holder panics").insert(generation);
         Ok(listener)

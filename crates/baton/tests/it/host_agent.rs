@@ -2,6 +2,7 @@
 
 mod crowds;
 mod folders;
+mod handovers;
 
 use std::io::Write;
 use std::net::Shutdown;

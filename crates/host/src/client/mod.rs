@@ -1,5 +1,6 @@
 //! One NBD client's connection.
 
+mod handover;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,9 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
 
+pub use self::handover::Saved;
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
@@ -54,6 +57,7 @@ pub trait Intake {
     fn take(&mut self, terms: &Terms, request: Request, data: Bytes);
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 enum Phase {
     Handshake(Handshake),
     Transmission(Terms),
@@ -95,6 +99,17 @@ pub struct Client {
 /// The process that has connected, unless it is in a namespace that we can't see.
 pub fn peer_of(stream: &impl AsFd) -> Option<Pid> {
     Pid::from_raw(getsockopt(stream, PeerCredentials).ok()?.pid())
+}
+
+/// Asks the kernel, since an event may be out of date.
+pub fn has_hung_up(stream: &impl AsFd) -> bool {
+    socket_reports(stream, PollFlags::HUP)
+}
+
+/// A hang-up or an error counts too.
+fn socket_reports(stream: &impl AsFd, flags: PollFlags) -> bool {
+    let mut socket = [PollFd::new(stream, flags)];
+    rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
 }
 
 impl Drop for Client {
@@ -139,6 +154,7 @@ impl Client {
     /// For a new client.
     pub fn sharing(mut self, shared: &Rc<Shared>) -> Self {
         self.shared = shared.clone();
+        self.recount();
         self
     }
 
@@ -206,21 +222,15 @@ impl Client {
         self.is_shut |= event.is_read_closed();
     }
 
-    /// Asks the kernel, since an event may be out of date.
     pub fn has_hung_up(&self) -> bool {
-        self.socket_reports(PollFlags::HUP)
+        has_hung_up(&self.stream)
     }
 
     /// Whether an end of its requests lies among those that have yet to be taken.
     pub fn has_end_unread(&self) -> bool {
         !self.is_leaving
-            && (self.socket_reports(PollFlags::RDHUP) || self.writes_before_disconnect().is_some())
-    }
-
-    /// A hang-up or an error counts too.
-    fn socket_reports(&self, flags: PollFlags) -> bool {
-        let mut socket = [PollFd::new(&self.stream, flags)];
-        rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
+            && (socket_reports(&self.stream, PollFlags::RDHUP)
+                || self.writes_before_disconnect().is_some())
     }
 
     /// It can be sent nothing more. Says whether it has left requests that must still be taken:

@@ -1,5 +1,6 @@
 //! The NBD server: a socket for each generation, its clients, and their requests in the agent.
 
+mod handover;
 mod rivals;
 #[cfg(test)]
 mod tests;
@@ -20,8 +21,10 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Resource, getpid, getrlimit};
+use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
+pub use self::handover::Saved;
 use self::rivals::Rivals;
 use crate::client::{Client, ClientError, Intake, Shared};
 use crate::latency::Recorder;
@@ -61,7 +64,9 @@ struct Door {
 }
 
 /// A request that the agent has yet to answer.
+#[derive(Clone, Serialize, Deserialize)]
 struct Pending {
+    #[serde(with = "handover::SavedToken")]
     client: Token,
     key: DiskKey,
     request: Request,
@@ -73,7 +78,7 @@ struct Pending {
     again: Option<Bytes>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Requests {
     pending: FxHashMap<u64, Pending>,
     last_id: u64,

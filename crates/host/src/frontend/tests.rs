@@ -9,6 +9,7 @@ use baton_proto::admin::{ExportedVolume, Limits};
 use baton_proto::{Grant, HostId, NodeId, ShardId};
 
 use super::*;
+use crate::handover::{Outgoing, Parcel, State, decode, encode, open};
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const HANDSHAKE: &[u8] = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04disk";
@@ -189,4 +190,49 @@ fn writes_that_wait_for_room_leave_a_device_a_tag_for_reads_and_trims() {
         host.frontend.finish(Time(0), id, Err(IoError::NoSpace));
     }
     assert!(host.frontend.requests.pending.len() < DEVICE_TAGS, "no tag is left");
+}
+
+/// It has each kind of client and of request. The next release must take over from this one.
+#[test]
+fn the_handovers_match_the_samples() {
+    let make = |folder: &std::path::Path| {
+        let mut host = Host::new();
+        let [mut busy, mut halfway] = [host.connect(), host.connect()];
+        let (ours, _greeted) = mio::net::UnixStream::pair().unwrap();
+        host.frontend.welcome(GRANT.generation, ours);
+        for command in [0, 4, 6] {
+            let mut request = write(4096);
+            request[7] = command;
+            busy.write_all(&request[..28]).unwrap();
+        }
+        busy.write_all(&write(NEW_BYTES)).unwrap();
+        halfway.write_all(&write(OLD_BYTES)[..100]).unwrap();
+        host.turn(|| {});
+        let state = State {
+            packed_at: Time(1),
+            exports: serde_json::to_string(&[host.agent.exported(GRANT.generation)]).unwrap(),
+            shut_outs: Some("[]".into()),
+            agent: host.agent.hand_over(),
+            frontend: host.frontend.save(&mut Outgoing::default()),
+            libvirt: None,
+            caller: None,
+        };
+        std::fs::write(folder.join("state"), encode(&state).unwrap()).unwrap();
+    };
+    baton_samples::archive("handover", make, |folder, _| {
+        let state: State = decode(&std::fs::read(folder.join("state")).unwrap()).unwrap();
+        let handed = format!("{:?}", state.agent);
+        for io in ["Read {", "keeps_space: false", "Write {"] {
+            assert!(handed.contains(io), "{handed}");
+        }
+        let mut host = Host::new();
+        let ends = [(); 3].map(|()| UnixStream::pair().unwrap());
+        let mut outgoing = Outgoing::default();
+        ends.iter().for_each(|(ours, _)| _ = outgoing.add(ours));
+        let ((), mut incoming) = open(Parcel::pack(&(), &outgoing).unwrap()).unwrap();
+        host.agent.take_over(state.agent);
+        host.frontend.restore(state.frontend, &mut incoming).unwrap();
+        assert_eq!(host.taken(), [4096, 4096, 4096, NEW_BYTES]);
+        assert_eq!(host.frontend.clients.values().filter_map(Client::volume).count(), 2);
+    });
 }

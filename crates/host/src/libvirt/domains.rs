@@ -6,9 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use baton_proto::{Generation, Time};
+use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::rpc::{Connection, Refusal, State, Uuid};
@@ -27,7 +30,8 @@ pub enum Sighting {
     None,
 }
 
-enum Disks {
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Disks {
     Listed(BTreeSet<Generation>),
     /// XML that doesn't parse.
     Garbled(String),
@@ -53,6 +57,14 @@ impl Domain {
     }
 }
 
+/// A connection that another process can go on with, so that no event is missed.
+///
+/// An event does not say which disks its domain had, so those go with it. No sighting does.
+pub struct Subscription {
+    pub stream: UnixStream,
+    pub active: BTreeMap<Uuid, Disks>,
+}
+
 pub struct Domains {
     connection: Connection,
     sockets: Sockets,
@@ -68,9 +80,32 @@ pub struct Domains {
 }
 
 impl Domains {
-    pub fn survey(mut connection: Connection, sockets: Sockets) -> io::Result<Self> {
-        let ((domains, prompts, ends), watched_since) = (Default::default(), baton_net::now());
-        let surveyed = connection.domains()?.into_iter().collect();
+    pub fn survey(connection: Connection, sockets: Sockets) -> io::Result<Self> {
+        Self::survey_knowing(BTreeMap::new(), connection, sockets)
+    }
+
+    pub fn resume(subscription: Subscription, sockets: Sockets) -> io::Result<Self> {
+        Self::survey_knowing(subscription.active, Connection::inherit(subscription.stream), sockets)
+    }
+
+    /// It is good until the next call that talks to libvirt.
+    pub fn subscription(&mut self) -> io::Result<Subscription> {
+        self.catch_up()?;
+        let is_active = |it: &Domain| matches!(it.sighting, Sighting::Here | Sighting::PostCopy);
+        let active = self.domains.iter().filter(|(_, domain)| is_active(domain));
+        let active = active.map(|(uuid, domain)| (*uuid, domain.disks.clone())).collect();
+        Ok(Subscription { stream: self.connection.as_fd().try_clone_to_owned()?.into(), active })
+    }
+
+    fn survey_knowing(
+        active: BTreeMap<Uuid, Disks>,
+        mut connection: Connection,
+        sockets: Sockets,
+    ) -> io::Result<Self> {
+        let ((prompts, ends), watched_since) = (Default::default(), baton_net::now());
+        let surveyed = connection.domains()?.into_iter().chain(active.keys().copied()).collect();
+        let here = |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here });
+        let domains = active.into_iter().map(here).collect();
         let mut this =
             Self { connection, sockets, domains, surveyed, prompts, ends, watched_since };
         for uuid in this.surveyed.clone() {

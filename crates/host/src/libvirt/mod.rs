@@ -11,17 +11,22 @@ mod rpc;
 mod tests;
 mod watcher;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use baton_proto::admin::Whereabouts;
 use baton_proto::{Generation, Time};
 use prometheus_client::metrics::gauge::Gauge;
+use serde::{Deserialize, Serialize};
 
 pub use self::address::{Address, addresses};
-use self::domains::Sighting;
+pub use self::domains::Subscription;
+use self::domains::{Disks, Sighting};
+use self::rpc::Uuid;
 use self::watcher::{Question, Report, Watcher};
+use crate::handover::{Descriptor, Incoming, Outgoing};
 use crate::sockets::Sockets;
 
 /// libvirt reports post-copy as QEMU stops the guest, which is just before QEMU sends the last writes
@@ -44,28 +49,71 @@ pub struct Libvirt<Asker> {
     watcher: Watcher<Asker>,
     /// Who is to be told of post-copy, and when.
     draining: VecDeque<(Time, Asker)>,
+    pause: Pause,
+    pauses: u64,
+}
+
+/// For a handover. The watcher goes on when the `Sender` is dropped.
+enum Pause {
+    None,
+    Asked(Sender<()>),
+    Begun { _until: Sender<()>, subscription: Option<Subscription> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    stream: Descriptor,
+    active: BTreeMap<Uuid, Disks>,
+}
+
+impl Saved {
+    pub fn restore(self, descriptors: &mut Incoming) -> io::Result<Subscription> {
+        Ok(Subscription { stream: descriptors.take(self.stream)?, active: self.active })
+    }
 }
 
 impl<Asker: Send + 'static> Libvirt<Asker> {
     /// `wake` is called whenever there may be more for [`poll_news`](Self::poll_news).
     pub fn start(
         addresses: Vec<Address>,
+        inherited: Option<Subscription>,
         sockets: Sockets,
         is_connected: Gauge,
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
-        let watcher = Watcher::start(addresses, sockets, is_connected, wake)?;
-        Ok(Self { watcher, draining: VecDeque::new() })
+        let watcher = Watcher::start(addresses, inherited, sockets, is_connected, wake)?;
+        Ok(Self { watcher, draining: VecDeque::new(), pause: Pause::None, pauses: 0 })
     }
 
     /// There is no answer while libvirt hangs.
     pub fn ask(&mut self, asker: Asker, generation: Generation) {
+        self.unpause();
         self.watcher.ask(asker, Question::Whereabouts(generation));
     }
 
     /// It leads to a [`News::WatchedSince`], unless libvirt hangs.
     pub fn ask_about_ends(&mut self, asker: Asker) {
+        self.unpause();
         self.watcher.ask(asker, Question::WatchedSince);
+    }
+
+    /// Has the watcher stop reading, until the next question. Says whether it has, and all its news has been taken.
+    pub fn pause(&mut self) -> bool {
+        if matches!(self.pause, Pause::None) {
+            self.pauses += 1;
+            self.pause = Pause::Asked(self.watcher.pause(self.pauses));
+        }
+        matches!(self.pause, Pause::Begun { .. }) && self.draining.is_empty()
+    }
+
+    pub fn unpause(&mut self) {
+        self.pause = Pause::None;
+    }
+
+    /// `None` unless it has [paused](Self::pause), with a connection.
+    pub fn save<'a>(&'a self, descriptors: &mut Outgoing<'a>) -> Option<Saved> {
+        let Pause::Begun { subscription: Some(it), .. } = &self.pause else { return None };
+        Some(Saved { stream: descriptors.add(&it.stream), active: it.active.clone() })
     }
 
     /// `written_at` says when a generation was last sent a write, and `is_open` whether it has a client.
@@ -80,6 +128,15 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                 Report::Prompt(generation) => return Some(News::Prompt(generation)),
                 Report::Ended(generation) => return Some(News::Ended(generation)),
                 Report::WatchedSince(asker, time) => return Some(News::WatchedSince(asker, time)),
+                Report::Paused(number, subscription) => {
+                    self.pause = match std::mem::replace(&mut self.pause, Pause::None) {
+                        Pause::Asked(_until) if number == self.pauses => {
+                            Pause::Begun { _until, subscription }
+                        }
+                        other => other,
+                    };
+                    continue;
+                }
                 Report::Answer(asker, generation, sighting) => (asker, generation, sighting),
             };
             let whereabouts = match sighting {

@@ -82,6 +82,11 @@ impl Connection {
         Ok(this)
     }
 
+    /// One that [`open`](Self::open) has made, with no call under way and no packet read in part.
+    pub fn inherit(stream: UnixStream) -> Self {
+        Self { stream, events: VecDeque::new() }
+    }
+
     pub fn ping(&mut self) -> io::Result<()> {
         self.call(GET_LIB_VERSION, &[]).map(drop)
     }

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use super::rpc::{string, words};
 use super::*;
+use crate::handover::{Parcel, open};
 
 const GENERATION: Generation = Generation(7);
 const RUNNING: [u32; 2] = [1, 1];
@@ -79,11 +80,11 @@ fn xml(metadata: &str, devices: &str) -> String {
 }
 
 /// As an agent does when it starts.
-fn watch(folder: &std::path::Path) -> Libvirt<()> {
+fn watch(folder: &std::path::Path, inherited: Option<Subscription>) -> Libvirt<()> {
     let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
     let sockets = Sockets::prepare(folder, "c", None).unwrap();
     sockets.bind(GENERATION).unwrap();
-    Libvirt::start(vec![address], sockets, Gauge::default(), || {}).unwrap()
+    Libvirt::start(vec![address], inherited, sockets, Gauge::default(), || {}).unwrap()
 }
 
 struct Scene {
@@ -118,7 +119,7 @@ impl Scene {
                 }
             }
         });
-        let libvirt = watch(folder.path());
+        let libvirt = watch(folder.path(), None);
         let mut scene = Self { libvirt, daemon, written_at: Time(0), is_open: false, folder };
         assert_ne!(scene.ask(), Whereabouts::Left);
         scene
@@ -182,6 +183,21 @@ impl Scene {
         }
     }
 
+    /// `meanwhile` comes when neither process reads libvirt's events.
+    fn hand_over(&mut self, meanwhile: impl FnOnce(&Self)) {
+        while !self.libvirt.pause() {
+            self.libvirt.poll_news(baton_net::now(), |_| self.written_at, |_| self.is_open);
+        }
+        let mut descriptors = Outgoing::default();
+        let parcel = Parcel::pack(&self.libvirt.save(&mut descriptors), &descriptors).unwrap();
+        meanwhile(self);
+        let (saved, mut descriptors) = open::<Option<Saved>>(parcel).unwrap();
+        let subscription = saved.unwrap().restore(&mut descriptors).unwrap();
+        let successor = watch(self.folder.path(), Some(subscription));
+        // Its thread must stay paused, as it would have ended with its process.
+        std::mem::forget(std::mem::replace(&mut self.libvirt, successor));
+    }
+
     fn migrate(&mut self) {
         self.change(None, &[MIGRATED]);
         assert_eq!(self.news(), News::Prompt(GENERATION));
@@ -228,6 +244,21 @@ fn a_migration_says_nothing_of_whoever_has_written_to_the_disks_since() {
 }
 
 #[test]
+fn a_successor_hears_of_a_guest_that_leaves_during_the_handover() {
+    let mut scene = Scene::start();
+    scene.hand_over(|scene| scene.change(None, &[MIGRATED]));
+    assert_eq!((scene.news(), scene.ask()), (News::Prompt(GENERATION), Whereabouts::Left));
+}
+
+#[test]
+fn a_successor_takes_no_word_of_its_predecessors_that_a_guest_has_left() {
+    let mut scene = Scene::start();
+    scene.migrate();
+    scene.hand_over(|_| {});
+    assert_eq!(scene.ask(), Whereabouts::Unknown);
+}
+
+#[test]
 fn events_from_before_a_break_in_the_connection_are_forgotten() {
     let mut scene = Scene::start();
     scene.migrate();
@@ -240,7 +271,7 @@ fn an_agent_that_starts_while_libvirt_has_no_socket_does_not_deny_that_there_is_
     let mut scene = Scene::start();
     let folder = scene.folder.path().to_owned();
     std::fs::remove_file(folder.join("libvirt")).unwrap();
-    scene.libvirt = watch(&folder);
+    scene.libvirt = watch(&folder, None);
     assert_eq!(scene.ask(), Whereabouts::Unknown);
 }
 
@@ -331,7 +362,7 @@ fn a_departure_is_found_by_an_agent_that_asks_libvirt_before_it_has_its_exports(
         let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
         let sockets = Sockets::prepare(folder, "c", None).unwrap();
         scene.libvirt =
-            Libvirt::start(vec![address], sockets.clone(), Gauge::default(), || {}).unwrap();
+            Libvirt::start(vec![address], None, sockets.clone(), Gauge::default(), || {}).unwrap();
         // The daemon serves one client at a time.
         scene.hang_up();
         scene.ask();

@@ -1,7 +1,7 @@
 //! The thread that keeps a connection to libvirt, and answers questions over it.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::{io, iter, thread};
 
 use baton_proto::{Generation, Time};
@@ -10,7 +10,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tracing::{info, warn};
 
 use super::address::Address;
-use super::domains::{Domains, Sighting};
+use super::domains::{Domains, Sighting, Subscription};
 use super::rpc::Connection;
 use crate::sockets::Sockets;
 
@@ -23,15 +23,23 @@ pub enum Question {
     WatchedSince,
 }
 
+enum Order<Asker> {
+    Ask(Asker, Question),
+    /// The thread reports that it has paused, and is then silent until this is disconnected.
+    Pause(u64, Receiver<()>),
+}
+
 pub enum Report<Asker> {
     Prompt(Generation),
     Ended(Generation),
+    /// With the number of the pause, and the connection if there is one.
+    Paused(u64, Option<Subscription>),
     Answer(Asker, Generation, Sighting),
     WatchedSince(Asker, Option<Time>),
 }
 
 pub struct Watcher<Asker> {
-    questions: SyncSender<(Asker, Question)>,
+    orders: SyncSender<Order<Asker>>,
     bell: OwnedFd,
     reports: Receiver<Report<Asker>>,
 }
@@ -39,11 +47,12 @@ pub struct Watcher<Asker> {
 impl<Asker: Send + 'static> Watcher<Asker> {
     pub fn start(
         addresses: Vec<Address>,
+        inherited: Option<Subscription>,
         sockets: Sockets,
         is_connected: Gauge,
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
-        let ((questions, inbox), (outbox, reports)) =
+        let ((orders, inbox), (outbox, reports)) =
             (mpsc::sync_channel(QUESTIONS_MAX), mpsc::channel());
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (domains, problem) = (None, None);
@@ -52,12 +61,24 @@ impl<Asker: Send + 'static> Watcher<Asker> {
         let report = move |report| drop(outbox.send(report).map(|()| wake()));
         thread::Builder::new()
             .name("libvirt".to_owned())
-            .spawn(move || link.run(&inbox, report))?;
-        Ok(Self { questions, bell, reports })
+            .spawn(move || link.run(inherited, &inbox, report))?;
+        Ok(Self { orders, bell, reports })
     }
 
     pub fn ask(&self, asker: Asker, question: Question) {
-        if self.questions.try_send((asker, question)).is_ok() {
+        self.send(Order::Ask(asker, question));
+    }
+
+    /// It begins once all that has been asked is answered, and so never while libvirt hangs.
+    /// It lasts until the result is dropped.
+    pub fn pause(&self, number: u64) -> Sender<()> {
+        let (until, end) = mpsc::channel();
+        self.send(Order::Pause(number, end));
+        until
+    }
+
+    fn send(&self, order: Order<Asker>) {
+        if self.orders.try_send(order).is_ok() {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes())
                 .expect("an eventfd can always be written");
         }
@@ -79,7 +100,15 @@ struct Link {
 }
 
 impl Link {
-    fn run<Asker>(mut self, inbox: &Receiver<(Asker, Question)>, report: impl Fn(Report<Asker>)) {
+    fn run<Asker>(
+        mut self,
+        inherited: Option<Subscription>,
+        inbox: &Receiver<Order<Asker>>,
+        report: impl Fn(Report<Asker>),
+    ) {
+        self.domains = inherited.and_then(|it| Domains::resume(it, self.sockets.clone()).ok());
+        self.is_connected.set(self.domains.is_some().into());
+        self.pass_on(&report);
         loop {
             if self.domains.is_none() {
                 self.domains = self.connect();
@@ -87,12 +116,16 @@ impl Link {
                 self.pass_on(&report);
             }
             match inbox.try_recv() {
-                Ok((asker, Question::WatchedSince)) => {
+                Ok(Order::Ask(asker, Question::WatchedSince)) => {
                     report(Report::WatchedSince(asker, self.talk(Domains::catch_up, &report)));
                 }
-                Ok((asker, Question::Whereabouts(generation))) => {
+                Ok(Order::Ask(asker, Question::Whereabouts(generation))) => {
                     let sighting = self.talk(|domains| domains.locate(generation), &report);
                     report(Report::Answer(asker, generation, sighting.unwrap_or(Sighting::None)));
+                }
+                Ok(Order::Pause(number, end)) => {
+                    report(Report::Paused(number, self.talk(Domains::subscription, &report)));
+                    end.recv().ok();
                 }
                 Err(TryRecvError::Empty) => self.wait(&report),
                 Err(TryRecvError::Disconnected) => return,

@@ -5,6 +5,7 @@ use baton_proto::VolumeId;
 use baton_proto::admin::ExportedSnapshot;
 use baton_proto::limits::BLOCK_BYTES;
 use bytes::{Buf, BufMut, BytesMut};
+use serde::{Deserialize, Serialize};
 
 use super::ProtocolError;
 use super::transmission::{Context, Terms};
@@ -130,6 +131,7 @@ pub enum Step {
     Close,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Handshake {
     /// `None` until they arrive.
     client_flags: Option<u32>,

@@ -3,12 +3,14 @@
 //! QEMU can't be told to reconnect, but it can be told to read. A request that it sends itself needs no
 //! controller, and can't arrive once its guest runs again (journal/growing-under-a-guest.md).
 
+use serde::{Deserialize, Serialize};
+
 use super::{Command, Request};
 
 /// The lengths of so many reads in a row, all at one offset. No file system makes those.
 pub const KNOCK_BYTES: [u32; 4] = [52 << 10, 12 << 10, 44 << 10, 28 << 10];
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Knock {
     heard: usize,
     offset: u64,

@@ -38,6 +38,17 @@ impl Outbox {
         self.placed_bytes = self.headers.len();
     }
 
+    /// All that it has yet to write, in order.
+    pub fn to_bytes(&self) -> Bytes {
+        let (mut all, mut headers) = (Vec::with_capacity(self.len()), &self.headers[..]);
+        for (before, chunk) in &self.chunks {
+            all.extend_from_slice(headers.split_off(..*before).expect("they were counted"));
+            all.extend_from_slice(chunk);
+        }
+        all.extend_from_slice(headers);
+        all.into()
+    }
+
     /// Writes until it is empty, or a short write shows that the socket is full.
     pub fn write_to(&mut self, socket: impl AsFd) -> io::Result<()> {
         while !self.is_empty() {
@@ -116,6 +127,9 @@ mod tests {
                     write(&mut outbox);
                 }
             }
+            assert!(
+                outbox.to_bytes().len() == outbox.len() && expected.ends_with(&outbox.to_bytes())
+            );
             while !outbox.is_empty() {
                 write(&mut outbox);
             }

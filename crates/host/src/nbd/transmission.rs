@@ -6,6 +6,7 @@ use baton_core::agent::{Completion, IO_BYTES_MAX, Io, IoError};
 use baton_proto::VolumeId;
 use baton_proto::limits::BLOCK_BYTES;
 use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
 
 use super::{Outbox, ProtocolError};
 
@@ -40,7 +41,7 @@ const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_ERROR: u16 = 1 << 15 | 1;
 
 /// A kind of block status, with its id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Context {
     Allocation = 1,
     Changes = 2,
@@ -58,7 +59,7 @@ impl Context {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Read,
     Write,
@@ -76,7 +77,7 @@ impl Command {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub command: Command,
     flags: u16,
@@ -127,7 +128,7 @@ pub fn decode_request(input: &[u8]) -> Result<Option<Request>, ProtocolError> {
     Ok(Some(request))
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Errno {
     Perm = 1,
     Io = 5,
@@ -148,7 +149,7 @@ impl From<IoError> for Errno {
 }
 
 /// What a client and the server have agreed on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     pub volume: VolumeId,
     pub size_bytes: u64,

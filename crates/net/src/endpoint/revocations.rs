@@ -113,6 +113,14 @@ impl Endpoint {
         (revocations.steps_left, revocations.step_at) = (WAITING_STEPS + ASKING_STEPS, now + STEP);
     }
 
+    /// Whom it shuts out, in order. `None` while it [waits](Self::await_revocations) to find that out.
+    pub fn shut_outs(&self) -> Option<Vec<(Party, &Entry)>> {
+        let mut all: Vec<_> =
+            self.revocations.shut_out.iter().map(|(who, it)| (*who, it)).collect();
+        all.sort_unstable_by_key(|(party, _)| *party);
+        self.revocations.is_open().then_some(all)
+    }
+
     /// Whether a fit controller is keeping this endpoint up to date.
     pub fn is_informed(&self) -> bool {
         self.revocations.informed_until.is_some()

@@ -79,6 +79,18 @@ has "$a" 0; has "$a" 2; has "$b" 1; has "$b" 3
 [ "$(readlink "$a")" = "$before" ]
 are_devices 2
 
+echo "A device keeps its connection through a handover, and so does a write that is under way"
+nodes=$(ps -o pid,args | awk '/[n]ode run .*n[12].toml/ { print $1 }')
+kill -STOP $nodes
+put "$a" 3 & sent=$!
+wait_until is_sent "$a"
+dead_links=$(dmesg | grep -c 'Receive control failed')
+baton host restart --config "$(config h1)"
+kill -CONT $nodes
+wait $sent
+has "$a" 3
+[ "$(dmesg | grep -c 'Receive control failed')" = "$dead_links" ]
+
 echo "Many writers go through crashes with no error, and lose nothing"
 # Each has a place of its own, and writes the records to it in turn.
 writer() {

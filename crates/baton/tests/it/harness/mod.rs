@@ -92,6 +92,16 @@ impl TestCluster {
         Ran::from(command.env("BATON_API", self.cluster.api()).env("BATON_TOKEN", self.token()))
     }
 
+    pub fn config_of(&self, name: &str) -> String {
+        let argv = self.process(name).entry().argv;
+        argv.into_iter().skip_while(|word| word != "--config").nth(1).unwrap()
+    }
+
+    /// Has a host's agent hand its connections to a new process.
+    pub fn hand_over(&self, host: &str) -> Ran {
+        self.baton(&format!("host restart --config {}", self.config_of(host)))
+    }
+
     /// Makes a reboot of a node's next start, as a power cut does.
     pub fn forget_boot(&self, node: &str) {
         std::fs::remove_dir_all(self.process(node).entry().runtime.expect("it is a node")).unwrap();

@@ -16,7 +16,7 @@ use crate::guest::VM;
 use crate::harness::{Ran, wait_until};
 
 /// Begins the migration, and leaves the rest to libvirt. `edit` may change the destination's XML.
-fn migrate(
+pub fn migrate(
     scene: &Scene,
     id: &str,
     [from, to]: [&Hypervisor; 2],

@@ -1,5 +1,7 @@
 //! The thread that does all I/O.
 
+mod leaving;
+
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,10 +15,12 @@ use baton_proto::{Generation, HostId, Link, Message, Party, Time};
 use mio::{Events, Token, Waker};
 use tracing::{info, warn};
 
+use self::leaving::Leaving;
 use crate::archive::Archive;
 use crate::devices::Devices;
 use crate::exports::{Caller, Exports};
 use crate::frontend::Frontend;
+use crate::handover::{Inheritance, Orders, Successor, confirm};
 use crate::libvirt::{self, Libvirt, News};
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -48,6 +52,9 @@ pub struct Server {
     monitor: Monitor,
     census_at: Time,
     version: ClusterVersion,
+    successor: Successor,
+    orders: Orders,
+    leaving: Option<Leaving>,
 }
 
 impl Server {
@@ -55,6 +62,7 @@ impl Server {
         config: &Config,
         credentials: &Credentials,
         version: &ClusterVersion,
+        mut inheritance: Option<Inheritance>,
     ) -> Result<Self, Error> {
         let poll = Poller::new(config.spin_us)?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
@@ -78,6 +86,10 @@ impl Server {
             config.socket_group_id()?,
         )
         .map_err(|source| Error::Sockets { folder, source })?;
+        let (inherited, subscription) = match &mut inheritance {
+            Some(inheritance) => inheritance.take_early(&sockets).map_err(Error::TakeOver)?,
+            None => (None, None),
+        };
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
         frontend.has_devices = config.devices;
@@ -87,12 +99,13 @@ impl Server {
 
         let addresses = libvirt::addresses(|key| std::env::var(key).ok());
         let is_connected = metrics.libvirt_connected.clone();
-        let libvirt = Libvirt::start(addresses, sockets.clone(), is_connected, wake.clone())?;
+        let libvirt =
+            Libvirt::start(addresses, subscription, sockets.clone(), is_connected, wake.clone())?;
 
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         agent.set_has_devices(config.devices);
         let path = config.data.join("exports");
-        let exports = Archive::open(&path, sockets, directory.clone(), wake.clone())
+        let exports = Archive::open(&path, inherited, sockets, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {
                 let mut exports = Exports::new(HostId::named(&config.name), archive, devices);
                 exports.restore(saved, &mut agent, &mut frontend).map(|()| exports)
@@ -101,12 +114,12 @@ impl Server {
 
         let address = SocketAddr::new(config.address, config.metrics_port);
         let admits = credentials.metrics_guard(version);
-        let monitor = Monitor::start(address, registry, admits, directory, wake)
+        let monitor = Monitor::start(address, registry, admits, directory, wake.clone())
             .map_err(|source| Error::Metrics { address, source })?;
         info!(name = config.name, attachments = agent.generations().count(), "serving");
 
-        endpoint.await_revocations(baton_net::now());
-        agent.turn(baton_net::now());
+        let successor = Successor::new(config, credentials);
+        let orders = Orders::start(&config.data, &successor, version, wake)?;
         let events = Events::with_capacity(EVENTS_PER_TURN);
         let census_at = Time(0);
         let mut server = Self {
@@ -121,9 +134,35 @@ impl Server {
             monitor,
             census_at,
             version: version.clone(),
+            successor,
+            orders,
+            leaving: None,
         };
+        match inheritance {
+            Some(inheritance) => server.take_over(inheritance).map_err(Error::TakeOver)?,
+            None => server.endpoint.await_revocations(baton_net::now()),
+        }
+        server.agent.turn(baton_net::now());
         server.send(baton_net::now());
         Ok(server)
+    }
+
+    fn take_over(&mut self, Inheritance { state, mut descriptors }: Inheritance) -> io::Result<()> {
+        self.agent.take_over(state.agent);
+        self.frontend.restore(state.frontend, &mut descriptors)?;
+        // The wait is for news that came while no agent ran, or that the last one had yet to save.
+        if state.shut_outs != self.shut_outs() {
+            self.endpoint.await_revocations(baton_net::now());
+        }
+        if let Some(caller) = state.caller {
+            confirm(&descriptors.take(caller)?, Ok(()));
+        }
+        info!(after = ?(baton_net::now() - state.packed_at), "has taken over");
+        Ok(())
+    }
+
+    fn shut_outs(&self) -> Option<String> {
+        serde_json::to_string(&self.endpoint.shut_outs()?).ok()
     }
 
     pub fn turn(&mut self) -> io::Result<()> {
@@ -160,6 +199,9 @@ impl Server {
         self.send(now);
         self.metrics.set_stats(self.agent.stats());
         self.monitor.set_ready(self.endpoint.has_controller());
+        if is_woken || self.leaving.is_some() {
+            self.advance_handover(now);
+        }
         Ok(())
     }
 
@@ -232,6 +274,7 @@ impl Server {
             false => self.endpoint.poll_timeout().min(self.agent.poll_timeout().unwrap_or(NEVER)),
         };
         let deadline = deadline.min(self.frontend.poll_timeout()).min(self.libvirt.poll_timeout());
+        let deadline = self.leaving.as_ref().map_or(deadline, |it| deadline.min(it.poll_timeout()));
         // After a pause, news of clients that have gone must come before their input is read.
         self.poll.wait(&mut self.events, deadline)?;
         baton_proto::prefetch(self);
