@@ -45,6 +45,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Whole-VM snapshots](whole-vm-snapshots.md): a marker in each disk's writes, and the logs as the judge.
 - [A destination proves that it has claimed the lead](locked-claims.md).
 - [Withdrawn writes](withdrawn-writes.md).
+- [Parked writes](parked-writes.md).
 - [Remembering that nodes have been starved](remembering-starvation.md).
 
 ## The data path

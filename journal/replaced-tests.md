@@ -1334,6 +1334,10 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | --- | --- | --- |
 | `writes_that_overfill_both_followers…all_nodes_reboot`, `writes_that_overfill_one_follower…the_target_restarts` | Their stories are unchanged, and pass since W397's fix. The marks of H215 and H216 have moved to new tests, whose fault comes 10 ms after a follower fills. | Not yet reviewed. |
 | `a_full_node_sheds_just_enough…`, `a_full_node_whose_volumes_are_degraded…` | Their spare node is mostly full, since an empty one now takes more (W461). They demand the same moves. | Not yet reviewed. |
+| `one_full_disk_gives_a_clear_error…` (two), `a_disk_that_fills_while_another_node_stays_away…`, `writes_that_overfill…` with a dead follower, `trims_of_sectors_that_a_full_follower_lacks…`, `a_write_is_answered_though_a_full_node_writes_off…` | Each is told unchanged at version 20. At 21 it allows 30 s more for a [parked write](parked-writes.md). The `parking` stories demand that other requests pass meanwhile. | Not yet reviewed. |
+| `a_target_is_replaced_after…` a full follower's trims (T100) | Unchanged at version 20. At 21 its set-up ends at the first trim that is parked, since none is refused. | Not yet reviewed. |
+| The simulator's judges of P4, `judge_waits` and `demand_progress_without` | Writes and trims of a volume whose every working majority has a full node get 30 s more. Reads get none. | Not yet reviewed. |
+| The simulator's history | It also demands that one agent's overlapping writes land in the order in which they came. | Not yet reviewed. |
 ## Revocations of made-up names, and the metrics' token
 
 | Test | What it does now | Review |

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no data.
+Fixed in version 21 for an absence of up to 30 s. Open for a longer one. It loses no data.
 
 ## How it showed
 
@@ -14,7 +14,12 @@ A target holds such a write for 3 s, and then refuses it (`Shortage::may_end`).
 
 ## Fix
 
-Two longer waits were built in `Shortage::may_end`, and undone. Each passes the test below, and breaks these three:
+The host now [parks the write](../parked-writes.md), until the replica has been away for 30 s.
+
+After that the answer is ENOSPC, though the absent replica may have room. No other answer seems possible. Success needs two copies, and only one replica in reach has room.
+To wait longer only moves the limit, and meanwhile QEMU can neither pause nor migrate the guest. Nor can anyone in reach tell whether the absent replica has room, or will return.
+
+Before that, two longer waits were built in `Shortage::may_end`, and undone. Each passes the test below, and breaks these three:
 
 | Test | No limit | 9 s |
 | --- | --- | --- |
@@ -27,4 +32,7 @@ A host's writes also land in order, so a held write holds its trims, which alone
 
 ## Tests
 
-`a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away` is expected to fail.
+`a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away`, the simulator's `parking` stories and, on real processes, `a_write_waits_beside_a_full_node_for_one_that_is_away_and_a_trim_passes_it` fail without the fix.
+`a_write_that_overtakes_a_parked_one_is_caught` plants a bug.
+
+`a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long` is expected to fail.

@@ -32,7 +32,7 @@ pub const OVERDUE_AFTER: Duration = STALL_MAX.checked_div(5).expect("five is not
 /// How long an event counts as recent: a shard's sickness, a late heartbeat, or a volume's last request.
 pub const RECENT: Duration = Duration::from_secs(10);
 /// After this, a voter is demoted, and a rebuild no longer waits for the member that it replaces. That
-/// one is still kept.
+/// one is still kept. Nor does a write wait any longer for its room.
 pub const AWAY_FOR_GOOD: Duration = Duration::from_secs(30);
 /// A sickness is forgotten after this long, and the hold-down that follows a relapse doubles up to it.
 pub const HOLD_DOWN_MAX: Duration = Duration::from_secs(3600);

@@ -81,6 +81,10 @@ impl Client {
         self.send(Command::Write, offset, data.len() as u32, data)
     }
 
+    pub fn send_trim(&mut self, offset: u64, length: u32) -> Result<Request, Error> {
+        self.send(Command::Trim, offset, length, &[])
+    }
+
     /// Says that no more requests will come. The server is to finish those that it has been sent.
     pub fn send_disconnect(&mut self) -> Result<(), Error> {
         self.send(Command::Disconnect, 0, 0, &[]).map(drop)

@@ -17,6 +17,7 @@ pub enum Bug {
     DeposedRead,
     ResendAppliedTwice,
     DroppedRequest,
+    ParkedWriteIsOvertaken,
     AbortSwitchesOneDisk,
     YieldOutlivesWrite,
     HandoverRepeatsWrites,

@@ -152,6 +152,10 @@ pub enum Refusal {
     /// As [`Outcome::Forgotten`], for a record that was kept out of the log.
     #[error("this generation was over long ago")]
     Forgotten,
+    /// From version 21. As `NoSpace`, but enough replicas may have room once one that is away or slow
+    /// is back. The host parks the write, and sends it again under a new number.
+    #[error("too few of the volume's replicas that are in reach have room")]
+    NoSpaceYet,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

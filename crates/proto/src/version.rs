@@ -76,6 +76,8 @@ impl Version {
     pub const DISKS_ASIDE: Self = Self(20);
     /// A store frees the extents of a base that no heir needs.
     pub const SHRINKING_BASES: Self = Self(20);
+    /// A target can answer that a write has no room yet, and a host then parks it.
+    pub const PARKED_WRITES: Self = Self(21);
     /// A store's sums have 64 bits.
     pub const LONG_SUMS: Self = Self(21);
     /// A volume is marked while a restore or an import fills it, and names the backup that it follows.

@@ -154,6 +154,14 @@ impl Guest {
         self.pending.values().next().map(|pending| pending.issued_at)
     }
 
+    /// The same, but for its writes and trims of these volumes.
+    pub fn oldest_request_but_changes_of(&self, volumes: &[VolumeId]) -> Option<Time> {
+        let is_excused = |it: &&Pending| {
+            matches!(it.verb, Verb::Write | Verb::Trim) && volumes.contains(&it.operation.volume)
+        };
+        self.pending.values().find(|it| !is_excused(it)).map(|pending| pending.issued_at)
+    }
+
     pub fn next_burst(&self, load: &Load) -> Option<Time> {
         let has_room = (self.pending.len() as u64) < load.depth && self.refusals < REFUSALS_MAX;
         let own = (has_room && load.pause.is_some()).then_some(self.burst_at);

@@ -42,4 +42,4 @@ pub use node::{Bay, Drives, Machine, SimStore};
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};
 pub use work::Work;
-pub use world::{Backup, Fault, Shape, World, shard_of};
+pub use world::{Backup, Fault, PARKED_MAX, Shape, World, shard_of};

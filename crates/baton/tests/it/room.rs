@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use baton_api::{Attachment, Node, NodeMode, Page, Status, Volume, VolumeHealth};
+use baton_api::{Attachment, Node, NodeMode, Page, ReplicaState, Status, Volume, VolumeHealth};
 use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use serde_json::json;
@@ -420,6 +420,34 @@ fn full_nodes_take_overwrites_without_end_and_catch_up_on_those_that_they_miss()
     for (request, answer) in (0..4).map(|_| hog.receive().unwrap()) {
         assert_eq!(answer.is_err(), request.offset == GIB / 2);
     }
+}
+
+/// W319.
+#[test]
+fn a_write_waits_beside_a_full_node_for_one_that_is_away_and_a_trim_passes_it() {
+    let cluster = TestCluster::adjusted(&shape(3), |cluster| {
+        let n1 = cluster.with_role(Role::Node).next().unwrap();
+        configure(n1, |config| config.capacity = Some(100 * MIB));
+    });
+    let mut disk = disk(&cluster, "disk", GIB);
+    fill(&mut disk, 0, 120 * MIB);
+    wait_until("status named the full node", || {
+        status(&cluster.api).problems.iter().any(|it| it.message.contains("node n1 is full"))
+    });
+
+    cluster.process("n3").kill().unwrap();
+    wait_until("the target missed n3", || {
+        let replicas = cluster.api.volume("disk").replicas;
+        replicas.iter().any(|it| it.node == "n3" && it.state == ReplicaState::Unreachable)
+    });
+    disk.send_write(GIB / 2, &[1; BLOCK]).unwrap();
+    // It lies behind the write, so it is answered only once that has been parked.
+    disk.send_trim(0, BLOCK as u32).unwrap();
+    let (request, answer) = disk.receive().unwrap();
+    assert_eq!((request.offset, answer.is_ok()), (0, true));
+    cluster.revive("n3");
+    disk.receive().unwrap().1.unwrap();
+    assert!(disk.read(GIB / 2, BLOCK as u32).unwrap() == [1; BLOCK]);
 }
 
 /// H97. A node has room for the image and for the clones' one copy of it, and not for a third.

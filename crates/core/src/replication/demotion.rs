@@ -116,7 +116,8 @@ pub fn is_away(cx: &Context, member: &Member) -> bool {
     missed_for(cx, member) > Some(STUCK_AFTER)
 }
 
-fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
+/// How long the member has been out of reach, if it is.
+pub fn missed_for(cx: &Context, member: &Member) -> Option<Duration> {
     let peer = cx.peers.get(member.shard).filter(|peer| peer.touch() == Touch::Lost)?;
     Some(cx.absences.missed_for(member.shard, peer.found_at()))
 }

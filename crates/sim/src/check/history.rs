@@ -101,8 +101,9 @@ impl Change {
         let mine = self.seen_in(sector).unwrap_or(own).with(own).with(read);
         others.iter().copied().find(|other| {
             let Some(theirs) = other.run(sector) else { return false };
-            let precedes =
-                mine.ended < theirs.begun || self.operation.author < other.operation.author;
+            // An agent lets no write pass an earlier one that it overlaps.
+            let precedes = mine.ended < theirs.begun
+                || (self.operation.author, self.issued) < (other.operation.author, other.issued);
             other.id != self.id && precedes && theirs.ended < mine.begun
         })
     }

@@ -51,6 +51,7 @@ enum Trouble {
 pub struct LastingFaults {
     dice: Dice,
     out: Vec<Pid>,
+    full: Vec<Pid>,
     cut: Vec<[Pid; 2]>,
     /// Each is out once its log waits for a read that would make room.
     holding_reads: Vec<Pid>,
@@ -63,9 +64,19 @@ pub struct LastingFaults {
 impl LastingFaults {
     pub fn new(seed: u64, percent: u64) -> Option<Self> {
         let mut dice = Dice::new(seed.rotate_left(40) ^ 0x1a57);
-        let (out, cut, holding_reads, hidden_from_hosts, stutters, story) = Default::default();
+        let (out, full, cut, holding_reads, hidden_from_hosts, stutters, story) =
+            Default::default();
         let is_due = dice.percent(percent);
-        is_due.then_some(Self { dice, out, cut, holding_reads, hidden_from_hosts, stutters, story })
+        is_due.then_some(Self {
+            dice,
+            out,
+            full,
+            cut,
+            holding_reads,
+            hidden_from_hosts,
+            stutters,
+            story,
+        })
     }
 
     pub fn drill(mut self, world: &mut World, load: Load) -> Verdict {
@@ -128,18 +139,21 @@ impl LastingFaults {
                     self.out.push(node);
                 }
             }
-            let waits = world.judge_waits(|it| self.could_serve(world, it), &self.story)?;
+            let mut roomless = world.volumes();
+            roomless.retain(|&it| !self.could_serve(world, it, &self.full));
+            let could_serve = |it| self.could_serve(world, it, &[]);
+            let waits = world.judge_waits(could_serve, &roomless, &self.story)?;
             if world.now() >= end {
                 return Ok(waits);
             }
         }
     }
 
-    /// Whether two of its nodes work and reach each other, and the hosts reach one of them.
-    fn could_serve(&self, world: &World, volume: VolumeId) -> bool {
+    /// Whether two of its nodes, other than those that it must do `without`, work and reach each other, and the hosts reach one of them.
+    fn could_serve(&self, world: &World, volume: VolumeId, without: &[Pid]) -> bool {
         let [a, b, c] = world.placement(volume).map(|it| world.layout().machine_of(it));
         [[a, b], [b, c], [a, c]].into_iter().any(|pair| {
-            pair.iter().all(|it| !self.out.contains(it))
+            pair.iter().all(|it| !self.out.contains(it) && !without.contains(it))
                 && !self.cut.iter().any(|link| link.iter().all(|it| pair.contains(it)))
                 && pair.iter().any(|it| !self.hidden_from_hosts.contains(it))
         })
@@ -200,7 +214,10 @@ impl LastingFaults {
                 disk(Ailments { failing_reads_percent: dice.pick(&[50, 100]), ..well })
             }
             Trouble::FlakyWrites => disk(Ailments { failing_percent: 5, ..well }),
-            Trouble::Full => disk(Ailments { free_bytes: Some(0), ..well }),
+            Trouble::Full => {
+                self.full.push(node);
+                disk(Ailments { free_bytes: Some(0), ..well })
+            }
             Trouble::Starve => vec![Fault::Starve(node, by / 3)],
             Trouble::Stutter => {
                 self.stutters.push((node, by + ms(200), ms(1000), world.now()));

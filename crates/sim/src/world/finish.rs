@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_core::store::prelude::*;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Blocks, VolumeId};
+use baton_proto::{Blocks, Time, VolumeId};
 
 use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
@@ -15,6 +15,8 @@ use crate::network::Pid;
 
 /// P4's bound.
 pub(super) const PROGRESS: Duration = ms(10_000);
+/// How much longer a write may wait, while its volume's replicas in reach lack room.
+pub const PARKED_MAX: Duration = ms(30_000);
 pub(super) const REPAIR: Duration = ms(20_000);
 /// How often the costlier conditions are tried.
 const GLANCE: Duration = ms(50);
@@ -100,7 +102,7 @@ impl World {
     /// Heals all but one node, which is switched off, and demands progress of the rest. Its whole
     /// rack goes, if every volume is in three. That is promised only if each volume has been
     /// created, and no disk has lost anything. A disk that is `filled` beforehand may have writes
-    /// refused, but none held.
+    /// parked, and then refused.
     ///
     /// A node that has just rebooted may have had no time to hear from that one. Then it must say so,
     /// and all must go on once that node is back, or at an operator's word. So it is if a volume has had
@@ -116,7 +118,13 @@ impl World {
         }
         let lost = if self.are_volumes_spread() { self.layout.rack(node) } else { vec![node] };
         lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 6 * PROGRESS));
-        let (mut verdict, mut has_word) = (self.demand_progress(), false);
+        let has_node = |volume, nodes: &[Pid]| {
+            self.placement(volume).iter().any(|&it| nodes.contains(&self.layout.machine_of(it)))
+        };
+        let filled = filled.map(|it| self.layout.machine_of(it)).filter(|it| !lost.contains(it));
+        let mut roomless = self.volumes();
+        roomless.retain(|&it| has_node(it, filled.as_slice()) && has_node(it, &lost));
+        let (mut verdict, mut has_word) = (self.demand_progress_beside(&roomless), false);
         if is_stall(&verdict) && self.is_waiting_after_a_reboot() {
             has_word = self.dice.percent(70);
             if has_word {
@@ -124,7 +132,7 @@ impl World {
             } else {
                 self.heal()?
             }
-            verdict = self.demand_progress();
+            verdict = self.demand_progress_beside(&roomless);
         }
         if is_stall(&verdict) && self.is_waiting_for_a_survivor() {
             if lost.len() == 1 && (has_word || self.dice.percent(70)) {
@@ -133,30 +141,39 @@ impl World {
             } else {
                 self.heal()?;
             }
-            verdict = self.demand_progress();
+            verdict = self.demand_progress_beside(&roomless);
             // An heir that has rebooted holds its volume up only once it has a vote.
             if is_stall(&verdict)
                 && self.losses.expelled.is_some()
                 && self.is_waiting_after_a_reboot()
             {
                 self.trust_disks_that_guard_a_write();
-                verdict = self.demand_progress();
+                verdict = self.demand_progress_beside(&roomless);
             }
         }
         verdict
     }
 
     /// Judges P4's bound for each VM whose volumes could all be served. Returns whether one waits.
-    pub fn judge_waits(&self, could_serve: impl Fn(VolumeId) -> bool, why: &str) -> Verdict<bool> {
+    /// The `roomless` volumes have no such majority without a full node.
+    pub fn judge_waits(
+        &self,
+        could_serve: impl Fn(VolumeId) -> bool,
+        roomless: &[VolumeId],
+        why: &str,
+    ) -> Verdict<bool> {
         let guests = self.hosts.iter().flat_map(|host| host.guests.values());
         let judged = guests.filter(|guest| guest.volumes.iter().all(|it| could_serve(*it)));
-        let Some(since) = judged.filter_map(|guest| guest.oldest_request()).min() else {
+        let Some(since) = judged.clone().filter_map(|guest| guest.oldest_request()).min() else {
             return Ok(false);
         };
-        if self.now - since > PROGRESS {
+        let mut unexcused = judged.filter_map(|it| it.oldest_request_but_changes_of(roomless));
+        let is_late = self.now - since > PROGRESS + PARKED_MAX
+            || unexcused.any(|it| self.now - it > PROGRESS);
+        if is_late {
             self.describe();
         }
-        require!(Progress, self.now - since <= PROGRESS, "a request waits beside a majority{why}");
+        require!(Progress, !is_late, "a request waits beside a majority{why}");
         Ok(true)
     }
 
@@ -183,16 +200,35 @@ impl World {
 
     /// Every move ends, every request is answered, and each volume takes a new write.
     pub fn demand_progress(&mut self) -> Verdict {
+        self.demand_progress_beside(&[])
+    }
+
+    /// The same, but writes to the `roomless` volumes may be parked first.
+    fn demand_progress_beside(&mut self, roomless: &[VolumeId]) -> Verdict {
         let healed_at = self.now;
         self.demand(PROGRESS, "a move has not ended", Self::are_vms_settled)?;
         for volume in self.volumes() {
             self.request(Verb::Write, volume, 0..BLOCK_SECTORS);
         }
         let asked_at = self.now;
+        let is_done = |w: &Self| w.waiting_since().is_none_or(|since| since > asked_at);
+        let may_be_parked = |w: &Self| {
+            let mut guests = w.hosts.iter().flat_map(|host| host.guests.values());
+            !roomless.is_empty()
+                && w.waiting_since() > Some(Time(0))
+                && guests.all(|it| {
+                    it.oldest_request_but_changes_of(roomless).is_none_or(|since| since > asked_at)
+                })
+        };
+        let left = PROGRESS - (asked_at - healed_at).min(PROGRESS);
+        self.demand(left, "a request is unanswered", |w| is_done(w) || may_be_parked(w))?;
+        if is_done(self) {
+            return Ok(());
+        }
         self.demand(
-            PROGRESS - (asked_at - healed_at).min(PROGRESS),
+            healed_at + PROGRESS + PARKED_MAX - self.now,
             "a request is unanswered",
-            |w| w.waiting_since().is_none_or(|since| since > asked_at),
+            is_done,
         )
     }
 

@@ -536,7 +536,8 @@ fn a_drain_ends_once_a_remnant_with_a_rotten_block_is_discarded() {
 fn a_write_is_answered_though_a_full_node_writes_off_a_drive_as_a_follower_stalls() {
     let vms = vec![vec![[TARGET, NODE, 2]]; 8];
     let exhausted = Cell::new(0);
-    tell_in(&Shape { drives: Drives { count: 2, are_thick: false }, vms, ..shape() }, |world| {
+    let shape = Shape { drives: Drives { count: 2, are_thick: false }, vms, ..shape() };
+    tell_with_and_without_parking(&shape, |world, parked| {
         for volume in world.volumes() {
             world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
         }
@@ -555,7 +556,7 @@ fn a_write_is_answered_though_a_full_node_writes_off_a_drive_as_a_follower_stall
         world.run_for(ms(500))?;
         let space = world.shard(NODE).expect("it runs").report().health.space;
         exhausted.set(exhausted.get() + u32::from(space == Space::Exhausted));
-        drain(world, ms(9500))
+        drain(world, ms(9500) + parked)
     });
     assert!(exhausted.get() > 0, "the node always had some room");
 }

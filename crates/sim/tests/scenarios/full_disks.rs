@@ -41,12 +41,14 @@ fn writes_that_one_full_disk_and_a_long_absence_hold_up_are_answered_once_that_e
 #[test]
 fn a_disk_that_fills_while_another_node_stays_away_gives_a_clear_error() {
     let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
-    tell(|world| {
+    tell_with_and_without_parking(&shape(), |world, parked| {
         world.inflict(Fault::Pause(2), FOREVER);
         world.run_for(ms(1000))?;
         world.inflict(Fault::Disk(1, full), FOREVER);
         // As long as is promised.
-        wait(world, ms(10_000), "a write is refused", |world| world.refused_for_space() > 0)
+        wait(world, ms(10_000) + parked, "a write is refused", |world| {
+            world.refused_for_space() > 0
+        })
     });
 }
 
@@ -92,7 +94,7 @@ fn a_write_that_was_dropped_for_want_of_room_is_repeated_as_soon_as_there_is_som
 fn one_full_disk_gives_a_clear_error_once_another_node_stays_away() {
     for (free_bytes, away) in [(1 << 20, 2), (1 << 20, TARGET), (0, 2), (0, TARGET)] {
         let full = Ailments { free_bytes: Some(free_bytes), ..Ailments::default() };
-        tell(|world| {
+        tell_with_and_without_parking(&shape(), |world, parked| {
             world.inflict(Fault::Disk(1, full), FOREVER);
             world.run_for(ms(2000))?;
             // The other two take far more than it has room for.
@@ -102,10 +104,10 @@ fn one_full_disk_gives_a_clear_error_once_another_node_stays_away() {
             world.run_for(ms(3000))?;
             assert_eq!(world.refused_for_space(), 0);
             world.inflict(Fault::Pause(away), FOREVER);
-            world.run_for(ms(20_000))?;
+            world.run_for(ms(20_000) + parked)?;
             assert!(world.refused_for_space() > 0);
             drain(world, ms(10_000))?;
-            assert_stall(world, ms(10_000));
+            assert_stall(world, ms(10_000) + parked);
 
             rest(world)?;
             let refused = world.refused_for_space();
@@ -198,7 +200,7 @@ fn a_vm_moves_and_its_replicas_leave_while_a_device_has_no_byte_free() {
 fn one_full_disk_gives_a_clear_error_once_another_takes_no_writes() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     let failed = Ailments { failing_percent: 100, ..Ailments::default() };
-    tell(|world| {
+    tell_with_and_without_parking(&shape(), |world, parked| {
         world.inflict(Fault::Disk(1, full), FOREVER);
         world.run_for(ms(2000))?;
         world.inflict(Fault::Disk(2, failed), FOREVER);
@@ -206,9 +208,9 @@ fn one_full_disk_gives_a_clear_error_once_another_takes_no_writes() {
         for volume in world.volumes() {
             world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
         }
-        drain(world, ms(10_000))?;
+        drain(world, ms(10_000) + parked)?;
         assert!(world.refused_for_space() > 0);
-        assert_stall(world, ms(10_000));
+        assert_stall(world, ms(10_000) + parked);
         Ok(())
     });
 }

@@ -8,22 +8,45 @@ use baton_sim::{Ailments, Fault, Verb};
 use super::origins::{SOURCES, clone, is_filled, take, take_and_read, tell_on};
 use super::*;
 
+fn six_volumes() -> Shape {
+    Shape { vms: vec![vec![[0, 1, 2]]; 6], ..shape() }
+}
+
 /// Six volumes are sent 18 MiB at once, and these followers have room for 8.
-fn overfill(followers: &[Pid], meanwhile: impl Fn(&mut World) -> Verdict) {
+fn begin_to_overfill(world: &mut World, followers: &[Pid]) -> Verdict {
     let nearly_full = Ailments { free_bytes: Some(8 << 20), ..Ailments::default() };
-    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]; 6], ..shape() }, |world| {
-        followers.iter().for_each(|&node| world.inflict(Fault::Disk(node, nearly_full), FOREVER));
-        rest(world)?;
-        for volume in world.volumes() {
-            world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
-        }
+    followers.iter().for_each(|&node| world.inflict(Fault::Disk(node, nearly_full), FOREVER));
+    rest(world)?;
+    for volume in world.volumes() {
+        world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+    }
+    Ok(())
+}
+
+fn see_all_answered(world: &mut World, parked: Duration) -> Verdict {
+    drain(world, ms(10_000) + parked)?;
+    for volume in world.volumes() {
+        world.request(Verb::Read, volume, 0..EXTENT_SECTORS);
+        world.request(Verb::Trim, volume, EXTENT_SECTORS..3 * EXTENT_SECTORS);
+    }
+    drain(world, ms(10_000))
+}
+
+fn overfill(followers: &[Pid], meanwhile: impl Fn(&mut World) -> Verdict) {
+    tell_in(&six_volumes(), |world| {
+        begin_to_overfill(world, followers)?;
         meanwhile(world)?;
-        drain(world, ms(10_000))?;
-        for volume in world.volumes() {
-            world.request(Verb::Read, volume, 0..EXTENT_SECTORS);
-            world.request(Verb::Trim, volume, EXTENT_SECTORS..3 * EXTENT_SECTORS);
-        }
-        drain(world, ms(10_000))
+        see_all_answered(world, Duration::ZERO)
+    });
+}
+
+/// The other follower dies as the writes begin.
+fn overfill_a_lone_follower(meanwhile: impl Fn(&mut World) -> Verdict) {
+    tell_with_and_without_parking(&six_volumes(), |world, parked| {
+        begin_to_overfill(world, &[1])?;
+        world.inflict(Fault::Kill(2), FOREVER);
+        meanwhile(world)?;
+        see_all_answered(world, parked)
     });
 }
 
@@ -49,10 +72,7 @@ fn writes_that_overfill_both_followers_are_answered_though_all_nodes_restart() {
 
 #[test]
 fn writes_that_overfill_one_follower_are_answered_though_the_other_has_died() {
-    overfill(&[1], |world| {
-        world.inflict(Fault::Kill(2), FOREVER);
-        Ok(())
-    });
+    overfill_a_lone_follower(|_| Ok(()));
 }
 
 /// Until the target has flushed more than node 1 has room for, and has yet to hear of that.
@@ -85,8 +105,7 @@ fn writes_that_overfill_both_followers_are_answered_though_all_nodes_reboot_at_o
 }
 
 fn overfill_a_lone_follower_and_restart_the_target(until_then: fn(&mut World) -> Verdict) {
-    overfill(&[1], |world| {
-        world.inflict(Fault::Kill(2), FOREVER);
+    overfill_a_lone_follower(|world| {
         until_then(world)?;
         world.inflict(Fault::Kill(TARGET), ms(1));
         Ok(())
@@ -114,12 +133,16 @@ fn write_all_of(world: &mut World, volume: VolumeId) -> Verdict {
     })
 }
 
-/// Each trim begins and ends within a block, in a unit of its own.
-fn trim_sectors_of(world: &mut World, volume: VolumeId) -> Verdict {
+/// Each trim begins and ends within a block, in a unit of its own. If one may be `parked`, that is the last.
+fn trim_sectors_of(world: &mut World, volume: VolumeId, parked: Duration) -> Verdict {
     for first in (1..EXTENTS * EXTENT_SECTORS).step_by(128) {
         if world.refused_for_space() < 8 {
             world.request(Verb::Trim, volume, first..first + 16);
-            drain(world, ms(10_000))?;
+            if parked.is_zero() {
+                drain(world, ms(10_000))?;
+            } else if !world.run_until(ms(10_000), |it| it.waiting_since().is_none())? {
+                break;
+            }
         }
     }
     Ok(())
@@ -146,7 +169,7 @@ fn a_clones_trims_of_sectors_leave_full_nodes_their_last_room() {
         wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))?;
         SOURCES.into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
         world.run_for(ms(3000))?;
-        trim_sectors_of(world, clone)?;
+        trim_sectors_of(world, clone, Duration::ZERO)?;
         world.run_for(ms(3000))?;
         assert!(world.shard(TARGET).expect("it runs").report().health.space < Space::Exhausted);
         read_and_trim_every_volume(world)
@@ -156,17 +179,24 @@ fn a_clones_trims_of_sectors_leave_full_nodes_their_last_room() {
 /// Node 1 is full and has missed all of `LEAD`'s data, and node 2 is dead.
 fn trim_sectors_that_a_full_follower_lacks(at_first: impl Fn(&mut World) -> Verdict) {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
-        rest(world)?;
-        at_first(world)?;
-        world.inflict(Fault::Disk(1, full), FOREVER);
-        world.run_for(ms(3000))?;
-        write_all_of(world, LEAD)?;
-        world.inflict(Fault::Kill(2), FOREVER);
-        world.run_for(ms(4000))?;
-        trim_sectors_of(world, LEAD)?;
-        read_and_trim_every_volume(world)
-    });
+    tell_with_and_without_parking(
+        &Shape { size_blocks: EXTENTS * 256, ..shape() },
+        |world, parked| {
+            rest(world)?;
+            at_first(world)?;
+            world.inflict(Fault::Disk(1, full), FOREVER);
+            world.run_for(ms(3000))?;
+            write_all_of(world, LEAD)?;
+            world.inflict(Fault::Kill(2), FOREVER);
+            world.run_for(ms(4000))?;
+            if !parked.is_zero() {
+                trim_sectors_of(world, LEAD, parked)?;
+                drain(world, parked)?;
+            }
+            trim_sectors_of(world, LEAD, Duration::ZERO)?;
+            read_and_trim_every_volume(world)
+        },
+    );
 }
 
 /// H346. The data is newer than the snapshot, so to the target each edge is an overwrite.
@@ -185,26 +215,31 @@ fn trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots() {
 /// The trims leave the follower no spare slab.
 fn lose_the_target_after_trims_and_a_write_of(sectors: u64) {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
-        rest(world)?;
-        take(world, LEAD)?;
-        world.inflict(Fault::Disk(1, full), FOREVER);
-        world.run_for(ms(3000))?;
-        write_all_of(world, LEAD)?;
-        world.inflict(Fault::Pause(2), ms(25_000));
-        world.run_for(ms(4000))?;
-        trim_sectors_of(world, LEAD)?;
-        assert!(world.refused_for_space() > 0);
-        world.run_for(ms(25_000))?;
-        world.request(Verb::Write, LEAD, 40 * EXTENT_SECTORS..40 * EXTENT_SECTORS + sectors);
-        world.run_for(us(300))?;
-        drain(world, STALL_MAX)?;
-        world.inflict(Fault::Kill(TARGET), FOREVER);
-        world.run_for(ms(5000))?;
-        world.request(Verb::Trim, world.volumes()[1], 0..8);
-        wait(world, STALL_MAX, "the follower commits", |world| world.waiting_since().is_none())?;
-        read_and_trim_every_volume(world)
-    });
+    tell_with_and_without_parking(
+        &Shape { size_blocks: EXTENTS * 256, ..shape() },
+        |world, parked| {
+            rest(world)?;
+            take(world, LEAD)?;
+            world.inflict(Fault::Disk(1, full), FOREVER);
+            world.run_for(ms(3000))?;
+            write_all_of(world, LEAD)?;
+            world.inflict(Fault::Pause(2), ms(25_000));
+            world.run_for(ms(4000))?;
+            trim_sectors_of(world, LEAD, parked)?;
+            assert!(world.refused_for_space() > 0 || world.waiting_since().is_some());
+            world.run_for(ms(25_000))?;
+            world.request(Verb::Write, LEAD, 40 * EXTENT_SECTORS..40 * EXTENT_SECTORS + sectors);
+            world.run_for(us(300))?;
+            drain(world, STALL_MAX)?;
+            world.inflict(Fault::Kill(TARGET), FOREVER);
+            world.run_for(ms(5000))?;
+            world.request(Verb::Trim, world.volumes()[1], 0..8);
+            wait(world, STALL_MAX, "the follower commits", |world| {
+                world.waiting_since().is_none()
+            })?;
+            read_and_trim_every_volume(world)
+        },
+    );
 }
 
 /// T100.
@@ -237,19 +272,29 @@ fn a_clone_on_full_nodes_lets_go_of_an_origin_that_it_has_trimmed_whole() {
     });
 }
 
-#[test]
-fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away() {
-    baton_known_bug::known_bug!("W319" fails with "two replicas had room");
+fn write_beside_one_full_node_and_one_that_is_away_for(span: Duration) {
     let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
     tell(|world| {
         world.inflict(Fault::Disk(1, full), FOREVER);
         world.run_for(ms(2000))?;
-        world.inflict(Fault::Pause(2), ms(8000));
+        world.inflict(Fault::Pause(2), span);
         world.request(Verb::Write, LEAD, 0..3 * EXTENT_SECTORS);
-        world.run_for(ms(9000))?;
+        world.run_for(span + ms(1000))?;
         assert_eq!(world.refused_for_space(), 0, "two replicas had room");
         Ok(())
     });
+}
+
+/// W319.
+#[test]
+fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away() {
+    write_beside_one_full_node_and_one_that_is_away_for(ms(8000));
+}
+
+#[test]
+fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long() {
+    baton_known_bug::known_bug!("W319" fails with "two replicas had room");
+    write_beside_one_full_node_and_one_that_is_away_for(ms(40_000));
 }
 
 fn space_of(world: &World, node: Pid) -> Space {

@@ -11,7 +11,7 @@
 //! far the last one got, even if the volume has changed owner since. Their clients wait for that.
 //! So do those of the writes that the agent's last process had in flight.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_proto::planted::Bug;
 use baton_proto::{
@@ -19,7 +19,7 @@ use baton_proto::{
 };
 use rand::RngExt;
 
-use super::order::{Order, Sent, leaves_doubt};
+use super::order::{Order, Sent, leaves_doubt, may_park};
 use super::{Errand, Queue};
 use crate::agent::job::{Jobs, Numbered};
 use crate::agent::{Context, IoError, Standing};
@@ -37,8 +37,8 @@ pub struct Session {
     abandoned: Vec<Sent>,
     /// The ids of the jobs of those, and of the ones before them, by the numbers of their flights.
     abandoned_jobs: BTreeMap<u64, u64>,
-    /// The ids of those jobs for which the target has said that it has no room either.
-    roomless: BTreeSet<u64>,
+    /// The ids of those jobs for which the target has said that it has no room either, with its words.
+    roomless: BTreeMap<u64, Refusal>,
     /// No write of this disk's will land again.
     is_fenced: bool,
 }
@@ -51,8 +51,8 @@ enum Phase {
     Open {
         next_sequence: u64,
     },
-    Draining(IoError),
-    Reopening(IoError),
+    Draining(Refusal),
+    Reopening(Refusal),
 }
 
 impl Session {
@@ -72,7 +72,7 @@ impl Session {
             inherited: None,
             abandoned: Vec::new(),
             abandoned_jobs: BTreeMap::new(),
-            roomless: BTreeSet::new(),
+            roomless: BTreeMap::new(),
             is_fenced: false,
         }
     }
@@ -118,11 +118,11 @@ impl Session {
     }
 
     /// These come before any that were abandoned earlier, since those were no longer in flight.
-    pub fn abandon(&mut self, writes: impl Iterator<Item = Sent>, jobs: &Jobs, error: IoError) {
+    pub fn abandon(&mut self, writes: impl Iterator<Item = Sent>, jobs: &Jobs, refusal: Refusal) {
         self.abandoned.splice(..0, writes);
         let ids = self.abandoned.iter().map(|it| (it.flight, jobs[it.write.job].id));
         self.abandoned_jobs.extend(ids);
-        self.phase = Phase::Draining(error);
+        self.phase = Phase::Draining(refusal);
     }
 
     /// The pieces that are no longer in flight, and may have landed.
@@ -156,8 +156,10 @@ impl Session {
 
     /// Takes a reply that ends no flight. The target judges each write's need of room, even behind a refused one.
     pub fn note_stray(&mut self, reply: &Reply) {
-        if matches!(reply.answer, Answer::Refused(Refusal::NoSpace)) {
-            self.roomless.extend(self.abandoned_jobs.get(&(reply.tag >> ROUND_BITS)));
+        if let Answer::Refused(refusal @ (Refusal::NoSpace | Refusal::NoSpaceYet)) = reply.answer
+            && let Some(&id) = self.abandoned_jobs.get(&(reply.tag >> ROUND_BITS))
+        {
+            self.roomless.insert(id, refusal);
         }
     }
 
@@ -227,18 +229,18 @@ impl Session {
         match self.phase {
             _ if self.is_fenced => Err(IoError::Fenced),
             Phase::Open { .. } => Ok(()),
-            Phase::Draining(error) | Phase::Reopening(error) => Err(error),
+            Phase::Draining(refusal) | Phase::Reopening(refusal) => Err(refusal.into()),
             Phase::None | Phase::Opening => unreachable!("no write starts without a session"),
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, queue: &mut Queue) {
-        if let Phase::Draining(error) = self.phase
+        if let Phase::Draining(refusal) = self.phase
             && !queue.flights().any(|flight| flight.errand.is_write())
         {
             let previous = std::mem::replace(&mut self.id, SessionId(cx.rng.random()));
             self.earlier.push(previous);
-            self.phase = Phase::Reopening(error);
+            self.phase = Phase::Reopening(refusal);
             self.send_open(queue, Some(previous));
         }
     }
@@ -282,7 +284,8 @@ impl Session {
         order: &mut Order,
         next_sequence: u64,
     ) {
-        let Phase::Reopening(error) = self.phase else { return };
+        let Phase::Reopening(refusal) = self.phase else { return };
+        let error = IoError::from(refusal);
         let Some(first) = self.abandoned.first() else { return };
         // A refusal that the `Open` has overtaken counts the next time.
         self.abandoned_jobs.retain(|&flight, _| flight > first.flight);
@@ -299,11 +302,18 @@ impl Session {
                 false => {
                     let is_old = cx.now - job.issued_at >= RECENT / 2;
                     let is_spent = is_old && job.issued_at >= refused_issued_at;
-                    write.job == refused || (is_spent && roomless.contains(&job.id))
+                    write.job == refused || (is_spent && roomless.contains_key(&job.id))
                 }
             };
+            let its_refusal =
+                if write.job == refused { Some(refusal) } else { roomless.get(&job.id).copied() };
+            let parks = its_refusal == Some(Refusal::NoSpaceYet)
+                && (is_hopeless || !job.is_trim())
+                && may_park(job, cx.now);
             if sequence < next_sequence {
                 jobs.finish_landed(cx, write.job, write.blocks);
+            } else if parks {
+                order.park(cx.now, jobs, write);
             } else if is_hopeless {
                 jobs.finish_piece(cx, write.job, Err(error));
             } else {

@@ -5,6 +5,7 @@ mod arrivals;
 mod departures;
 mod handovers;
 mod limits;
+mod parking;
 mod routing;
 mod sessions;
 mod snapshots;

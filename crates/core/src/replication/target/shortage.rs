@@ -1,6 +1,11 @@
 //! What a target does with writes that too few of its replicas have room for.
+//!
+//! ENOSPC pauses a VM until someone resumes it, so there are two answers. It is `NoSpace` if the
+//! replicas that lack room leave no majority. While one that is away or slow could still make one, a write
+//! is dropped for its host to repeat. That holds up the host's later writes and trims, so after a few seconds
+//! the answer is `NoSpaceYet`, and the host parks it.
 
-use baton_proto::{Record, Time};
+use baton_proto::{Record, Refusal, Time, Version};
 
 use super::followers::Followers;
 use super::need::Need;
@@ -32,8 +37,7 @@ impl Shortage {
         Need::of(cx, group, record).filter(|&need| !self.has_room(cx, group, followers, need))
     }
 
-    /// ENOSPC pauses a VM until someone resumes it. So while only one disk is known to be full, a
-    /// write is dropped, for its host to repeat once a silent peer is back or we have handed over.
+    /// Whether a write is dropped, for its host to repeat once a silent peer is back or we have handed over.
     pub fn may_end(&mut self, cx: &Context, group: &Group, need: Need) -> bool {
         let since = *self.since[need as usize].get_or_insert(cx.now);
         // An overwrite does not begin anew a wait that the volume's growth has had already.
@@ -99,5 +103,14 @@ impl Shortage {
             self.since[..=need as usize].fill(None);
         }
         has_room
+    }
+}
+
+/// The answer to a write that has found no room, and is dropped no longer.
+pub fn refusal(cx: &Context, group: &Group, followers: &Followers, need: Need) -> Refusal {
+    let may_park = cx.store.version() >= Version::PARKED_WRITES;
+    match may_park && followers.may_yet_have_room(cx, group, need) {
+        true => Refusal::NoSpaceYet,
+        false => Refusal::NoSpace,
     }
 }

@@ -2,8 +2,8 @@
 
 use baton_proto::{Answer, Outcome, Record, Refusal};
 
-use super::Target;
 use super::queries::Question;
+use super::{Target, shortage};
 use crate::context::{Caller, Context};
 use crate::flow::Class;
 use crate::replication::group::Group;
@@ -34,7 +34,10 @@ impl Target {
             Some(need) if self.shortage.may_end(cx, group, need) => {
                 self.shortage.note_dropped(cx, group, caller, need)
             }
-            Some(_) => self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace)),
+            Some(need) => {
+                let refusal = shortage::refusal(cx, group, &self.followers, need);
+                self.ask(cx, group, caller, Question::Refuse(refusal))
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A disk's pieces, from when they are cut until they are answered, and the order in which they go.
 
+mod parking;
 mod reads;
 mod turns;
 mod writes;
@@ -10,6 +11,8 @@ use std::ops::Range;
 
 use baton_proto::{Grant, Op};
 
+use self::parking::Parking;
+pub use self::parking::may_park;
 pub use self::reads::Purpose;
 pub use self::turns::Stalled;
 use self::turns::Turns;
@@ -33,6 +36,7 @@ pub struct Order {
     blocks_being_read: Vec<u32>,
     /// Set while one of those reads has waited for long.
     stalled: Option<Stalled>,
+    parking: Option<Parking>,
     zeroings: Zeroings,
     turns: Turns,
     /// The last write to be answered was refused for want of room.
@@ -60,11 +64,11 @@ impl Order {
     }
 
     pub fn stalled(&self) -> Stalled {
-        self.stalled.unwrap_or_default()
+        self.parking.as_ref().map(|it| it.waiting).or(self.stalled).unwrap_or_default()
     }
 
     pub fn lacks_room(&self) -> bool {
-        self.lacks_room
+        self.lacks_room || self.parking.is_some()
     }
 
     /// Cuts up what is left of the job.

@@ -1,9 +1,10 @@
 //! Which of a disk's waiting writes goes next.
 //!
 //! No write passes an earlier one that it overlaps. So one left by a client that has reconnected can't
-//! land on top of that client's later writes. Other writes keep their order too, but pass the two
-//! kinds that may wait for long: a zeroing, and a write to part of a block that is out of reach.
+//! land on top of that client's later writes. Other writes keep their order too, but pass the three
+//! kinds that may wait for long: a zeroing, a write to part of a block that is out of reach, and a parked one.
 
+use baton_proto::planted::Bug;
 use baton_proto::{Blocks, Op, Time};
 use rustc_hash::FxHashSet;
 
@@ -32,11 +33,24 @@ impl Default for Turns {
     }
 }
 
-/// What waits for blocks that are out of reach, and so must not use up the disk's credit.
+/// What waits for blocks or room that are out of reach, and so must not use up the disk's credit.
 #[derive(Clone, Copy, Default)]
 pub struct Stalled {
     pub unsent: usize,
     pub window_bytes: u64,
+}
+
+impl Stalled {
+    /// Given the job of each piece that is unsent, and of each whose block is being read.
+    pub(super) fn of(
+        jobs: &Jobs,
+        unsent: impl Iterator<Item = JobKey> + Clone,
+        reading: impl IntoIterator<Item = JobKey>,
+    ) -> Self {
+        let keys: FxHashSet<_> = unsent.clone().chain(reading).collect();
+        let window_bytes = keys.iter().map(|&job| REQUEST_BYTES + jobs[job].data_bytes).sum();
+        Self { unsent: unsent.count(), window_bytes }
+    }
 }
 
 #[derive(PartialEq)]
@@ -60,7 +74,8 @@ impl Order {
         served.inspect(|&turn| self.turns.0[turn..].rotate_left(1)).is_some()
     }
 
-    pub fn look_for_stalls(&mut self, now: Time, jobs: &Jobs, queue: &Queue) {
+    pub fn look_for_stalls(&mut self, now: Time, jobs: &mut Jobs, queue: &Queue) {
+        self.review_parking(now, jobs);
         self.stalled = self.find_stalled(now, jobs, queue);
     }
 
@@ -70,11 +85,8 @@ impl Order {
         let (_, oldest) = reads_for_writes(queue).next()?;
         oldest.age_us(now).filter(|&us| u128::from(us) >= LASTING.as_micros())?;
         let waits = |it: &&Write| it.is_partial() && self.is_being_read(it.blocks);
-        let unsent: Vec<_> = self.writes.iter().filter(waits).map(|it| it.job).collect();
-        let reading = reads_for_writes(queue).map(|(job, _)| job);
-        let keys: FxHashSet<_> = reading.chain(unsent.iter().copied()).collect();
-        let window_bytes = keys.iter().map(|&job| REQUEST_BYTES + jobs[job].data_bytes).sum();
-        Some(Stalled { unsent: unsent.len(), window_bytes })
+        let unsent = self.writes.iter().filter(waits).map(|it| it.job);
+        Some(Stalled::of(jobs, unsent, reads_for_writes(queue).map(|(job, _)| job)))
     }
 
     fn start_queued(&mut self, to: &mut Outlet) -> bool {
@@ -108,6 +120,9 @@ impl Order {
     /// Whether the write at this place in the queue may change these blocks now.
     fn judge(&self, to: &Outlet, place: usize, blocks: Blocks) -> Verdict {
         let (write, is_stalled) = (&self.writes[place], self.stalled.is_some());
+        if to.jobs[write.job].is_parked {
+            return Verdict::IsPassed;
+        }
         // Until the claim is committed, the source may still change the rest of the block.
         let lacks_claim = write.is_partial() && to.claim != Claim::Committed;
         // On a full volume, a write that passed a trim's edge would get it refused every time.
@@ -120,7 +135,8 @@ impl Order {
         let mut earlier = self
             .writes
             .range(..place)
-            .filter(|it| overlap(it.blocks, blocks) && !self.has_zeroed(to.jobs, it, blocks));
+            .filter(|it| overlap(it.blocks, blocks) && !self.has_zeroed(to.jobs, it, blocks))
+            .filter(|it| !(Bug::ParkedWriteIsOvertaken.is_planted() && to.jobs[it.job].is_parked));
         let goes = match is_stalled && !write.is_partial() {
             true => earlier.all(Write::is_partial),
             false => !is_being_read && earlier.next().is_none(),

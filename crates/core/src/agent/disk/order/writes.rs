@@ -103,7 +103,13 @@ impl Order {
     pub fn finish_write(&mut self, to: &mut Outlet, flight: Flight<Errand>, answer: &Answer) {
         let number = flight.number;
         if !to.jobs[job_of(&flight)].is_trim() {
-            self.lacks_room = matches!(answer, Answer::Refused(Refusal::NoSpace));
+            self.lacks_room =
+                matches!(answer, Answer::Refused(Refusal::NoSpace | Refusal::NoSpaceYet));
+        }
+        let has_found_room =
+            took_effect(answer) && to.jobs[job_of(&flight)].first_parked_at.is_some();
+        if has_found_room || *answer == Answer::Refused(Refusal::NoSpace) {
+            self.unpark_all(to.jobs);
         }
         if took_effect(answer) {
             let earlier = to.queue.recall(0..number, Errand::is_write);
@@ -118,7 +124,7 @@ impl Order {
         let stopped = [flight].into_iter().chain(later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
-                to.session.abandon(stopped, to.jobs, (*refusal).into());
+                to.session.abandon(stopped, to.jobs, *refusal);
             }
             _ => {
                 to.session.fence();

@@ -20,9 +20,10 @@ use super::{Follower, Followers};
 use crate::context::Context;
 use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
+use crate::replication::demotion::missed_for;
 use crate::replication::group::{Group, Mode};
 use crate::replication::target::need::Need;
-use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, AWAY_FOR_GOOD, JITTER, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -107,6 +108,21 @@ impl Followers {
         // If none lacks room, a slow or silent follower is a reason to wait and not to refuse.
         self.iter().any(|follower| follower.member.is_voter() && lacks_room(follower))
             && !self.have_majority_with_room(cx, group, need)
+    }
+
+    /// Whether a majority would have the room, if the members that have lately gone away or stopped
+    /// flushing came back with some. A full one that is behind lacks room even for an overwrite.
+    pub fn may_yet_have_room(&self, cx: &Context, group: &Group, need: Need) -> bool {
+        is_quorum(&group.members, |member| match (self.get(member.id), cx.peers.reach(member)) {
+            (None, _) => need.is_met_at(cx.health().space.max(cx.store.health(cx.now).space)),
+            (Some(_), None) => missed_for(cx, member) < Some(AWAY_FOR_GOOD),
+            (Some(follower), Some(peer)) => {
+                let health = peer.health();
+                need.is_met_at(health.space)
+                    && follower.has_room(group, health, need)
+                    && Duration::from_micros(health.flush_us.into()) < AWAY_FOR_GOOD
+            }
+        })
     }
 
     fn judge(&self, cx: &Context, group: &Group, follower: &Follower) -> Standing {
