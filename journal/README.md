@@ -118,6 +118,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [A repository of backups](backup-repository.md): packs of changed blocks, pruned with no lock.
 - [Whole backups](whole-backups.md): what a backup checks before it builds on another, and what pruning keeps.
+- [The order of backups](order-of-backups.md): by snapshots' numbers and by descent, and by dates last.
 - [What a job vouches for](what-a-job-vouches-for.md): when a scheduled backup counts as on time.
 - [Who runs backups](backup-schedules.md): workers that alone have the keys; and standbys.
 - [Other hypervisors' images](foreign-images.md): headers are read before qemu-img sees them.
@@ -232,6 +233,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L300](bugs/L300-a-wrong-date-uses-up-kept-days.md),
   [L320](bugs/L320-an-update-cuts-off-the-last-writes.md),
   [L321](bugs/L321-a-new-controller-fences-at-once.md),
+  [L400](bugs/L400-a-backup-of-an-unfinished-restore.md),
   [L325](bugs/L325-a-rebuild-expels-beside-unfound-rot.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
@@ -298,6 +300,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md),
   [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
   [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md),
+  [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md),
+  [W452](bugs/W452-a-restore-lacks-a-disk.md), [W458](bugs/W458-a-restore-drops-limits.md),
   [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),

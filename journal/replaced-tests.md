@@ -1357,3 +1357,14 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `upgrade::standbys`, on rebuilds before finalising | 0.2.0 makes the old catalog, and the nodes' deposits are removed before it is restored. L140's test demands that no call is answered meanwhile. | |
 | `upgrade::room`, `members::…may_not_stop…`, `before_finalising_a_job_follows…`, `a_standbys_record_names_its_cluster_only_once_finalised`, and the rig's and simulator's tests at 18 or 19 | Deleted: they tested serving at those versions. | |
 | `without_a_controller_a_node_runs…`, `a_taken_port_and_another_cluster…` | They label the folder first, since an empty node now waits. | |
+## The order of backups
+
+These tested rules that [descent](order-of-backups.md) has replaced. None has been reviewed yet.
+
+| Test | What it does now |
+| --- | --- |
+| `a_standby_goes_on_from_a_backup_that_was_dated_in_the_future` | It forged the date in the standby's record, which now disagrees with the volumes' label, and is refused. `a_standby_with_no_hold_stays_as_of_a_deleted_backup_from_the_future…` makes a real such backup, deletes it and its hold, and demands the same. |
+| `backups_are_listed_and_pruned_as_they_were_made…` | The same dates, with one volume and with seven. No marker is written now, so `a_marker_of_the_third_release…` checks when an old one goes. |
+| The four tests of a name that is in doubt | Two tests, with the same sequences. The doubt begins with the other cluster's first backup, and a failover ends it only with descent. |
+| `a_pruned_backups_cluster_is_told_by_the_later_backups_alone` | Nothing is inferred from later backups any more. `a_standby_takes_only_what_is_known_to_be_from_its_cluster` demands a refusal in both of its cases. |
+| The three tests of late backups, for L290 and L291 | One test, which demands the whole order, the newest and what pruning keeps, in each of their cases. |

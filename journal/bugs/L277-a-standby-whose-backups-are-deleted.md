@@ -10,11 +10,12 @@ Nothing in the repository was left to say which cluster the standby has followed
 
 ## Fix
 
-From version 20, each update stores its backup's cluster in the standby's record, and a backup of any other is refused. Controllers of version 19 refuse a record with an unknown field. So a standby is protected from its first update after finalising.
+From version 20, each update stores its backup's cluster in the standby's record, and a backup of any other is refused. Controllers of version 19 refuse a record with an unknown field. At first that left a standby unprotected until its first update after finalising.
+Since [W380](W380-a-standby-of-0.2.0-takes-a-namesake.md)'s fix, one that knows nothing stops until a backup is accepted by its id.
 
 ## Tests
 
-`a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters`, and `a_standbys_record_names_its_cluster_only_once_finalised`. The first has a twin at version 19, which is expected to fail.
+`a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters`, and `a_standbys_record_names_its_cluster_only_once_finalised`. The first has a twin at version 19.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # W371: a backup from the future outranks those of a restored VM
 
-Fixed for one restore in place. **Open** between two clusters, and in the cases that its tester found.
+**Status:** fixed. The first fix, below, covered one restore in place.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ A standby now believes the repository's markers before it turns to dates.
 ## Tests
 
 `a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future` and `late_backups_of_a_replaced_volume_are_older_than_the_restored_vms`.
-`a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future` is expected to fail.
+`a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future` failed until the second fix.
 
 ## Cost
 
@@ -31,3 +31,8 @@ Two more calls of the API for each disk, with `--snapshot`.
 ## What a tester of the fix found
 
 Single restores held. But a snapshot from the future still wins if the restored volume has since been deleted or restored again, or if 0.2.0 made that volume's backup: only a volume that has its name now is known to be the later one. To order two volumes by their ids has not been tried.
+
+## The second fix
+
+[Descent](../order-of-backups.md) orders different volumes' backups, between clusters too. Where nothing but a date in the future would decide, a restore or a follower refuses, and names both.
+Its tests are `a_vm_that_was_restored_twice_and_deleted_has_its_last_snapshot_for_its_newest_backup`, `a_promoted_standbys_backups_are_the_vms_newest_though_its_catalog_is_lost`, and the backup crate's stories.

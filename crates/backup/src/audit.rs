@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::page::{ObjectId, Pack};
 use crate::repository::Stored;
-use crate::{Error, Manifest, Result, Vm};
+use crate::{Error, History, Manifest, Result, Vm};
 
 /// Any this many backups in a row read all that they share. It is a power of two.
 const REREAD_WITHIN: u64 = 16;
@@ -42,7 +42,7 @@ impl Audit {
             before: vm.objects().await?,
             sent: Mutex::default(),
             depth: match parent {
-                Some(parent) => last_turn(vm, parent).await? + 1,
+                Some(parent) => last_turn(vm, parent, &vm.history().await?).await? + 1,
                 None => 0,
             },
             period: bytes.div_ceil(SHARE_BYTES).next_power_of_two().min(REREAD_WITHIN),
@@ -100,10 +100,9 @@ impl Closing<'_> {
 }
 
 /// Backups that have one parent share the same packs, so each goes on where the last has stopped.
-async fn last_turn(vm: &Vm, parent: &Manifest) -> Result<u64> {
+async fn last_turn(vm: &Vm, parent: &Manifest, history: &History) -> Result<u64> {
     let mut depth = parent.depth;
-    let roots = vm.roots().await?;
-    for &id in roots.backups.iter().filter(|&&id| roots.place(id) > roots.place(parent.id)) {
+    for id in history.backups().map(|it| it.id).skip_while(|&id| id != parent.id).skip(1) {
         match vm.manifest(id).await {
             Ok(sibling) if sibling.parent == Some(parent.id) => depth = depth.max(sibling.depth),
             Ok(_) | Err(Error::NotFound(_) | Error::Damaged { .. } | Error::Unreadable { .. }) => {}

@@ -114,12 +114,18 @@ impl Vm {
 
     /// A backup that is listed, or that this holder still keeps.
     pub async fn find_held(&self, id: BackupId, holder: &str) -> Result<Option<Manifest>> {
-        let mut held = self.kept_by(holder).await?.into_iter().filter_map(|(_, it)| it.backup);
-        match (held.find(|it| it.id == id), self.manifest(id).await) {
+        match (
+            self.held_by(holder).await?.into_iter().find(|it| it.id == id),
+            self.manifest(id).await,
+        ) {
             (Some(manifest), _) | (_, Ok(manifest)) => Ok(Some(manifest)),
             (_, Err(Error::NotFound(_) | Error::Damaged { .. })) => Ok(None),
             (_, Err(error)) => Err(error),
         }
+    }
+
+    pub async fn held_by(&self, holder: &str) -> Result<Vec<Manifest>> {
+        Ok(self.kept_by(holder).await?.into_iter().filter_map(|(_, it)| it.backup).collect())
     }
 
     /// That holder's holds that can be read, by name.

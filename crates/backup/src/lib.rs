@@ -10,19 +10,20 @@
 //! ```
 //!
 //! No object's contents ever change. A backup shares the pages and packs of the one before it, and names them
-//! itself, so no manifest needs another. [`hold`] says why pruning needs no lock.
+//! itself, so no manifest needs another. [`hold`] says why pruning needs no lock, and [`history`] which backup is the newest.
 //! Users keep these objects for years: `samples/backups` must open in every later release.
 
 mod audit;
+mod descent;
 mod disk;
 mod error;
+mod history;
 mod hold;
 mod listing;
 mod location;
 mod manifest;
+mod markers;
 mod mounts;
-mod namesakes;
-mod order;
 mod page;
 mod prune;
 mod read;
@@ -36,12 +37,13 @@ mod write;
 mod zeros_last;
 
 pub use baton_nbd_client::{Bulk, Map};
+pub use descent::{Evidence, Late, Position};
 pub use disk::{Progress, Sink, Source};
 pub use error::Error;
+pub use history::{Doubt, History};
 pub use hold::Hold;
 pub use location::Location;
-pub use manifest::{BackupId, Disk, Manifest, Origin};
-pub use order::Late;
+pub use manifest::{BackupId, Disk, Manifest, Origin, Summary};
 pub use prune::{ABANDON_AFTER, Swept};
 pub use read::{Before, Verdict};
 pub use repository::{Repository, Vm};

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
+use baton_api::Limits;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::descent::{Descent, Position};
 use crate::page::ObjectId;
 use crate::seal::random;
 use crate::{Error, Result};
@@ -37,19 +39,45 @@ pub struct Manifest {
     /// Volumes that earlier backups had and the VM still had, but that its snapshot lacks.
     #[serde(default)]
     pub left_out: Vec<String>,
+    /// Volumes that the VM had when it was made, but that neither its snapshot nor the last backup has.
+    #[serde(default)]
+    pub never_included: Vec<String>,
     /// The backup that it was built on.
     #[serde(default)]
     pub(crate) parent: Option<BackupId>,
     /// One more than its parent's, and than that of any earlier backup with that parent.
     #[serde(default)]
     pub(crate) depth: u64,
-    /// Another cluster has backed up a VM of this name between two of this VM's backups.
+    /// Whether its descent has a rival. Release 0.3.0 goes by this.
     #[serde(default)]
     pub(crate) has_namesake: bool,
+    /// Release 0.3.0 recorded none.
+    #[serde(default)]
+    pub(crate) descent: Option<Descent>,
+}
+
+/// The part of a manifest that gives a backup its place in the [history](crate::history).
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub id: BackupId,
+    pub origin: Origin,
+    pub cluster: Option<String>,
+    /// See [`Manifest::left_out`].
+    pub left_out: Vec<String>,
+    /// Empty if the manifest can't be read.
+    pub(crate) disks: Vec<DiskSummary>,
+    pub(crate) descent: Option<Descent>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct DiskSummary {
+    pub volume: String,
+    pub identity: Option<String>,
+    pub follows: Option<BackupId>,
 }
 
 /// The snapshot that a backup holds. Its name may pass to another, but not with the same id and time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     pub snapshot: String,
     pub id: u64,
@@ -67,6 +95,9 @@ pub struct Disk {
     #[serde(default)]
     pub(crate) follows: Option<BackupId>,
     pub size_bytes: u64,
+    /// The volume's, when the backup was made. Release 0.3.0 recorded none.
+    #[serde(default)]
+    pub limits: Option<Limits>,
     /// The blocks that are not zeros.
     pub data_bytes: u64,
     /// By the number of their GiB. One that has no page is all zeros.
@@ -81,8 +112,70 @@ impl Manifest {
         self.disks.iter().find(|disk| disk.volume == volume)
     }
 
+    /// A backup that may be of another cluster's VM of this name, as far as this one's maker could tell.
+    pub fn rival(&self) -> Option<BackupId> {
+        self.descent.as_ref()?.rival
+    }
+
+    pub fn summary(&self) -> Summary {
+        let disk = |it: &Disk| DiskSummary {
+            volume: it.volume.clone(),
+            identity: it.identity.clone(),
+            follows: it.follows,
+        };
+        Summary {
+            id: self.id,
+            origin: self.origin.clone(),
+            cluster: self.cluster.clone(),
+            left_out: self.left_out.clone(),
+            disks: self.disks.iter().map(disk).collect(),
+            descent: self.descent.clone(),
+        }
+    }
+
     pub(crate) fn pages(&self) -> impl Iterator<Item = ObjectId> {
         self.disks.iter().flat_map(|disk| disk.pages.values().copied())
+    }
+}
+
+impl Summary {
+    /// For a backup of which only the id is known.
+    pub fn bare(id: BackupId) -> Self {
+        let (origin, left_out, disks) = Default::default();
+        Self { id, origin, cluster: None, left_out, disks, descent: None }
+    }
+
+    /// For a backup of which only a volume's label is left.
+    pub fn at(Position { backup, volume: identity, snapshot }: Position) -> Self {
+        Self {
+            origin: Origin { id: snapshot, ..Origin::default() },
+            disks: vec![DiskSummary { volume: String::new(), identity, follows: None }],
+            ..Self::bare(backup)
+        }
+    }
+
+    #[must_use]
+    pub fn or_from(mut self, cluster: Option<String>) -> Self {
+        self.cluster = self.cluster.or(cluster);
+        self
+    }
+
+    pub fn is_readable(&self) -> bool {
+        !self.disks.is_empty()
+    }
+
+    pub fn position(&self) -> Position {
+        let volume = self.identities().next().cloned();
+        Position { backup: self.id, volume, snapshot: self.origin.id }
+    }
+
+    /// The names of its disks, in the VM's order.
+    pub fn volumes(&self) -> impl Iterator<Item = &String> {
+        self.disks.iter().map(|it| &it.volume)
+    }
+
+    pub(crate) fn identities(&self) -> impl Iterator<Item = &String> {
+        self.disks.iter().flat_map(|it| &it.identity)
     }
 }
 
@@ -93,6 +186,8 @@ impl From<&baton_api::Snapshot> for Origin {
 }
 
 impl BackupId {
+    pub(crate) const MAX: Self = Self { instant: Timestamp::MAX, ending: [u8::MAX; 3] };
+
     pub(crate) fn new(created: &str) -> Result<Self> {
         let instant = created
             .parse()

@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::error::{CHANGED, MISSING};
 use crate::hold::held_by_blank;
 use crate::listing::{self, Entry, Stamp};
-use crate::order::{Place, marked};
+use crate::markers::{Markers, Place};
 use crate::page::{ObjectId, Pack, Page};
 use crate::read::damage_apart;
 use crate::seal::{Sealer, Sum};
@@ -62,8 +62,8 @@ pub(crate) struct Roots {
     pub backups: BTreeSet<BackupId>,
     /// With when each was made, if the storage tells.
     pub holds: BTreeMap<String, Option<SystemTime>>,
-    /// Of the backups that are [out of order](crate::order). They keep nothing.
-    pub markers: BTreeSet<(BackupId, Place)>,
+    /// They keep nothing.
+    pub markers: Markers,
 }
 
 /// A page or a pack, as it is listed.
@@ -224,27 +224,16 @@ impl Vm {
 
     /// The oldest first. One that was cut short is not among them.
     pub async fn backups(&self) -> Result<Vec<BackupId>> {
-        Ok(self.roots().await?.in_order())
+        Ok(self.history().await?.backups().map(|it| it.id).collect())
     }
 
-    pub async fn newest(&self) -> Result<BackupId> {
-        let none =
-            || Error::NotFound(format!("{} has no backup of {}", self.location(), self.name));
-        self.backups().await?.pop().ok_or_else(none)
+    /// The same, but by date. It reads no manifest.
+    pub async fn listed(&self) -> Result<Vec<BackupId>> {
+        Ok(self.roots().await?.backups.into_iter().collect())
     }
 
-    /// The newest that is not known to [leave out](Manifest::left_out) a disk, and whether a later one does.
-    pub async fn newest_of_all_disks(&self) -> Result<(BackupId, bool)> {
-        let (newest, mut has_skipped) = (self.newest().await?, false);
-        let earlier = self.backups().await?.into_iter().take_while(|id| *id != newest);
-        for id in Vec::from_iter(earlier).into_iter().chain([newest]).rev() {
-            match self.manifest(id).await {
-                Ok(manifest) if !manifest.left_out.is_empty() => has_skipped = true,
-                Ok(_) | Err(Error::NotFound(_)) => return Ok((id, has_skipped)),
-                Err(error) => return Err(error),
-            }
-        }
-        Err(Error::Usage(format!("each backup of {} has only some of its disks", self.name)))
+    pub fn has_no_backup(&self) -> Error {
+        Error::NotFound(format!("{} has no backup of {}", self.location(), self.name))
     }
 
     pub async fn manifest(&self, id: BackupId) -> Result<Manifest> {
@@ -293,7 +282,7 @@ impl Vm {
         {
             if name.ends_with(HOLD) || held_by_blank(&name).is_some() {
                 roots.holds.insert(name, modified);
-            } else if let Some(marker) = marked(&name) {
+            } else if let Some(marker) = Place::of_marker(&name) {
                 roots.markers.insert(marker);
             } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
                 roots.backups.insert(id);

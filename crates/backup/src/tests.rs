@@ -68,12 +68,14 @@ impl Model {
             cluster: "a".into(),
             parent: parent.cloned(),
             left_out: Vec::new(),
-            late: None,
+            never_included: Vec::new(),
+            evidence: Evidence::default(),
             disks: vec![NewDisk {
                 volume: "disk".into(),
                 identity: Some("1".into()),
                 follows: None,
                 size_bytes: BLOCKS * BLOCK,
+                limits: None,
                 source,
             }],
         }

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use baton_api::Limits;
+
 use crate::audit::Audit;
 use crate::hold::Kept;
 use crate::page::{self, BLOCK_BYTES, ObjectId, PAGE_BLOCKS, Pack, Page, Place, RunId};
@@ -12,7 +14,7 @@ use crate::read::damage_apart;
 use crate::seal::random;
 use crate::tasks::{PACKS_AT_ONCE, PAGES_AT_ONCE, blocking, each};
 use crate::{
-    BackupId, Disk, Error, Hold, Late, Manifest, Map, Origin, Progress, Result, Source, Vm,
+    BackupId, Disk, Error, Evidence, Hold, Manifest, Map, Origin, Progress, Result, Source, Vm,
 };
 
 const PACK_BLOCKS: usize = (4 << 20) / BLOCK_BYTES;
@@ -32,8 +34,9 @@ pub struct NewBackup {
     pub disks: Vec<NewDisk>,
     /// See [`Manifest::left_out`].
     pub left_out: Vec<String>,
-    /// `None` if the snapshot has just been taken for it.
-    pub late: Option<Late>,
+    /// See [`Manifest::never_included`].
+    pub never_included: Vec<String>,
+    pub evidence: Evidence,
 }
 
 pub struct NewDisk {
@@ -43,6 +46,7 @@ pub struct NewDisk {
     /// An earlier backup whose disk of this name is known to be the same volume.
     pub follows: Option<BackupId>,
     pub size_bytes: u64,
+    pub limits: Option<Limits>,
     pub source: Arc<dyn Source>,
 }
 
@@ -67,7 +71,20 @@ impl Vm {
     pub async fn back_up(&self, new: NewBackup, progress: Arc<dyn Progress>) -> Result<Manifest> {
         const OVERTAKEN: Error =
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
-        let NewBackup { origin, cluster, mut parent, disks, left_out, late } = new;
+        let NewBackup {
+            origin,
+            cluster,
+            mut parent,
+            mut disks,
+            left_out,
+            never_included,
+            evidence,
+        } = new;
+        for identity in disks.iter_mut().flat_map(|it| &mut it.identity) {
+            if evidence.has_gone_back(identity, origin.id) {
+                *identity = format!("{identity:.100}-{}", hex::encode(random::<4>()));
+            }
+        }
         let id = BackupId::new(&origin.created)?;
         self.make_private().await?;
         let (hold, run, is_resumed, unfinished) = loop {
@@ -105,7 +122,7 @@ impl Vm {
         if disks.is_err() && is_resumed {
             drop(self.delete_root(&hold.name()).await);
         }
-        let (disks, listed) = (disks?, self.backups().await?);
+        let (disks, listed) = (disks?, self.listed().await?);
         let mut manifest = Manifest {
             disks,
             id: id.after(&listed),
@@ -114,19 +131,18 @@ impl Vm {
             read_bytes: writer.read_bytes.load(Relaxed),
             sent_bytes: writer.sent_bytes.load(Relaxed),
             left_out,
+            never_included,
             parent: parent.map(|it| it.id),
             depth: writer.audit.depth(),
             has_namesake: false,
+            descent: None,
         };
-        manifest.has_namesake = self.finds_namesake(&manifest, &listed).await?;
+        manifest.descent = Some(evidence.descent(manifest.summary()));
+        manifest.has_namesake = manifest.rival().is_some();
 
         // Another backup may end a hold that has a run at any moment, but not this one.
         let kept = Kept { backup: Some(manifest.clone()), ..Kept::default() };
         let last = Hold::take_over(self, HOLDER, &kept, &[hold.name()]).await?.ok_or(OVERTAKEN)?;
-        // First, so that it is never listed out of its place.
-        if let Some(late) = &late {
-            self.put_before_later(&manifest, late).await?;
-        }
         self.publish(&manifest).await?;
         if !self.has_root(&last.name()).await? {
             self.delete(manifest.id).await?;
@@ -134,10 +150,6 @@ impl Vm {
         }
         for name in unfinished.into_iter().map(|it| it.0).chain([hold.name(), last.name()]) {
             drop(self.delete_root(&name).await);
-        }
-        // Another may have been listed meanwhile.
-        if let Some(late) = &late {
-            self.put_before_later(&manifest, late).await?;
         }
         Ok(manifest)
     }
@@ -155,7 +167,7 @@ impl Writer {
         }
         let (closing, mut disks) = (self.audit.close().await?, Vec::new());
         for (new, written) in new.into_iter().zip(written) {
-            let NewDisk { volume, identity, follows, size_bytes, .. } = new;
+            let NewDisk { volume, identity, follows, size_bytes, limits, .. } = new;
             let (mut data_bytes, mut pages, mut fingerprints) =
                 (0, BTreeMap::new(), BTreeMap::new());
             for (number, page) in (0..).zip(written) {
@@ -170,6 +182,7 @@ impl Writer {
                 identity,
                 follows,
                 size_bytes,
+                limits,
                 data_bytes,
                 pages,
                 fingerprints,

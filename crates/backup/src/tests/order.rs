@@ -1,32 +1,113 @@
 //! Which backup is a VM's newest, when clocks are wrong or two clusters use its name.
 
+mod stories;
+
+use jiff::Timestamp;
+
 use super::*;
+
+const LAST_ONE: Retention = Retention { last: 1, daily: 0, weekly: 0, monthly: 0 };
+/// Snapshots are dated in seconds from 1970. Those after this are in the future.
+const NOW: u64 = 500;
+
+fn now() -> Timestamp {
+    Timestamp::from_second(NOW as i64).unwrap()
+}
+
+async fn new_vm() -> Vm {
+    open(Arc::new(InMemory::new()), None).await.unwrap()
+}
+
+async fn newest(vm: &Vm) -> Result<BackupId, Doubt> {
+    vm.history().await.unwrap().newest(now()).map(|it| it.unwrap().id)
+}
+
+/// Of a volume that is given as `CLUSTER-ID`. It has just been taken.
+async fn snapshot(vm: &Vm, volume: &str, number: u64, date: u64) -> NewBackup {
+    let mut new = Model { snapshots: date - 1, ..Model::default() }.snapshot(None);
+    (new.origin.id, new.cluster) = (number, volume.split_once('-').unwrap().0.into());
+    new.disks[0].identity = Some(volume.into());
+    new.evidence.history = vm.history().await.unwrap();
+    new
+}
+
+/// The same, for one that was taken some time ago.
+async fn late_snapshot(vm: &Vm, volume: &str, number: u64, date: u64) -> NewBackup {
+    let mut new = snapshot(vm, volume, number, date).await;
+    new.evidence.late = Some(Late::default());
+    new
+}
+
+async fn back_up(vm: &Vm, new: NewBackup) -> Manifest {
+    vm.back_up(new, Arc::new(())).await.unwrap()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Release {
+    /// 0.2.0
+    Second,
+    /// 0.3.0
+    Third,
+}
+
+/// Leaves out of the manifest what that release did not record.
+async fn back_up_as(release: Release, vm: &Vm, new: NewBackup) -> Manifest {
+    let mut made = Manifest { descent: None, ..back_up(vm, new).await };
+    if release == Release::Second {
+        (made.cluster, made.disks[0].identity, made.disks[0].follows) = (None, None, None);
+    }
+    vm.publish(&made).await.unwrap();
+    made
+}
+
+/// Each volume is new to its cluster or has been backed up before, and none was restored.
+async fn back_up_each(volumes: &[&str]) -> (Vm, Vec<Manifest>) {
+    let (vm, mut made) = (new_vm().await, Vec::new());
+    for (number, &volume) in (1..).zip(volumes) {
+        made.push(back_up(&vm, snapshot(&vm, volume, number, number).await).await);
+    }
+    (vm, made)
+}
 
 /// H191.
 #[tokio::test]
 async fn backups_are_listed_and_pruned_as_they_were_made_whatever_the_clock_said() {
-    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
-    let (mut disk, mut ids) = (Model::default(), Vec::new());
-    for clock in [10, 900, 901, 20, 800, 5, 30] {
-        disk.snapshots = clock;
-        let new = disk.snapshot(None);
-        vm.put_before(&ids, &new.origin).await.unwrap();
-        ids.push(vm.back_up(new, Arc::new(())).await.unwrap().id);
-        assert_eq!(vm.backups().await.unwrap(), ids);
+    for volumes in [1, 7] {
+        let (vm, mut ids) = (new_vm().await, Vec::new());
+        for (number, date) in (1..).zip([10, 900, 901, 20, 800, 5, 30]) {
+            let new = snapshot(&vm, &format!("a-{}", number % volumes), number, date).await;
+            ids.push(back_up(&vm, new).await.id);
+            assert_eq!(vm.backups().await.unwrap(), ids);
+            assert_eq!(newest(&vm).await.ok(), ids.last().copied());
+        }
+        let expired = vm.expiry(Retention { last: 3, ..LAST_ONE }).await.unwrap().expired;
+        assert_eq!(expired, ids[..if volumes == 1 { 4 } else { 0 }]);
+        for id in [3, 1, 0, 2].map(|it| ids[it]) {
+            vm.delete(id).await.unwrap();
+        }
+        vm.sweep(ABANDON_AFTER).await.unwrap();
+        assert_eq!(vm.backups().await.unwrap(), ids[4..]);
     }
-    let expired = vm.expiry(Retention { last: 3, daily: 0, weekly: 0, monthly: 0 }).await;
-    assert_eq!(expired.unwrap().expired, ids[..4]);
-    for &id in &ids[..4] {
-        vm.delete(id).await.unwrap();
-    }
+}
+
+/// W381.
+#[tokio::test]
+async fn a_marker_of_the_third_release_corrects_a_date_and_stays_until_the_newest_has_a_later_one()
+{
+    let vm = new_vm().await;
+    let first = back_up_as(Release::Third, &vm, snapshot(&vm, "a-1", 1, 900).await).await;
+    let second = back_up_as(Release::Third, &vm, snapshot(&vm, "a-2", 1, 20).await).await;
+    assert_eq!(newest(&vm).await, Err(Doubt::Future(first.id, second.id)));
+    let marker = format!("{}_20000_0.misdated", first.id);
+    vm.put_empty_root(&marker).await.unwrap();
+    assert_eq!(newest(&vm).await, Ok(second.id));
+    vm.delete(first.id).await.unwrap();
     vm.sweep(ABANDON_AFTER).await.unwrap();
-    assert_eq!(vm.backups().await.unwrap(), ids[4..]);
-    // W381: the markers of deleted backups stay until the newest has a later date.
-    assert!(vm.is_before(ids[2], ids[6]).await.unwrap());
-    disk.snapshots = 1000;
-    disk.back_up(&vm, None).await.unwrap();
+    let history = vm.history().await.unwrap().with(Summary::bare(first.id).or_from(first.cluster));
+    assert_eq!(history.next_after(first.id, now()).unwrap().id, second.id);
+    back_up(&vm, snapshot(&vm, "a-2", 2, 1000).await).await;
     vm.sweep(ABANDON_AFTER).await.unwrap();
-    assert_eq!(vm.roots().await.unwrap().markers.len(), 1);
+    assert!(!vm.has_root(&marker).await.unwrap());
 }
 
 /// L300.
@@ -48,100 +129,118 @@ fn backups_with_wrong_dates_use_up_none_of_the_days_that_are_kept() {
     }
 }
 
-/// L231.
+/// L231, W345, W370 and W451.
 #[tokio::test]
-async fn a_name_is_in_doubt_from_when_two_clusters_take_turns_until_ones_backups_are_gone() {
-    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
-    let (mut disk, mut last) = (Model::default(), BTreeMap::new());
-    let mut back_up = async |cluster: &'static str, is_in_doubt| {
-        let mut new = disk.snapshot(None);
-        new.cluster = cluster.into();
-        new.disks[0].identity = Some(format!("{cluster}-1"));
-        new.disks[0].follows = last.get(cluster).copied();
-        let made = vm.back_up(new, Arc::new(())).await.unwrap();
-        assert_eq!(vm.check_only_vm(&made).await.is_err(), is_in_doubt);
-        last.insert(cluster, made.id);
-        made
-    };
-    back_up("a", false).await;
-    let other = back_up("b", false).await;
-    back_up("a", true).await;
-    let newest = back_up("a", true).await;
-    vm.delete(other.id).await.unwrap();
-    vm.check_only_vm(&newest).await.unwrap();
-}
-
-/// Backs up each volume, given as `CLUSTER-ID`, with no earlier snapshot to go by.
-async fn back_up_each(volumes: &[&str]) -> (Vm, Vec<Manifest>) {
-    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
-    let (mut disk, mut made) = (Model::default(), Vec::new());
-    for &volume in volumes {
-        let mut new = disk.snapshot(None);
-        new.cluster = volume.split_once('-').unwrap().0.into();
-        new.disks[0].identity = Some(volume.into());
-        made.push(vm.back_up(new, Arc::new(())).await.unwrap());
-    }
-    (vm, made)
-}
-
-/// W345.
-#[tokio::test]
-async fn a_name_is_in_doubt_however_long_the_other_clusters_turn_was() {
-    // In the second case the VM has failed over and come back.
-    for (last, is_in_doubt) in [("a-1", true), ("a-2", false)] {
-        let (vm, made) = back_up_each(&[&["a-1"][..], &["b-1"; 24], &[last]].concat()).await;
-        assert_eq!(vm.check_only_vm(&made[25]).await.is_err(), is_in_doubt);
+async fn a_name_is_in_doubt_from_another_clusters_first_backup_until_its_backups_are_gone() {
+    for volumes in [
+        &["a-1", "b-1"][..],
+        &["a-1", "b-1", "a-1", "a-1"],
+        &[&["a-1"][..], &["b-1"; 24], &["a-1"]].concat(),
+        &["a-1", "b-1", "a-1", "b-1", "a-2"],
+        &["a-1", "b-1", "a-1", "b-2", "b-2"],
+    ] {
+        let (vm, made) = back_up_each(volumes).await;
+        assert!(made[1..].iter().all(|it| it.has_namesake));
+        for other in made.iter().filter(|it| it.cluster != made[0].cluster) {
+            assert!(matches!(newest(&vm).await, Err(Doubt::Namesakes(..))), "{volumes:?}");
+            vm.delete(other.id).await.unwrap();
+        }
+        let own = made.iter().rfind(|it| it.cluster == made[0].cluster);
+        assert_eq!(newest(&vm).await.ok(), own.map(|it| it.id));
     }
 }
 
-/// L276.
+/// W345, W371 and W451.
 #[tokio::test]
-async fn a_pruned_backups_cluster_is_told_by_the_later_backups_alone() {
-    for (volumes, is_in_doubt) in
-        [(["a-1", "b-1", "b-1", "b-1"], false), (["b-1", "b-1", "b-1", "c-1"], true)]
-    {
-        let (vm, made) = back_up_each(&volumes).await;
-        vm.delete(made[1].id).await.unwrap();
-        assert_eq!(vm.may_be_foreign_to(made[1].id, &made[3]).await.unwrap(), is_in_doubt);
+async fn a_vm_that_fails_over_and_back_is_in_no_doubt_until_a_cluster_that_it_left_goes_on() {
+    let (vm, mut made) = back_up_each(&["a-1"]).await;
+    for (volume, date) in [("b-1", 900), ("c-1", 3), ("a-2", 2)] {
+        let mut new = late_snapshot(&vm, volume, 1, date).await;
+        new.evidence.follows = vec![made.last().unwrap().summary().position()];
+        made.push(back_up(&vm, new).await);
+        assert_eq!(newest(&vm).await, Ok(made.last().unwrap().id));
+    }
+    assert!(made.iter().all(|it| it.rival().is_none()));
+    vm.delete(made[2].id).await.unwrap();
+    assert_eq!(newest(&vm).await, Ok(made[3].id));
+    assert!(back_up(&vm, snapshot(&vm, "b-1", 2, 4).await).await.rival().is_some());
+    assert!(newest(&vm).await.is_err());
+}
+
+/// W451.
+#[tokio::test]
+async fn a_backup_of_the_second_release_is_in_doubt_beside_a_new_one_that_is_not_known_to_follow_it()
+ {
+    for (is_base, is_by_third) in [(false, false), (true, false), (false, true)] {
+        let vm = new_vm().await;
+        let mut old = Vec::new();
+        for number in [1, 2] {
+            let new = snapshot(&vm, "a-1", number, number).await;
+            old.push(back_up_as(Release::Second, &vm, new).await.id);
+        }
+        let mut new = snapshot(&vm, "a-2", 1, 3).await;
+        new.evidence.base = is_base.then_some(old[1]);
+        let first = match is_by_third {
+            true => back_up_as(Release::Third, &vm, new).await,
+            false => back_up(&vm, new).await,
+        };
+        let last = back_up(&vm, snapshot(&vm, "a-2", 2, 4).await).await;
+        for id in [first.id, old[1]] {
+            assert_eq!(newest(&vm).await.ok(), (is_base || is_by_third).then_some(last.id));
+            vm.delete(id).await.unwrap();
+        }
+        assert_eq!(newest(&vm).await.is_ok(), is_base || is_by_third);
     }
 }
 
-const LAST_ONE: Retention = Retention { last: 1, daily: 0, weekly: 0, monthly: 0 };
-
-/// Backs up a volume's second snapshot. Then it backs up the first, which is dated in the future,
-/// `times` times, with no marker.
-async fn late_backups(identity: Option<&str>, times: usize) -> (Vm, Vec<Manifest>) {
-    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
-    let mut second = Model { snapshots: 1, ..Model::default() }.snapshot(None);
-    second.disks[0].identity = identity.map(Into::into);
-    let mut made = vec![vm.back_up(second, Arc::new(())).await.unwrap()];
-    for _ in 0..times {
-        let mut first = Model { snapshots: 900, ..Model::default() }.snapshot(None);
-        (first.origin.id, first.disks[0].follows) = (1, made.last().map(|it| it.id));
-        made.push(vm.back_up(first, Arc::new(())).await.unwrap());
-    }
-    (vm, made)
-}
-
-async fn the_second_snapshot_stays_the_newest(identity: Option<&str>, times: usize) {
-    let (vm, made) = late_backups(identity, times).await;
-    vm.put_before_later(&made[times], &Late::default()).await.unwrap();
-    let expired = vm.expiry(LAST_ONE).await.unwrap().expired;
-    assert!(!expired.contains(&made[0].id), "the newest data is pruned");
-    assert_eq!(vm.backups().await.unwrap().last(), Some(&made[0].id));
-}
-
-/// L290.
+/// L276, L277 and W380.
 #[tokio::test]
-async fn a_repeat_puts_a_late_backup_that_was_cut_short_in_its_place() {
-    the_second_snapshot_stays_the_newest(Some("1"), 2).await;
+async fn a_standby_takes_only_what_is_known_to_be_from_its_cluster() {
+    use Release::*;
+    for (applied_by, next_by, next, is_linked, is_taken) in [
+        (Third, Third, "a-1", false, true),
+        (Third, Third, "b-1", false, false),
+        (Third, Second, "b-1", false, false),
+        (Second, Third, "a-1", true, true),
+        (Second, Third, "b-1", false, false),
+        (Second, Second, "b-1", false, false),
+    ] {
+        let vm = new_vm().await;
+        let applied = back_up_as(applied_by, &vm, snapshot(&vm, "a-1", 1, 1).await).await;
+        let mut new = snapshot(&vm, next, 2, 2).await;
+        new.disks[0].follows = is_linked.then_some(applied.id);
+        let next = back_up_as(next_by, &vm, new).await;
+        vm.delete(applied.id).await.unwrap();
+        let history = vm.history().await.unwrap();
+        let takes = |known| history.with(known).next_after(applied.id, now()).map(|it| it.id);
+        let refusal = Err(Doubt::Namesakes(next.id, applied.id));
+        assert_eq!(takes(applied.summary()), if is_taken { Ok(next.id) } else { refusal });
+        assert_eq!(takes(Summary::bare(applied.id)), if is_linked { Ok(next.id) } else { refusal });
+    }
 }
 
-/// Snapshot 1, which is dated in the future.
-fn late_snapshot() -> NewBackup {
-    let mut first = Model { snapshots: 900, ..Model::default() }.snapshot(None);
-    (first.origin.id, first.late) = (1, Some(Late::default()));
-    first
+/// L290 and L291.
+#[tokio::test]
+async fn a_late_backup_goes_before_all_later_snapshots_though_they_have_no_identity() {
+    for (release, later) in [(Release::Third, 1), (Release::Second, 1), (Release::Second, 3)] {
+        let (vm, mut ids) = (new_vm().await, Vec::new());
+        for number in 2..2 + later {
+            ids.push(back_up_as(release, &vm, snapshot(&vm, "a-1", number, number).await).await.id);
+        }
+        let last = *ids.last().unwrap();
+        // By the time of the repeat, the cluster has none of their snapshots.
+        for (rank, base) in [Some(last), None].into_iter().enumerate() {
+            let mut first = late_snapshot(&vm, "a-1", 1, 900).await;
+            (first.disks[0].follows, first.evidence.base) = (base, base);
+            first.evidence.late =
+                Some(Late { kept_names: vec!["disk".into()], successors: vec![] });
+            ids.insert(rank, back_up(&vm, first).await.id);
+            assert_eq!(vm.backups().await.unwrap(), ids);
+            assert_eq!(newest(&vm).await, Ok(last));
+            let expired = vm.expiry(LAST_ONE).await.unwrap().expired;
+            assert!(!expired.contains(&last), "the newest data is pruned");
+        }
+    }
 }
 
 /// L290.
@@ -150,9 +249,9 @@ async fn a_late_backup_is_never_the_newest_wherever_it_is_swept_and_cut_short() 
     for calls in 0.. {
         let store = Arc::new(InMemory::new());
         let (vm, link) = (open(store.clone(), None).await.unwrap(), Link::new(&store, false));
-        let mut disk = Model { snapshots: 1, ..Model::default() };
-        let (second, other) = (disk.back_up(&vm, None).await.unwrap(), link.open(calls).await);
-        let mut work = std::pin::pin!(other.back_up(late_snapshot(), Arc::new(())));
+        let second = back_up(&vm, snapshot(&vm, "a-1", 2, 2).await).await;
+        let (first, other) = (late_snapshot(&vm, "a-1", 1, 900).await, link.open(calls).await);
+        let mut work = std::pin::pin!(other.back_up(first, Arc::new(())));
         let is_paused = link.pauses(&mut work).await;
         if is_paused {
             vm.sweep(ABANDON_AFTER).await.unwrap();
@@ -161,55 +260,33 @@ async fn a_late_backup_is_never_the_newest_wherever_it_is_swept_and_cut_short() 
             link.woken.notify_one();
             link.pauses(work).await;
         }
-        assert_eq!(vm.newest().await.unwrap(), second.id, "after {calls} calls");
+        assert_eq!(newest(&vm).await, Ok(second.id), "after {calls} calls");
         if !is_paused {
             return assert_eq!(vm.backups().await.unwrap().len(), 2);
         }
     }
 }
 
-/// L291.
 #[tokio::test]
-async fn a_late_backup_goes_before_all_later_snapshots_that_have_no_identity() {
-    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
-    let (mut disk, mut ids) = (Model { snapshots: 1, ..Model::default() }, Vec::new());
-    for _ in 0..3 {
-        let mut new = disk.snapshot(None);
-        new.disks[0].identity = None;
-        ids.push(vm.back_up(new, Arc::new(())).await.unwrap().id);
-    }
-    // By the time of the repeat, the cluster has none of their snapshots.
-    for (rank, follows) in [Some(ids[2]), None].into_iter().enumerate() {
-        let mut first = late_snapshot();
-        first.disks[0].follows = follows;
-        ids.insert(rank, vm.back_up(first, Arc::new(())).await.unwrap().id);
-        assert_eq!(vm.backups().await.unwrap(), ids);
-    }
-}
-
-/// L291.
-#[tokio::test]
-async fn a_late_backup_is_older_than_a_later_snapshots_that_has_no_identity() {
-    for times in [1, 2] {
-        the_second_snapshot_stays_the_newest(None, times).await;
-    }
-}
-
-/// W370.
-#[tokio::test]
-async fn a_name_stays_in_doubt_after_a_restore_in_place() {
-    for volumes in [&["a-1", "b-1", "a-1", "b-1", "a-2"][..], &["a-1", "b-1", "a-1", "b-2", "b-2"]]
-    {
-        let (vm, made) = back_up_each(volumes).await;
-        assert!(vm.check_only_vm(made.last().unwrap()).await.is_err(), "the doubt has ended");
+async fn a_backup_is_the_newest_though_its_whole_cluster_has_gone_back() {
+    let (vm, _) = back_up_each(&["a-1"; 3]).await;
+    for number in 2..6 {
+        let made = back_up(&vm, snapshot(&vm, "a-1", number, 10 + number).await).await;
+        assert_eq!(newest(&vm).await, Ok(made.id));
+        assert!(!vm.expiry(LAST_ONE).await.unwrap().expired.contains(&made.id));
     }
 }
 
 #[tokio::test]
-async fn a_failover_does_not_bring_back_a_doubt_that_has_ended() {
-    let (vm, made) = back_up_each(&["a-1", "b-1", "a-1"]).await;
-    vm.delete(made[1].id).await.unwrap();
-    let mut new = Model { snapshots: 3, ..Model::default() }.snapshot(None);
-    (new.cluster, new.disks[0].identity) = ("c".into(), Some("c-1".into()));
-    vm.check_only_vm(&vm.back_up(new, Arc::new(())).await.unwrap()).await.unwrap();
+async fn a_damaged_manifest_is_passed_over_only_for_a_later_backup() {
+    for date in [2, 900] {
+        let store = Arc::new(InMemory::new());
+        let vm = open(store.clone(), None).await.unwrap();
+        back_up(&vm, snapshot(&vm, "a-1", 1, 1).await).await;
+        let id = back_up(&vm, snapshot(&vm, "a-1", 2, date).await).await.id;
+        store.put(&format!("vms/vm/backups/{id}").into(), "rot".into()).await.unwrap();
+        assert_eq!(newest(&vm).await, Ok(id));
+        let next = back_up(&vm, snapshot(&vm, "a-1", 3, 3).await).await;
+        assert_eq!(newest(&vm).await, Ok(next.id));
+    }
 }

@@ -7,11 +7,12 @@ use baton_api::{
     is_scaffolding,
 };
 use baton_backup::{
-    BackupId, Late, Manifest, NewBackup, NewDisk, Origin, Progress, Repository, Vm,
+    BackupId, Evidence, History, Late, Manifest, NewBackup, NewDisk, Origin, Position, Progress,
+    Repository, Summary, Vm,
 };
 use baton_net::Trust;
 
-use super::{Bar, Listed, snapshots};
+use super::{Bar, Listed, has_rival, snapshots};
 use crate::backup::turn_at_snapshot;
 use crate::error::Error;
 use crate::output::Output;
@@ -31,12 +32,23 @@ pub struct Create {
     /// Back up this snapshot under that name, and take no new one
     #[arg(long)]
     pub snapshot: Option<String>,
+    /// Count this VM as the successor of the one that another cluster has made this backup of
+    #[arg(long, value_name = "ID", conflicts_with = "snapshot")]
+    pub supersedes: Vec<BackupId>,
     /// Read and send everything, and share nothing with earlier backups
     #[arg(long)]
     pub full: bool,
     /// Begin a new repository, though this cluster has made backups to one in that place
     #[arg(long)]
     pub new_repository: bool,
+}
+
+/// What the repository had before the snapshot was taken.
+struct Past {
+    history: History,
+    /// The newest backup whose snapshot this cluster still has.
+    base: Option<(Snapshot, Manifest)>,
+    superseded: Vec<Position>,
 }
 
 impl Create {
@@ -56,6 +68,7 @@ impl Create {
         let bar = Bar::new(out, format!("backing up {}", self.vm));
         let volumes = self.all_volumes(api, &vm);
         let made = self.back_up(api, &vm, volumes, bar, &mut Interruptions::catch()?).await?;
+        has_rival(&made).into_iter().for_each(|warning| eprintln!("warning: {warning}"));
         out.one(Listed::new(&vm, made))
     }
 
@@ -71,27 +84,29 @@ impl Create {
         // Two at once would take each other's snapshot for a leftover, and so one would fail.
         let waiting = || progress.waits("for another backup of this VM");
         let _turn = interruptions.cut_short(take_turn(&names[0], waiting)).await?;
-        let base = interruptions.cut_short(find_base(api, vm)).await?;
+        let past = interruptions.cut_short(self.past(api, vm)).await?;
         if let Some(name) = &self.snapshot {
             let waiting = || progress.waits("for another backup of this snapshot");
             let turn = turn_at_snapshot(api, name, &self.host, waiting);
             let (snapshot, _turn) = interruptions.cut_short(turn).await?;
-            let earlier = interruptions.cut_short(of_earlier_snapshots(api, vm, &snapshot)).await?;
-            interruptions.cut_short(put_before(vm, &earlier, &snapshot)).await?;
-            return self.copy(api, vm, &snapshot, base, progress, interruptions).await;
+            return self.copy(api, vm, &snapshot, past, progress, interruptions).await;
         }
 
         let volumes = interruptions.cut_short(volumes).await?;
-        let listed = interruptions.cut_short(async { Ok(vm.backups().await?) }).await?;
         let (snapshot, earlier) =
-            snapshots::take(api, &names, base.as_ref().map(|it| &it.0), &volumes).await?;
-        let made = async {
-            interruptions.cut_short(put_before(vm, &listed, &snapshot)).await?;
-            self.copy(api, vm, &snapshot, base, progress, interruptions).await
-        };
-        let made = made.await;
+            snapshots::take(api, &names, past.base.as_ref().map(|it| &it.0), &volumes).await?;
+        let made = self.copy(api, vm, &snapshot, past, progress, interruptions).await;
         snapshots::tidy(api, if made.is_ok() { earlier } else { vec![snapshot] }).await;
         made
+    }
+
+    async fn past(&self, api: &Client, vm: &Vm) -> Result<Past, Error> {
+        let history = vm.history().await?;
+        let mut superseded = Vec::new();
+        for &id in &self.supersedes {
+            superseded.push(vm.manifest(id).await?.summary().position());
+        }
+        Ok(Past { base: find_base(api, vm, &history).await?, history, superseded })
     }
 
     /// `None` if only a volume has the name.
@@ -110,7 +125,7 @@ impl Create {
             return Ok(volumes);
         }
         let name = &self.vm;
-        for other in known_volumes(vm).await?.iter().filter(|it| *it != name) {
+        for other in known_volumes(&vm.history().await?).iter().filter(|it| *it != name) {
             if if_found(api.volume(other).await)?.is_some() {
                 return Err(Error::Conflict(format!(
                     "{name} is not attached, and the volume {name} is not all of it: a backup of it \
@@ -121,28 +136,29 @@ impl Create {
         Ok(vec![name.clone()])
     }
 
-    /// The volumes that the VM's backups have had and that are still its own, but that the snapshot lacks.
-    async fn left_out(
+    /// The VM's volumes that the snapshot lacks: those that its backups have had, and the others.
+    async fn lacked(
         &self,
         api: &Client,
-        vm: &Vm,
+        history: &History,
         snapshot: &Snapshot,
-    ) -> Result<Vec<String>, Error> {
-        let mut left_out = Vec::new();
+    ) -> Result<(Vec<String>, Vec<String>), Error> {
         if self.snapshot.is_none() {
-            return Ok(left_out);
+            return Ok(Default::default());
         }
-        let attachment = if_found(api.attachment(&self.vm).await)?;
-        for name in known_volumes(vm).await? {
-            let is_left_out = match &attachment {
-                _ if snapshot.disks.iter().any(|it| it.volume == name) => false,
-                Some(attachment) => attachment.volumes.contains(&name),
-                None => if_found(api.volume(&name).await)?
-                    .is_some_and(|it| it.attachment.as_deref().is_none_or(is_scaffolding)),
-            };
-            left_out.extend(is_left_out.then_some(name));
+        let (known, mut volumes) = (known_volumes(history), Vec::new());
+        if let Some(attachment) = if_found(api.attachment(&self.vm).await)? {
+            volumes = attachment.volumes;
+        } else {
+            for name in &known {
+                let found = if_found(api.volume(name).await)?;
+                let is_free =
+                    found.is_some_and(|it| it.attachment.as_deref().is_none_or(is_scaffolding));
+                volumes.extend(is_free.then(|| name.clone()));
+            }
         }
-        Ok(left_out)
+        volumes.retain(|name| !snapshot.volumes.contains(name));
+        Ok(volumes.into_iter().partition(|name| known.contains(name)))
     }
 
     async fn late(
@@ -154,10 +170,16 @@ impl Create {
         if self.snapshot.is_none() {
             return Ok(None);
         }
-        let mut holders = name_holders(api, snapshot).await?;
-        holders.retain(|(disk, holder)| disk.volume_id != Some(*holder));
-        let successors = holders.into_iter().filter_map(|it| identity(cluster, Some(it.1)));
-        Ok(Some(Late { successors: successors.collect() }))
+        let mut late = Late::default();
+        for disk in snapshot.disks.iter().filter(|it| it.volume_id.is_some()) {
+            match if_found(api.volume(&disk.volume).await)? {
+                Some(holder) if disk.volume_id == Some(holder.id) => {
+                    late.kept_names.push(holder.name)
+                }
+                holder => late.successors.extend(identity(cluster, holder.map(|it| it.id))),
+            }
+        }
+        Ok(Some(late))
     }
 
     async fn copy(
@@ -165,7 +187,7 @@ impl Create {
         api: &Client,
         vm: &Vm,
         snapshot: &Snapshot,
-        base: Option<(Snapshot, Manifest)>,
+        Past { history, base, superseded }: Past,
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
@@ -188,18 +210,27 @@ impl Create {
         };
         let copy = async {
             // The export went by names, which may have passed to other snapshots meanwhile.
-            for meant in since.iter().chain([snapshot]) {
-                if api.snapshot(&meant.name).await?.id != meant.id {
-                    return Err(Error::Conflict(format!("{} is another snapshot now", meant.name)));
-                }
+            if let Some(since) = &since {
+                as_it_is_now(api, since).await?;
             }
+            let snapshot = &as_it_is_now(api, snapshot).await?;
             let (parent, disks) = (
                 parent.filter(|_| since.is_some()),
                 disks(snapshot, &export, base.as_ref(), &cluster)?,
             );
-            let (origin, left_out) = (snapshot.into(), self.left_out(api, vm, snapshot).await?);
-            let late = self.late(api, snapshot, &cluster).await?;
-            let new = NewBackup { origin, cluster, parent, disks, left_out, late };
+            let (left_out, never_included) = self.lacked(api, &history, snapshot).await?;
+            // A VM may be given a disk of another, so only its first one speaks for it.
+            let label = snapshot.disks[0].follows.as_ref();
+            let restored_after = label.and_then(|it| Position::of_volume(it, vm.name()));
+            let evidence = Evidence {
+                history,
+                base: base.as_ref().map(|it| it.1.id),
+                follows: superseded.into_iter().chain(restored_after).collect(),
+                late: self.late(api, snapshot, &cluster).await?,
+            };
+            let origin = snapshot.into();
+            let new =
+                NewBackup { origin, cluster, parent, disks, left_out, never_included, evidence };
             Ok(vm.back_up(new, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;
@@ -224,68 +255,10 @@ fn identity(cluster: &str, volume_id: Option<u64>) -> Option<String> {
     volume_id.map(|id| format!("{cluster:.16}-{id}"))
 }
 
-async fn put_before(vm: &Vm, earlier: &[BackupId], snapshot: &Snapshot) -> Result<(), Error> {
-    if let Some(id) = vm.put_before(earlier, &snapshot.into()).await?.pop() {
-        eprintln!(
-            "warning: backup {id} is from the future, by a controller's clock, which says {}. It \
-             counts as older than this one",
-            snapshot.created
-        );
-    }
-    Ok(())
-}
-
-/// Each of the snapshot's disks whose name a volume has now, with that volume's id.
-async fn name_holders<'a>(
-    api: &Client,
-    snapshot: &'a Snapshot,
-) -> Result<Vec<(&'a SnapshotDisk, u64)>, Error> {
-    let mut holders = Vec::new();
-    for disk in snapshot.disks.iter().filter(|it| it.volume_id.is_some()) {
-        holders.extend(if_found(api.volume(&disk.volume).await)?.map(|it| (disk, it.id)));
-    }
-    Ok(holders)
-}
-
-/// The backups that are dated after this snapshot, though they are of earlier ones of its volumes, or
-/// of the volumes that those have replaced.
-async fn of_earlier_snapshots(
-    api: &Client,
-    vm: &Vm,
-    snapshot: &Snapshot,
-) -> Result<Vec<BackupId>, Error> {
-    let (cluster, mut earlier) = (cluster_id(api).await?, Vec::new());
-    let identities = |snapshot: &Snapshot| {
-        Vec::from_iter(snapshot.disks.iter().filter_map(|it| identity(&cluster, it.volume_id)))
-    };
-    let (own, mut live) = (identities(snapshot), name_holders(api, snapshot).await?);
-    live.retain(|(disk, holder)| disk.volume_id == Some(*holder));
-    for id in vm.dated_after(&snapshot.into()).await? {
-        let Some(backup) = vm.readable(id).await? else { continue };
-        // One volume's snapshots are numbered in order.
-        let has_lower_number = backup.origin.id < snapshot.id;
-        let mut its = Vec::from_iter(backup.disks.iter().filter_map(|it| it.identity.clone()));
-        let mut is_of_this_cluster = backup.cluster.as_ref() == Some(&cluster);
-        if has_lower_number && let Some(snapshot) = snapshot_of(api, &backup).await? {
-            (its, is_of_this_cluster) = (identities(&snapshot), true);
-        }
-        let is_earlier = if its.iter().any(|it| own.contains(it)) {
-            has_lower_number
-        } else {
-            // A volume that still has its name has had it since the snapshot. So any other of this
-            // cluster had it before. Only the dates order another cluster's.
-            live.iter().any(|(disk, _)| backup.disk(&disk.volume).is_some())
-                && (has_lower_number || !its.is_empty())
-                && is_of_this_cluster
-        };
-        earlier.extend(is_earlier.then_some(id));
-    }
-    Ok(earlier)
-}
-
-async fn snapshot_of(api: &Client, backup: &Manifest) -> Result<Option<Snapshot>, Error> {
-    let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
-    Ok(snapshot.filter(|it| Origin::from(it) == backup.origin))
+/// With the settings of its volumes, which the answer to its taking lacks.
+async fn as_it_is_now(api: &Client, meant: &Snapshot) -> Result<Snapshot, Error> {
+    let found = Some(api.snapshot(&meant.name).await?).filter(|it| it.id == meant.id);
+    found.ok_or_else(|| Error::Conflict(format!("{} is another snapshot now", meant.name)))
 }
 
 fn disks(
@@ -294,7 +267,7 @@ fn disks(
     base: Option<&(Snapshot, Manifest)>,
     cluster: &str,
 ) -> Result<Vec<NewDisk>, Error> {
-    let disk = |SnapshotDisk { volume, volume_id, size_bytes, .. }: &SnapshotDisk| {
+    let disk = |SnapshotDisk { volume, volume_id, size_bytes, limits, .. }: &SnapshotDisk| {
         let is_same = |it: &SnapshotDisk| {
             volume_id.is_some() && (&it.volume, &it.volume_id) == (volume, volume_id)
         };
@@ -307,43 +280,38 @@ fn disks(
             identity: inherited.or(identity(cluster, *volume_id)),
             follows: earlier.map(|it| it.id),
             size_bytes: *size_bytes,
+            limits: *limits,
             source: open_export(&export.exports[volume], &export.host, export.since.as_deref())?,
         })
     };
     snapshot.disks.iter().map(disk).collect()
 }
 
-/// The newest backup whose snapshot this cluster still has.
-async fn find_base(api: &Client, vm: &Vm) -> Result<Option<(Snapshot, Manifest)>, Error> {
-    find_newest(vm, async |manifest| {
-        Ok(snapshot_of(api, &manifest).await?.map(|it| (it, manifest)))
-    })
-    .await
-}
-
-/// Those that the VM had at its last backup.
-async fn known_volumes(vm: &Vm) -> Result<Vec<String>, Error> {
-    let all = async |it: Manifest| {
-        Ok(Some(it.disks.into_iter().map(|disk| disk.volume).chain(it.left_out).collect()))
-    };
-    Ok(find_newest(vm, all).await?.unwrap_or_default())
-}
-
-async fn find_newest<T>(
+async fn find_base(
+    api: &Client,
     vm: &Vm,
-    pick: impl AsyncFn(Manifest) -> Result<Option<T>, Error>,
-) -> Result<Option<T>, Error> {
+    history: &History,
+) -> Result<Option<(Snapshot, Manifest)>, Error> {
     use baton_backup::Error::{Damaged, NotFound, Unreadable};
-    for id in vm.backups().await?.into_iter().rev().take(PARENTS_MAX) {
-        let manifest = match vm.manifest(id).await {
-            Err(NotFound(_) | Damaged { .. } | Unreadable { .. }) => continue,
-            manifest => manifest?,
-        };
-        if let Some(found) = pick(manifest).await? {
-            return Ok(Some(found));
+    let cluster = cluster_id(api).await?;
+    let may_be_own =
+        |it: &&Summary| it.is_readable() && it.cluster.as_ref().is_none_or(|it| *it == cluster);
+    for backup in Vec::from_iter(history.backups().rev().filter(may_be_own).take(PARENTS_MAX)) {
+        let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
+        if let Some(snapshot) = snapshot.filter(|it| Origin::from(it) == backup.origin) {
+            match vm.manifest(backup.id).await {
+                Err(NotFound(_) | Damaged { .. } | Unreadable { .. }) => {}
+                manifest => return Ok(Some((snapshot, manifest?))),
+            }
         }
     }
     Ok(None)
+}
+
+/// Those that the VM had at its last backup.
+fn known_volumes(history: &History) -> Vec<String> {
+    let last = history.backups().rfind(|it| it.is_readable());
+    last.into_iter().flat_map(|it| it.volumes().chain(&it.left_out)).cloned().collect()
 }
 
 /// Closes its exports too.

@@ -1,5 +1,6 @@
 //! `baton backup`: whole VMs in a [repository](baton_backup). Chains of qcow2 files are in [`crate::backup`].
 
+mod choice;
 mod create;
 mod leftovers;
 mod restore;
@@ -15,10 +16,12 @@ use std::time::Duration;
 
 use baton_api::{Client, Retention};
 use baton_backup::Error::{Damaged, Overtaken, Unreadable};
-use baton_backup::{ABANDON_AFTER, BackupId, Key, Location, Manifest, Progress, Repository, Vm};
+use baton_backup::{
+    ABANDON_AFTER, BackupId, History, Key, Location, Manifest, Progress, Repository, Summary, Vm,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use jiff::{Span, SpanRelativeTo};
+use jiff::{Span, SpanRelativeTo, Timestamp};
 use serde::Serialize;
 
 use crate::draft::Draft;
@@ -161,7 +164,7 @@ impl Backups {
                 .run(async |out| verify(vms(&open(false).await?, vm).await?, backup, out).await),
             Verb::Delete { vm, backups } => remote.run(async |out| {
                 let vm = open(false).await?.vm(&vm)?;
-                let mut listed = vm.backups().await?;
+                let mut listed = vm.listed().await?;
                 listed.retain(|id| backups.contains(id));
                 out.one(delete(&vm, listed, ABANDON_AFTER).await?)
             }),
@@ -231,8 +234,18 @@ impl Keep {
 async fn vms(repository: &Repository, named: Option<String>) -> Result<Vec<Vm>, Error> {
     let Some(name) = named else { return Ok(repository.vms().await?) };
     let vm = repository.vm(&name)?;
-    vm.newest().await?;
+    if vm.listed().await?.is_empty() {
+        return Err(vm.has_no_backup().into());
+    }
     Ok(vec![vm])
+}
+
+/// The backup that a VM's name stands for. `to_choose` says how to give one by its id.
+fn newest<'a>(vm: &Vm, history: &'a History, to_choose: &str) -> Result<&'a Summary, Error> {
+    let newest = history.newest(Timestamp::now()).map_err(|doubt| {
+        Error::Usage(format!("{} has no newest backup, since {doubt}. {to_choose}", vm.name()))
+    });
+    Ok(newest?.ok_or_else(|| vm.has_no_backup())?)
 }
 
 fn new_key(file: &Path, out: Output) -> Result<(), Error> {
@@ -452,6 +465,15 @@ async fn prune(
     }
     bar.finish_and_clear();
     out.list(pruned).and(outcome)
+}
+
+fn has_rival(made: &Manifest) -> Option<String> {
+    let rival = made.rival()?;
+    Some(format!(
+        "backup {rival} may be of another cluster's VM of this name, so a restore needs a backup's id. If \
+         this VM has taken its place, run `baton backup create` once with `--supersedes {rival}`. \
+         Otherwise give each cluster a repository of its own"
+    ))
 }
 
 fn avoided(damage: &str) -> String {

@@ -1,10 +1,10 @@
 //! Making new volumes from a backup.
 
-use baton_api::{Client, Code, Meant, Volume};
-use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm};
+use baton_api::{Client, Code, FollowedBackup, Meant, Volume, VolumeChange};
+use baton_backup::{BackupId, Before, Disk, History, Manifest, Repository, Vm};
 use futures_util::future::try_join_all;
 
-use super::Bar;
+use super::{Bar, newest};
 use crate::error::Error;
 use crate::filler::Filler;
 use crate::output::Output;
@@ -35,17 +35,33 @@ impl Restore {
         out: Output,
     ) -> Result<(), Error> {
         let vm = repository.vm(&self.vm)?;
-        let id = match self.backup {
-            Some(id) => id,
-            None => {
-                let newest = vm.manifest(vm.newest().await?).await?;
-                vm.check_only_vm(&newest).await.map(|()| newest.id)?
-            }
-        };
+        let history = vm.history().await?;
+        let id = self.backup.map_or_else(|| self.by_name(&vm, &history), Ok)?;
         let (manifest, hold) = vm.hold(id, "restore").await?;
-        let restored = self.restore(api, &vm, &manifest, out).await;
+        let lacked = [&manifest.left_out[..], &manifest.never_included].concat();
+        if self.only.is_empty() && !lacked.is_empty() {
+            eprintln!("warning: backup {id} lacks {}, which the VM had too", lacked.join(", "));
+        }
+        let end = history.end_of_line(id).map_or(manifest.summary().position(), |it| it.position());
+        let restored = self.restore(api, &vm, &manifest, end.label(vm.name()), out).await;
         hold.release().await;
         out.list(try_join_all(restored?.iter().map(|name| api.volume(name))).await?)
+    }
+
+    /// The newest, unless that is known to lack a disk which is asked for.
+    fn by_name(&self, vm: &Vm, history: &History) -> Result<BackupId, Error> {
+        let newest = newest(vm, history, "Restore one by its id")?;
+        let is_wanted = |name: &&String| self.only.is_empty() || self.only.contains(name);
+        let Some(lacked) = newest.left_out.iter().find(is_wanted) else { return Ok(newest.id) };
+        let whole = history.last_of_all_disks(newest.id).map(|it| it.id);
+        Err(Error::Usage(format!(
+            "{}'s newest backup, {}, lacks its disk {lacked}. {}. Restore one by its id",
+            vm.name(),
+            newest.id,
+            whole.map_or("None has all of its disks".into(), |id| {
+                format!("The newest that has all of its disks is {id}")
+            })
+        )))
     }
 
     /// Leaves all of the volumes whole, or none of them.
@@ -54,6 +70,7 @@ impl Restore {
         api: &Client,
         vm: &Vm,
         manifest: &Manifest,
+        follows: FollowedBackup,
         out: Output,
     ) -> Result<Vec<String>, Error> {
         if let Some(absent) = self.only.iter().find(|it| manifest.disk(it).is_none()) {
@@ -99,8 +116,9 @@ impl Restore {
                 Ok(vm.restore(disk, Before::Zeros, sink, bar.clone()).await?)
             };
             interruptions.cut_short(try_join_all(names.iter().zip(&disks).map(copy))).await?;
-            for volume in &made {
-                filler.finish(volume, Default::default()).await?;
+            // Last, so that no limit slows the copy.
+            for (volume, disk) in made.iter().zip(&disks) {
+                filler.finish(volume, settings(disk, volume, Some(follows.clone()))).await?;
             }
             Ok(())
         };
@@ -127,5 +145,17 @@ impl Restore {
                 ),
             )),
         }
+    }
+}
+
+/// What makes a volume of the right size as the backup describes it.
+pub fn settings(disk: &Disk, volume: &Volume, follows: Option<FollowedBackup>) -> VolumeChange {
+    // It names every field, so that no new setting is forgotten here.
+    VolumeChange {
+        limits: disk.limits.filter(|it| *it != volume.limits),
+        follows,
+        size_bytes: None,
+        reconnect: false,
+        finished: false,
     }
 }

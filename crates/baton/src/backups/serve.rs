@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
 use super::create::Create;
-use super::{avoided, delete, expired};
+use super::{avoided, delete, expired, has_rival};
 use crate::error::Error;
 use crate::image::unique;
 use crate::logging::Logging;
@@ -47,7 +47,7 @@ struct Worker<'a> {
     rest: Cell<Option<(Instant, Duration)>>,
 }
 
-/// Keeps the first damage that a backup meets, for the cluster's status.
+/// Keeps the first damage that a backup meets, or else its rival, for the cluster's status.
 #[derive(Default)]
 struct Damage(OnceLock<String>);
 
@@ -185,17 +185,20 @@ impl Worker<'_> {
             vm: job.attachment.clone(),
             host: self.host.clone(),
             snapshot: None,
+            supersedes: Vec::new(),
             full: false,
             new_repository: false,
         };
         // A volume that only has the name of a VM that is gone must not pass for all of it.
         let volumes = async { Ok(self.api.attachment(&job.attachment).await?.volumes) };
-        let backup = create.back_up(self.api, vm, volumes, damage, interruptions).await;
+        let backup = create.back_up(self.api, vm, volumes, damage.clone(), interruptions).await;
         // Each kind of bucket has its own way to say that it is full.
         if let Err(Error::Backup(NoRoom(_) | Denied(_) | Storage(_))) = backup {
             interruptions.cut_short(self.prune(job, vm)).await?;
         }
-        let Manifest { id, read_bytes, sent_bytes, .. } = backup?;
+        let backup = backup?;
+        has_rival(&backup).into_iter().for_each(|warning| drop(damage.0.set(warning)));
+        let Manifest { id, read_bytes, sent_bytes, .. } = backup;
         tracing::info!(vm = vm.name(), %id, read_bytes, sent_bytes, "backed up");
         *made = true;
         interruptions.cut_short(self.prune(job, vm)).await

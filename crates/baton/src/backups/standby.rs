@@ -9,7 +9,7 @@
 //! a volume, sees that its revision is still the last, and acts only on the volume as it was read. So
 //! a follower that has been overtaken, even one that wakes after a promotion, changes no data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use baton_api::{
@@ -22,10 +22,13 @@ use futures_util::future::try_join_all;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
+use super::choice::{Choice, choose};
 use super::create::discard;
 use super::leftovers::sweep;
+use super::restore::settings;
 use super::{Bar, Place, parse_time};
 use crate::error::Error;
+use crate::filler::has_marks;
 use crate::image::unique;
 use crate::output::{Output, Row, or_dash};
 use crate::remote::{Remote, if_found};
@@ -78,11 +81,24 @@ struct Follow {
     /// How often to look for new backups
     #[arg(long, value_name = "TIME", value_parser = parse_time, default_value = "1m")]
     every: Duration,
+    /// Apply this backup, though nothing proves that it is the VM's next
+    #[arg(long, value_name = "ID", conflicts_with = "all")]
+    accept: Option<BackupId>,
     /// Catch up, and end
     #[arg(long)]
     once: bool,
     #[command(flatten)]
     place: Place,
+}
+
+/// What a follower carries from one round to the next.
+#[derive(Default)]
+struct Memory {
+    is_tidy: bool,
+    has_caught_up: bool,
+    /// For each VM that was up to date, its record and its backups then. While those are the same, no
+    /// manifest is read.
+    settled: HashMap<String, (Standby, Vec<BackupId>)>,
 }
 
 impl Standbys {
@@ -111,10 +127,13 @@ impl Standbys {
 
 impl Follow {
     async fn run(&self, api: &Client, repository: &Repository, out: Output) -> Result<(), Error> {
+        if self.accept.is_some() && self.vms.len() > 1 {
+            return Err(Error::Usage("--accept is for one VM".into()));
+        }
         api.host(&self.host).await?;
-        let mut is_tidy = false;
+        let mut memory = Memory::default();
         // A wrong name or a clash is told at once. Later failures are waited out.
-        match self.round(api, repository, &mut is_tidy, out).await {
+        match self.round(api, repository, &mut memory, out).await {
             Err(error) if self.once || !(self.all || error.is_unanswered()) => return Err(error),
             Err(error) => eprintln!("warning: {error}"),
             Ok(any_follows) if self.once || !(self.all || any_follows) => return Ok(()),
@@ -123,7 +142,7 @@ impl Follow {
         let follow = async {
             loop {
                 tokio::time::sleep(self.every).await;
-                match self.round(api, repository, &mut is_tidy, out).await {
+                match self.round(api, repository, &mut memory, out).await {
                     Ok(false) if !self.all => return Ok(()),
                     Ok(_) => {}
                     Err(error) => eprintln!("warning: {error}"),
@@ -141,7 +160,7 @@ impl Follow {
         &self,
         api: &Client,
         repository: &Repository,
-        is_tidy: &mut bool,
+        memory: &mut Memory,
         out: Output,
     ) -> Result<bool, Error> {
         let vms = match self.all {
@@ -150,15 +169,16 @@ impl Follow {
         };
         let (mut any_follows, mut failure) = (false, None);
         for vm in &vms {
-            match self.catch_up(api, vm, out).await {
+            match self.catch_up(api, vm, memory, out).await {
                 Ok(follows) => any_follows |= follows,
                 Err(error) if failure.is_none() => failure = Some(error),
                 Err(error) => eprintln!("warning: {}: {error}", vm.name()),
             }
         }
         // An earlier follower, or a round that failed, may have left snapshots.
-        let tidied = if *is_tidy { Ok(()) } else { self.tidy(api).await };
-        *is_tidy = tidied.inspect_err(|it| eprintln!("warning: {it}")).is_ok() && failure.is_none();
+        let tidied = if memory.is_tidy { Ok(()) } else { self.tidy(api).await };
+        memory.is_tidy =
+            tidied.inspect_err(|it| eprintln!("warning: {it}")).is_ok() && failure.is_none();
         failure.map_or(Ok(any_follows), Err)
     }
 
@@ -170,7 +190,13 @@ impl Follow {
         outcome
     }
 
-    async fn catch_up(&self, api: &Client, vm: &Vm, out: Output) -> Result<bool, Error> {
+    async fn catch_up(
+        &self,
+        api: &Client,
+        vm: &Vm,
+        memory: &mut Memory,
+        out: Output,
+    ) -> Result<bool, Error> {
         let repository = vm.location().to_string();
         let record = if_found(api.standby(vm.name()).await)?.unwrap_or_else(|| Standby {
             name: vm.name().into(),
@@ -195,34 +221,27 @@ impl Follow {
                 record.name, record.repository
             )));
         }
-        let (newest, has_skipped) = match vm.newest_of_all_disks().await {
-            Err(baton_backup::Error::NotFound(_)) if self.all => return Ok(true),
-            newest => newest?,
+        let seen = (record.clone(), vm.listed().await?);
+        if seen.1.is_empty() {
+            return if self.all { Ok(true) } else { Err(vm.has_no_backup().into()) };
+        }
+        if memory.settled.get(vm.name()) == Some(&seen) {
+            return Ok(true);
+        }
+        // The operator's word is for one update. That backup may be pruned later.
+        let accepted = self.accept.filter(|_| !memory.has_caught_up);
+        let Some(choice) = choose(api, vm, &record, accepted).await? else {
+            memory.settled.insert(vm.name().into(), seen);
+            memory.has_caught_up = true;
+            return Ok(true);
         };
-        if has_skipped {
-            eprintln!(
-                "warning: {}'s backups after {newest} have only some of its disks, and are not applied",
-                vm.name()
-            );
-        }
-        let applied = backup_of(&record.applied);
-        if let Some(applied) = applied {
-            let seems_older = newest < applied || vm.is_before(newest, applied).await?;
-            if applied == newest || seems_older && !is_later(api, vm, &record, newest).await? {
-                return Ok(true);
-            }
-        }
 
         // The hold stays, so that the next differences can be found even if this backup is pruned.
-        let holder = record.id.clone();
-        let before = match applied {
-            Some(id) => vm.find_held(id, &holder).await?,
-            None => None,
-        };
-        check_same_vm(vm, &record, before.as_ref(), &vm.manifest(newest).await?).await?;
+        let (holder, newest) = (record.id.clone(), choice.id);
         let (manifest, hold) = vm.hold(newest, &holder).await?;
-        match (Turn { api, record }).apply(vm, &manifest, before.as_ref(), &self.host, out).await {
+        match (Turn { api, record }).apply(vm, &manifest, choice, &self.host, out).await {
             Ok(written_bytes) => {
+                memory.has_caught_up = true;
                 hold.keep_alone(&holder).await;
                 let news = serde_json::json!({ "vm": vm.name(), "id": newest, "written_bytes": written_bytes });
                 let written = size::show(written_bytes);
@@ -235,63 +254,6 @@ impl Follow {
             }
         }
     }
-}
-
-/// Another cluster's backup may be of a namesake, which must not take this VM's place.
-async fn check_same_vm(
-    vm: &Vm,
-    record: &Standby,
-    held: Option<&Manifest>,
-    next: &Manifest,
-) -> Result<(), Error> {
-    let clusters = record.cluster.0.as_ref().zip(next.cluster.as_ref());
-    let verdict = match (held, backup_of(&record.applied)) {
-        (Some(held), _) if held.is_of_other_cluster_than(next) => "is",
-        (Some(held), _) if held.shares_a_volume_with(next) => return Ok(()),
-        _ if clusters.is_some_and(|(followed, its)| followed != its) => "is",
-        _ if clusters.is_some() => return Ok(()),
-        (Some(_), _) => return Ok(()),
-        (None, Some(pruned)) if vm.may_be_foreign_to(pruned, next).await? => "may be",
-        (None, _) => return Ok(vm.check_only_vm(next).await?),
-    };
-    Err(Error::Conflict(format!(
-        "backup {} {verdict} from another cluster than standby {1} has followed. If it is the same \
-         VM, run `baton standby delete {1}` and follow it afresh",
-        next.id,
-        vm.name()
-    )))
-}
-
-/// Whether a backup is newer than the applied one, to which a wrong clock may have given a later date.
-async fn is_later(api: &Client, vm: &Vm, record: &Standby, id: BackupId) -> Result<bool, Error> {
-    let (Some(update), Some(applied)) = (&record.applied, backup_of(&record.applied)) else {
-        return Ok(true);
-    };
-    if let Some(held) = vm.find_held(applied, &record.id).await? {
-        let other = vm.manifest(id).await?;
-        if held.shares_a_volume_with(&other) {
-            // Both are from one cluster, which numbers its snapshots in order.
-            return Ok(other.origin.id > held.origin.id);
-        }
-    }
-    if vm.is_before(applied, id).await? {
-        return Ok(true);
-    }
-    // Only dates are left to go by, and none from the future is believed.
-    let now = Timestamp::now();
-    if applied.instant() <= now {
-        return Ok(false);
-    }
-    let snapshot = if_found(api.snapshot(&update.name).await)?;
-    let updated = snapshot.and_then(|it| it.created.parse::<Timestamp>().ok());
-    let updated = updated.filter(|it| *it <= now).ok_or_else(|| {
-        Error::Conflict(format!(
-            "standby {0} is as of {applied}, which is from the future, and nothing tells whether \
-             {id} is newer. If it is, run `baton standby delete {0}` and follow it afresh",
-            record.name
-        ))
-    })?;
-    Ok(updated < id.instant() && id.instant() <= now)
 }
 
 /// One party's work on a standby, which goes on only while nobody else changes the record.
@@ -310,7 +272,7 @@ impl<'a> Turn<'a> {
         mut self,
         vm: &Vm,
         manifest: &Manifest,
-        before: Option<&Manifest>,
+        Choice { cluster, applied: before, .. }: Choice,
         host: &str,
         out: Output,
     ) -> Result<u64, Error> {
@@ -319,7 +281,7 @@ impl<'a> Turn<'a> {
         for volume in volumes.iter().filter(|_| self.record.revision == 0) {
             if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
         }
-        let cluster = self.cluster_after(manifest).await?;
+        let cluster = self.storable(cluster).await?;
         self.check_unused().await?;
         self.record_strays().await?;
         let update = StandbyUpdate {
@@ -336,7 +298,7 @@ impl<'a> Turn<'a> {
         for disk in &manifest.disks {
             let first = Some(manifest.disks[0].volume.as_str()).filter(|it| *it != disk.volume);
             let is_new = self.prepare(disk, first).await?;
-            let old = before.and_then(|it| it.disk(&disk.volume));
+            let old = before.as_ref().and_then(|it| it.disk(&disk.volume));
             held.push(if is_new {
                 Before::Zeros
             } else {
@@ -360,6 +322,7 @@ impl<'a> Turn<'a> {
         let written = try_join_all(manifest.disks.iter().zip(held).map(copy)).await?;
         try_join_all(written.iter().map(|(_, sink)| sink.finish())).await?;
 
+        self.describe(manifest).await?;
         let snapshot = api.take_snapshot(&name, &volumes).await?;
         let earlier = std::mem::replace(&mut self.record.applied, self.record.applying.take());
         self.record.cluster = Since(cluster);
@@ -375,13 +338,24 @@ impl<'a> Turn<'a> {
         Ok(written.iter().map(|(bytes, _)| bytes).sum())
     }
 
-    /// What the record is to say once this backup is applied. Version 19 has no such field.
-    async fn cluster_after(&self, backup: &Manifest) -> Result<Option<String>, Error> {
-        let followed = self.record.cluster.0.clone();
-        if followed.is_none() && self.api.versions().await?.cluster < Version::FOLLOWED_CLUSTERS.0 {
-            return Ok(None);
+    /// Version 19 has no field for the cluster that is followed.
+    async fn storable(&self, cluster: Option<String>) -> Result<Option<String>, Error> {
+        let has_field = self.api.versions().await?.cluster >= Version::FOLLOWED_CLUSTERS.0;
+        Ok(cluster.filter(|_| has_field))
+    }
+
+    /// Gives the volumes the backup's settings, and its position, so that a promotion needs neither.
+    async fn describe(&self, manifest: &Manifest) -> Result<(), Error> {
+        let label = manifest.summary().position().label(&self.record.name);
+        let follows = has_marks(self.api).await?.then_some(label);
+        for disk in &manifest.disks {
+            let volume = self.volume(&disk.volume).await?.ok_or_else(|| not_ours(&disk.volume))?;
+            let change = settings(disk, &volume, follows.clone());
+            if change != VolumeChange::default() {
+                self.api.meaning(volume.meant()).change_volume(&volume.name, &change).await?;
+            }
         }
-        Ok(backup.cluster.clone().or(followed))
+        Ok(())
     }
 
     /// Sees that the disk has a volume of its size. Returns whether that is new.
@@ -520,9 +494,10 @@ impl<'a> Turn<'a> {
         if is_vm || generation == volume.generation {
             return Ok(is_vm);
         }
-        // A rebuild of the catalog has forgotten an owner. Only unfinished work calls for a revert.
-        let Standby { state, applying, .. } = &self.record;
-        if *state == StandbyState::Following && applying.is_none() {
+        // A rebuild of the catalog has forgotten an owner. Only unfinished work calls for a revert, and
+        // only if an update has named the cluster. Until then release 0.2.0 may have let a VM in.
+        let Standby { state, applying, cluster, .. } = &self.record;
+        if cluster.is_none() || *state == StandbyState::Following && applying.is_none() {
             return Ok(true);
         }
         // A promotion would have deleted the snapshot.
@@ -627,7 +602,7 @@ fn not_ours(volume: &str) -> Error {
     ))
 }
 
-fn backup_of(update: &Option<StandbyUpdate>) -> Option<BackupId> {
+pub fn backup_of(update: &Option<StandbyUpdate>) -> Option<BackupId> {
     update.as_ref()?.backup.parse().ok()
 }
 

@@ -4,7 +4,6 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 
-use baton_known_bug::known_bug;
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
@@ -121,21 +120,6 @@ fn a_volume_that_a_follower_had_just_made_is_its_own_after_a_rebuild() {
     rebuild(&pair.second);
     pair.update(2);
     assert!(pair.record()["volumes"]["data"].is_number());
-}
-
-/// W176.
-#[test]
-fn a_standby_goes_on_from_a_backup_that_was_dated_in_the_future() {
-    let pair = Pair::new();
-    pair.update(1);
-    let mut applied = pair.record()["applied"].take();
-    applied["backup"] = json!(format!("2999{}", &applied["backup"].as_str().unwrap()[4..]));
-    save_next(&pair.second.api, pair.record(), "applied", applied.clone());
-    pair.run(FOLLOW).ok();
-    assert_eq!(pair.record()["applied"], applied, "it has gone back to an older backup");
-    pair.update(2);
-    pair.run("standby promote vm").ok();
-    pair.boot(2, 3);
 }
 
 /// H103.
@@ -332,9 +316,9 @@ fn a_job_ends_though_its_snapshots_are_out_of_reach_and_they_go_later() {
     wait_until("they were deleted", || count("snapshots") == Some(0));
 }
 
+/// L127.
 #[test]
 fn a_vms_writes_to_a_half_promoted_standby_of_the_last_release_outlast_the_catalog() {
-    known_bug!("L127" fails with "its writes are reverted");
     let pair = Pair::at_version_19();
     pair.update(1);
     pair.detach();
@@ -345,4 +329,6 @@ fn a_vms_writes_to_a_half_promoted_standby_of_the_last_release_outlast_the_catal
     lose_catalog(&pair.second);
     rebuild(&pair.second);
     assert_ne!(pair.run("standby promote vm").code, Some(0), "its writes are reverted");
+    pair.run("standby delete vm").ok();
+    pair.boot(2, 2);
 }

@@ -356,3 +356,46 @@ fn an_unmounted_repository_is_missed_though_its_backups_have_left_no_snapshot() 
     }
     assert!(!site.path("folder").exists());
 }
+
+/// W452.
+#[test]
+fn a_restore_by_name_refuses_a_backup_that_is_known_to_lack_a_disk() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    let restore = |words| site.run(&cluster, &format!("backup restore db --host h1 {words}"));
+    cluster.api.vm("db", "h1", &["root", "data"], GIB);
+    cluster.api.snapshot("first", &["root"]);
+    site.back_up(&cluster, "--snapshot first");
+    assert!(restore("--prefix a-").stderr.contains("lacks data"));
+    let whole = site.back_up(&cluster, "");
+    cluster.api.snapshot("second", &["root"]);
+    let part = site.back_up(&cluster, "--snapshot second");
+    restore("--prefix b-").failed(2, &format!("all of its disks is {whole}"));
+    restore("--prefix b- --only data").failed(2, &whole);
+    assert_eq!(count(&cluster, "volumes"), 3);
+    restore("--prefix b- --only root").ok();
+    assert!(restore(&format!("{part} --prefix c-")).stderr.contains("lacks data"));
+}
+
+/// W458.
+#[test]
+fn restored_volumes_and_a_standbys_have_the_limits_that_were_backed_up() {
+    let ((cluster, site, _), standby) = (start(), TestCluster::start());
+    let follow = || site.run(&standby, "standby follow db --host h1 --once").ok();
+    for (words, prefix) in [("--iops 900 --bandwidth 200M", "a-"), ("--iops 0", "b-")] {
+        cluster.baton(&format!("volume limit db {words}")).ok();
+        let limits = cluster.api.volume("db").limits;
+        site.back_up(&cluster, "");
+        follow();
+        site.run(&standby, &format!("backup restore db --host h1 --prefix {prefix}")).ok();
+        let both = ["db", &format!("{prefix}db")].map(|it| standby.api.volume(it).limits);
+        assert_eq!(both, [limits; 2]);
+    }
+    let limits = cluster.api.volume("db").limits;
+    cluster.api.snapshot("last", &["db"]);
+    cluster.api.delete("attachments/db").ok::<Value>();
+    cluster.api.delete("volumes/db").ok::<Value>();
+    site.back_up(&cluster, "--snapshot last");
+    site.run(&cluster, "backup restore db --host h1").ok();
+    standby.baton("standby promote db").ok();
+    assert_eq!([&cluster, &standby].map(|it| it.api.volume("db").limits), [limits; 2]);
+}

@@ -131,9 +131,25 @@ fn a_standby_with_no_hold_goes_on_though_its_backup_from_the_future_is_pruned() 
     pair.boot(2, 3);
 }
 
+/// W176.
+#[test]
+fn a_standby_with_no_hold_stays_as_of_a_deleted_backup_from_the_future_until_there_is_a_newer() {
+    let pair = Pair::new();
+    pair.back_up(1);
+    let id = back_up_ahead(&pair, 2);
+    pair.run(FOLLOW).ok();
+    remove_holds(&pair);
+    pair.run(&format!("backup delete vm {id}")).ok();
+    pair.run(FOLLOW).ok();
+    assert_eq!(pair.record()["applied"]["backup"], id, "it has gone back to an older backup");
+    pair.update(3);
+    pair.run("standby promote vm").ok();
+    pair.boot(3, 4);
+}
+
+/// W380.
 #[test]
 fn a_standby_that_is_as_of_the_last_releases_backup_refuses_another_clusters() {
-    baton_known_bug::known_bug!("W380" fails with "another cluster's backup was applied");
     let (pair, other) = (Pair::new(), TestCluster::start());
     last_release_on_first(&pair, "backup create vm --host h2");
     pair.run(FOLLOW).ok();
@@ -141,6 +157,67 @@ fn a_standby_that_is_as_of_the_last_releases_backup_refuses_another_clusters() {
     Ran::from(&mut pair.command(&other, "backup create vm --host h1")).ok();
     let code = pair.command(&pair.second, FOLLOW).output().unwrap().status.code();
     assert_ne!(code, Some(0), "another cluster's backup was applied");
+    pair.update(1);
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 2);
+}
+
+/// W380.
+#[test]
+fn a_standby_applies_a_backup_that_names_no_cluster_once_it_is_accepted_and_writes_only_the_changes()
+ {
+    let pair = Pair::new();
+    fill(&pair.live, 1, 16);
+    pair.update(1);
+    Client::connect(&pair.live).unwrap().write(0, &[2; 4096]).unwrap();
+    last_release_on_first(&pair, "backup create vm --host h2");
+    let listed: Value = serde_json::from_str(&pair.run("backup list --json").ok()).unwrap();
+    let id = listed[1]["id"].as_str().unwrap();
+    pair.run(FOLLOW).failed(4, &format!("--accept {id}"));
+    let accept = format!("{FOLLOW} --accept {id} --json");
+    let news: Value = serde_json::from_str(&pair.run(&accept).ok()).unwrap();
+    assert_eq!(news["written_bytes"], 4096);
+    pair.back_up(3);
+    pair.run(&accept).ok();
+    pair.run("standby promote vm").ok();
+    pair.boot(3, 4);
+}
+
+/// W451.
+#[test]
+fn a_restore_by_name_takes_no_other_clusters_vm_until_that_is_said_to_supersede_it() {
+    let (pair, other) = (Pair::new(), TestCluster::start());
+    pair.back_up(1);
+    let listed: Value = serde_json::from_str(&pair.run("backup list --json").ok()).unwrap();
+    let supersedes = format!("--supersedes {}", listed[0]["id"].as_str().unwrap());
+    other.api.vm("vm", "h1", &["disk"], 16 * MIB);
+    let back_up = |options| {
+        Ran::from(&mut pair.command(&other, &format!("backup create vm --host h1 {options}")))
+    };
+    assert!(back_up("").stderr.contains(&supersedes));
+    let restore = "backup restore vm --host h1 --prefix r-";
+    Ran::from(&mut pair.command(&pair.first, restore)).failed(2, "two clusters");
+    pair.run(FOLLOW).failed(2, "two clusters");
+    back_up(&supersedes).ok();
+    assert_eq!(back_up("").stderr, "");
+    prune_and_restore(&pair, 0);
+}
+
+/// W371 and W451.
+#[test]
+fn a_promoted_standbys_backups_are_the_vms_newest_though_its_catalog_is_lost() {
+    let pair = Pair::new();
+    back_up_ahead(&pair, 1);
+    pair.run(FOLLOW).ok();
+    pair.run("standby promote vm").ok();
+    pair.run("standby delete vm").ok();
+    pair.boot(1, 2);
+    crate::half_done::lose_catalog(&pair.second);
+    crate::half_done::rebuild(&pair.second);
+    pair.run("snapshot create s disk").ok();
+    pair.run("volume delete disk").ok();
+    pair.run("backup create vm --host h1 --snapshot s").ok();
+    prune_and_restore(&pair, 2);
 }
 
 /// The standby is as one with read-only keys, whose backup `remove` is given to take away.
@@ -183,9 +260,9 @@ fn a_standby_whose_clusters_backups_were_all_deleted_refuses_another_clusters() 
     });
 }
 
+/// L277.
 #[test]
 fn a_standby_at_version_19_whose_clusters_backups_were_all_deleted_refuses_another_clusters() {
-    baton_known_bug::known_bug!("L277" fails with "another cluster's backup was applied");
     a_standby_with_no_hold_refuses_another_cluster(Pair::at_version_19(), |pair, id| {
         pair.run(&format!("backup delete vm {id}")).ok();
     });
@@ -294,10 +371,9 @@ fn a_restored_vms_backup_is_newer_than_its_old_volumes_from_the_future() {
     pair.boot(2, 3);
 }
 
-/// This machine's clock must not be what tells: it may be the slow one (W382).
+/// W371. This machine's clock must not be what tells: it may be the slow one (W382).
 #[test]
 fn a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future() {
-    baton_known_bug::known_bug!("W371" fails with "left: 1");
     let mut pair = Pair::new();
     back_up_ahead(&pair, 1);
     pair.first = TestCluster::start();
@@ -305,6 +381,21 @@ fn a_backup_after_a_failover_is_newer_than_the_old_clusters_from_the_future() {
     take_snapshot(&pair, 2);
     back_up_snapshot(&pair, 2);
     prune_and_restore(&pair, 2);
+}
+
+/// W371.
+#[test]
+fn a_vm_that_was_restored_twice_and_deleted_has_its_last_snapshot_for_its_newest_backup() {
+    let mut pair = Pair::new();
+    back_up_ahead(&pair, 1);
+    for number in [2, 3] {
+        restore_in_place(&mut pair);
+        take_snapshot(&pair, number);
+        on_first(&pair, "attachment delete vm");
+        on_first(&pair, "volume delete disk");
+        back_up_snapshot(&pair, number);
+    }
+    prune_and_restore(&pair, 3);
 }
 
 /// W371.

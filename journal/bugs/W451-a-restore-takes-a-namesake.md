@@ -1,0 +1,21 @@
+# W451: a restore by name gave another cluster's VM
+
+## How it showed
+
+Two clusters had each backed up a VM named `db` to one repository, once. The first restored `db`, got the second's disk, and exited with 0 (D6).
+
+## Cause
+
+A name was in doubt only once the clusters had taken turns, since nothing told a namesake from a failover.
+
+## Fix
+
+A restored volume's label now does: see [the order of backups](../order-of-backups.md). Any other cluster's backup that neither follows nor is followed makes a restore need an id. The backup itself is made, and warns.
+
+## Tests
+
+`a_restore_by_name_takes_no_other_clusters_vm_until_that_is_said_to_supersede_it`, and the backup crate's `tests::order`.
+
+## Cost
+
+A failover from before version 21 looks like a namesake, until one backup is made with `--supersedes`. Dates still decide where the earlier cluster's backups are all from 0.2.0, and the later one's first is from 0.2.0 or 0.3.0.
