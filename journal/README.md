@@ -299,7 +299,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W382](bugs/W382-a-slow-clock-reorders-a-failover.md),
   [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md),
   [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
-  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md),
+  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md),
   [W452](bugs/W452-a-restore-lacks-a-disk.md), [W458](bugs/W458-a-restore-drops-limits.md),
   [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md).
@@ -395,7 +395,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H445](bugs/H445-a-sick-node-bars-a-second-revert.md),
   [H446](bugs/H446-a-clone-waits-for-a-dead-node.md),
   [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
-  [H455](bugs/H455-a-blocked-log-drops-audit-lines.md).
+  [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),

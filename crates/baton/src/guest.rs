@@ -9,18 +9,15 @@ use baton_api::{Client, Volume, socket_of};
 use baton_host::nbd::KNOCK_BYTES;
 use baton_proto::{VolumeId, is_renaming};
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::UnixStream;
 use tokio::process::Command;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::error::Error;
-use crate::tool::{Interruptions, VIRSH, take_turn};
+use crate::qemu::{Monitor, QEMU_PATIENCE, items};
+use crate::tool::{Interruptions, take_turn};
 
 /// How long an agent has to hang up by itself, or to grow a block device.
 const AGENT_PATIENCE: Duration = Duration::from_secs(1);
-/// How long QEMU has to answer.
-const QEMU_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a paused guest's QEMU has to connect anew.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
@@ -39,11 +36,6 @@ pub struct Options {
     /// Show the new size to the guest of the QEMU that has this QMP socket
     #[arg(long, value_name = "SOCKET")]
     qmp: Option<PathBuf>,
-}
-
-enum Monitor {
-    Libvirt { domain: String },
-    Qmp(BufReader<UnixStream>),
 }
 
 /// QEMU's names for the two ends of a disk's stack of nodes.
@@ -86,7 +78,9 @@ pub struct Redial {
 impl Options {
     async fn connect(&self) -> Result<Monitor, Error> {
         match self {
-            Self { domain: Some(domain), .. } => Ok(Monitor::Libvirt { domain: domain.clone() }),
+            Self { domain: Some(domain), .. } => {
+                Ok(Monitor::Libvirt { domain: domain.clone(), uri: None })
+            }
             Self { qmp: Some(socket), .. } => Monitor::connect(socket).await,
             _ => Err(Error::Usage("give --domain or --qmp".into())),
         }
@@ -183,10 +177,6 @@ fn overtaken() -> Error {
 
 fn text_of_note() -> Value {
     json!({ "path": format!("/objects/{PAUSE_NOTE}"), "property": "identity" })
-}
-
-fn items(list: &Value) -> impl Iterator<Item = &Value> + Clone {
-    list.as_array().into_iter().flatten()
 }
 
 fn inserted(disks: &Value) -> impl Iterator<Item = &Value> {
@@ -306,17 +296,6 @@ impl Redial {
 }
 
 impl Monitor {
-    async fn connect(socket: &Path) -> Result<Self, Error> {
-        let stream = UnixStream::connect(socket).await.map_err(Error::file(socket))?;
-        let mut monitor = Self::Qmp(BufReader::new(stream));
-        monitor.ask("qmp_capabilities", json!({})).await?;
-        Ok(monitor)
-    }
-
-    async fn status(&mut self) -> Result<Value, Error> {
-        Ok(self.ask("query-status", json!({})).await?["status"].clone())
-    }
-
     async fn is_migrating(&mut self) -> Result<bool, Error> {
         let migration = self.ask("query-migrate", json!({})).await?;
         let status = migration["status"].as_str();
@@ -432,52 +411,5 @@ impl Monitor {
             ))
         })?;
         self.ask("blockdev-del", name).await.map(drop)
-    }
-
-    /// For what libvirt must know of.
-    async fn order(&mut self, in_qmp: &str, in_virsh: &str) -> Result<(), Error> {
-        match self {
-            Self::Libvirt { domain } => {
-                VIRSH.run(|it| it.args([in_virsh, "--domain", domain])).await.map(drop)
-            }
-            Self::Qmp(_) => self.ask(in_qmp, json!({})).await.map(drop),
-        }
-    }
-
-    async fn ask(&mut self, command: &str, arguments: Value) -> Result<Value, Error> {
-        let id = format!("baton-{}-{command}", std::process::id());
-        let mut request = json!({ "execute": command, "arguments": arguments });
-        // libvirt adds its own.
-        if matches!(self, Self::Qmp(_)) {
-            request["id"] = id.as_str().into();
-        }
-        let request = request.to_string();
-        let failed = |why: &str| Error::Program(format!("QEMU's {command}"), why.into());
-        let parse = |text: &[u8]| {
-            serde_json::from_slice::<Value>(text)
-                .map_err(|_| failed("no answer in QMP: is that the socket of -qmp?"))
-        };
-        let answer = match self {
-            Self::Libvirt { domain } => parse(
-                &VIRSH
-                    .run(|it| it.args(["qemu-monitor-command", "--domain", domain, &request]))
-                    .await?,
-            )?,
-            Self::Qmp(stream) => {
-                stream.write_all(request.as_bytes()).await?;
-                // The greeting and events come between the answers, and so may one to an earlier client.
-                loop {
-                    let mut line = Vec::new();
-                    let read = timeout(QEMU_PATIENCE, stream.read_until(b'\n', &mut line)).await;
-                    read.map_err(|_| failed("no answer: has another program that socket open?"))??;
-                    let message = parse(&line)?;
-                    if message["id"] == id {
-                        break message;
-                    }
-                }
-            }
-        };
-        let why = answer["error"]["desc"].as_str().unwrap_or_default();
-        answer.get("return").cloned().ok_or_else(|| failed(why))
     }
 }

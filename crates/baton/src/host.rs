@@ -9,6 +9,7 @@ use crate::error::Error;
 use crate::evacuation::Evacuate;
 use crate::output::Row;
 use crate::remote::Remote;
+use crate::resumption::Resume;
 use crate::role;
 
 const EXAMPLES: &str = "\
@@ -16,6 +17,7 @@ Examples:
   baton host run --config /etc/baton/host.toml
   baton host restart --config /etc/baton/host.toml
   baton host list
+  baton host resume h1 h2
   baton host evacuate h1 h2 --to h3,h4 --parallel 4 -- --auto-converge";
 
 #[derive(clap::Args)]
@@ -40,6 +42,11 @@ enum Verb {
     /// It runs baton-virsh-migrate for each. Ctrl-C cancels the moves under way.
     /// If any VM is left it exits with 7, and can be run again.
     Evacuate(Evacuate),
+    /// Resume the guests of these hosts that an I/O error has paused
+    ///
+    /// Full nodes, or an agent's crash, do that. Guests that are paused for another reason, or whose
+    /// disks have moved on, are left alone. If any pauses again it exits with 7, and can be run again.
+    Resume(Resume),
     /// Have this machine's agent hand its connections to a new process, and wait until that serves them
     ///
     /// The new process is of the program that is now at the agent's path, so this upgrades it.
@@ -61,6 +68,7 @@ impl Hosts {
                 self.remote.call(async |api, out| out.one(api.host(&name).await?))
             }
             Verb::Evacuate(evacuate) => evacuate.run(&self.remote),
+            Verb::Resume(resume) => resume.run(&self.remote),
             Verb::Restart { config } => {
                 let config = role::load_config(&config).map_err(Error::Role)?;
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))

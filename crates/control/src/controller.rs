@@ -23,7 +23,9 @@ use crate::deletions::Deletions;
 use crate::hosts::Hosts;
 use crate::http::Calls;
 use crate::keys::Keys;
-use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
+use crate::members::{
+    Fleet, Links, Marks, PausedGuests, Registrar, Targets, Versions, Waits, WriteOffs,
+};
 use crate::metrics::Metrics;
 use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
@@ -116,6 +118,7 @@ impl Controller {
         let targets = Arc::new(Targets::new(links.clone()));
         let marks = Arc::new(Marks::new(catalog.clone()));
         let (waits, write_offs) = (Arc::<Waits>::default(), Arc::<WriteOffs>::default());
+        let paused_guests = Arc::<PausedGuests>::default();
         let registrar = Arc::new(Registrar::new(catalog.clone(), links.clone(), fleet.clone()));
         let continuity = Arc::new(Continuity::new(&catalog, links.clone()));
         let rebuilder = Arc::new(Rebuilder::new(
@@ -390,6 +393,7 @@ impl Controller {
             &fleet,
             &versions,
             &waits,
+            &paused_guests,
             &continuity,
             &keys,
             &room,
@@ -416,6 +420,7 @@ impl Controller {
             &versions,
             &marks,
             &waits,
+            &paused_guests,
             &write_offs,
             &continuity,
             &keys,

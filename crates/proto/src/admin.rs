@@ -95,6 +95,8 @@ pub enum AdminMessage {
     /// From a controller: the roster's [shut-outs](crate::roster::Roster::shut_outs). A shard shows
     /// them to whoever connects. Version 18 has `Revoked` and `Revocations` instead.
     ShutOuts(Box<SignedRoster>),
+    /// From a host agent, every second while it has any: the attachments whose guests an I/O error has paused.
+    PausedGuests(Vec<String>),
 }
 
 impl AdminMessage {

@@ -58,6 +58,8 @@ pub enum Gossip {
     RosterChanged,
     /// Every second: the sender and its machines, by what they run.
     Runs(Vec<(Build, Vec<Identity>)>),
+    /// Every second while there are any: what its hosts have said of paused guests.
+    PausedGuests(Vec<(crate::HostId, Vec<String>)>),
 }
 
 impl Forwarded {

@@ -13,6 +13,8 @@ pub const EXTENT_BLOCKS: u64 = 256;
 pub const EXTENT_BYTES: usize = EXTENT_BLOCKS as usize * BLOCK_BYTES;
 /// 16 TiB, so that the set of a volume's extents always fits in a frame.
 pub const VOLUME_BLOCKS_MAX: u64 = 1 << 32;
+/// The most paused guests that one host names, or that one controller passes on.
+pub const PAUSED_GUESTS_MAX: usize = 1024;
 
 /// The longest read or write. Longer ones are split, so that they hold nothing else up.
 pub const IO_BLOCKS_MAX: u64 = 64;

@@ -84,6 +84,8 @@ impl Version {
     pub const RESTORED_VOLUMES: Self = Self(21);
     /// Off loopback, metrics need a token.
     pub const METRICS_TOKEN: Self = Self(21);
+    /// Hosts tell of the guests that an I/O error has paused.
+    pub const PAUSED_GUESTS: Self = Self(21);
 }
 
 thread_local! {

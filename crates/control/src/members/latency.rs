@@ -10,7 +10,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
 /// A report counts for this long. A busy host sends another before then, and an idle one none.
-const FRESH_FOR: Duration = Duration::from_secs(2);
+pub const FRESH_FOR: Duration = Duration::from_secs(2);
 /// An honest agent's histogram has fewer buckets than this.
 pub const TIMES_MAX: usize = 1024;
 const SUMMED_TIMES_MAX: usize = 64 * TIMES_MAX;

@@ -3,6 +3,7 @@
 
 use baton_proto::Message;
 use baton_proto::admin::{AdminMessage, CommandError, Done, HeldExport};
+use baton_proto::limits::PAUSED_GUESTS_MAX;
 use baton_proto::usage::{DiskWaits, Subject, Usage};
 
 use super::latency::TIMES_MAX;
@@ -26,6 +27,10 @@ pub fn screen(message: Message) -> Option<AdminMessage> {
         }
         AdminMessage::HostJoins { ref generations, .. } => generations.len() <= EXPORTS_MAX,
         AdminMessage::Holds(ref it) => it.chain.len().max(it.trusted.len()) <= PEM_BYTES_MAX,
+        AdminMessage::PausedGuests(ref names) => {
+            names.len() <= PAUSED_GUESTS_MAX
+                && names.iter().all(|it| baton_proto::is_valid_name(it))
+        }
         // Those who keep these cut them short.
         AdminMessage::Latencies(_) | AdminMessage::Runs(_) => true,
         _ => false,

@@ -14,14 +14,16 @@ use std::time::Instant;
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party};
+use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party, Version};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use self::history::Takeovers;
 use self::joins::{Admissions, HostAdmission, NodeAdmission, NodeJoins};
 use self::testimony::Testimony;
 use crate::keys::Keys;
-use crate::members::{Fleet, Links, Machine, Marks, Notice, Registrar, Versions, Waits, WriteOffs};
+use crate::members::{
+    Fleet, Links, Machine, Marks, Notice, PausedGuests, Registrar, Versions, Waits, WriteOffs,
+};
 use crate::metrics::Metrics;
 use crate::part::part;
 use crate::recovery::Continuity;
@@ -49,6 +51,7 @@ part! {
         versions: Arc<Versions>,
         marks: Arc<Marks>,
         waits: Arc<Waits>,
+        paused_guests: Arc<PausedGuests>,
         write_offs: Arc<WriteOffs>,
         continuity: Arc<Continuity>,
         keys: Arc<Keys>,
@@ -145,6 +148,9 @@ impl Reception {
                     .send_replace((generations, may_be_old));
             }
             (Party::Host(_), AdminMessage::Latencies(report)) => self.waits.note(member, report),
+            (Party::Host(host), AdminMessage::PausedGuests(names)) => {
+                self.paused_guests.note(member, vec![(host, names)]);
+            }
             (_, AdminMessage::Holds(certificates)) => {
                 self.keys.issuer.hear(machine, identity.clone(), certificates);
             }
@@ -167,6 +173,7 @@ impl Reception {
                 waits.note(Party::Control(peer), latencies);
                 fleet.note_turned_away_by(peer, turned_away);
             }
+            Gossip::PausedGuests(guests) => self.paused_guests.note(Party::Control(peer), guests),
             Gossip::WantsWriteOff(shard, wanted) => write_offs.note(shard, wanted),
             Gossip::Runs(builds) => self.versions.note_peer(peer, builds),
             Gossip::RosterChanged => registrar.note_change(),
@@ -184,6 +191,10 @@ impl Reception {
             fleet.note_silences();
             let (latencies, turned_away) = (waits.digest(), fleet.turned_away_here());
             links.gossip(&Gossip::Digest { latencies, stalled: waits.stalled_here(), turned_away });
+            let paused = self.paused_guests.here();
+            if !paused.is_empty() && self.versions.in_force() >= Version::PAUSED_GUESTS {
+                links.gossip(&Gossip::PausedGuests(paused));
+            }
             self.gauges.update();
         }
     }

@@ -22,7 +22,7 @@ use crate::catalog::{Catalog, CatalogError};
 use crate::failure::Result;
 use crate::hosts::{Absence, Absentees, Hosts};
 use crate::keys::Keys;
-use crate::members::{Fleet, STALL, Versions, Waits};
+use crate::members::{Fleet, PausedGuests, STALL, Versions, Waits};
 use crate::nodes::doubts::Doubts;
 use crate::nodes::views::NodeViews;
 use crate::part::part;
@@ -39,6 +39,7 @@ part! {
         fleet: Arc<Fleet>,
         versions: Arc<Versions>,
         waits: Arc<Waits>,
+        paused_guests: Arc<PausedGuests>,
         continuity: Arc<Continuity>,
         keys: Arc<Keys>,
         room: Arc<Room>,
@@ -152,6 +153,7 @@ impl Status {
             let stalled = Vec::from_iter(self.waits.stalled());
             let holds = or_else(self.migration_holds.problems(&stalled), || Ok(Vec::new())).await;
             problems.extend(holds.unwrap_or_default());
+            problems.extend(self.of_paused_guests());
             problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problems());
             problems.extend(self.schedules.problems());
@@ -192,6 +194,24 @@ impl Status {
                 ))
             }
         }
+    }
+
+    fn of_paused_guests(&self) -> Option<Problem> {
+        let (roster, paused) = (self.fleet.roster(), self.paused_guests.all());
+        let mut hosts = Vec::from_iter(paused.keys().map(|&host| roster.host_name(host)));
+        let mut guests = Vec::from_iter(paused.into_values().flatten());
+        hosts.sort();
+        guests.sort();
+        (!guests.is_empty()).then(|| {
+            warning(
+                format!("{} guests are paused by an I/O error: {}", guests.len(), list(&guests)),
+                format!(
+                    "Nothing is lost. Once their nodes have room, run `baton host resume {}`. \
+                     For a guest that libvirt does not run, add `--qmp SOCKET`.",
+                    hosts.join(" ")
+                ),
+            )
+        })
     }
 
     fn control_problems(&self, absent: &Absentees) -> Vec<Problem> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mio::{Registry, Token};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, Phase};
+use super::{Client, Phase, Refusal};
 use crate::handover::{Descriptor, Incoming, Outgoing};
 use crate::nbd::{Knock, Outbox, Request};
 
@@ -24,6 +24,7 @@ pub struct Saved {
     unanswered: usize,
     unsent: Bytes,
     knock: Knock,
+    refusal: Option<Refusal>,
 }
 
 impl Client {
@@ -41,6 +42,7 @@ impl Client {
             unanswered,
             unsent: self.outbox.to_bytes(),
             knock: self.knock.clone(),
+            refusal: self.refusal,
         }
     }
 
@@ -54,7 +56,8 @@ impl Client {
         let mut this =
             Self::new(saved.generation, descriptors.take(saved.stream)?, registry, token)?;
         (this.is_device, this.phase, this.knock) = (saved.is_device, saved.phase, saved.knock);
-        (this.is_leaving, this.is_gone) = (saved.is_leaving, saved.is_gone);
+        (this.is_leaving, this.is_gone, this.refusal) =
+            (saved.is_leaving, saved.is_gone, saved.refusal);
         (this.is_readable, this.is_held_up) = (true, !saved.unread.is_empty());
         (this.unread, this.unanswered) = (saved.unread.into(), saved.unanswered);
         this.receiving = saved.receiving.map(|(request, so_far)| {

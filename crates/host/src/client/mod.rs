@@ -1,6 +1,7 @@
 //! One NBD client's connection.
 
 mod handover;
+mod refusal;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 pub use self::handover::Saved;
+pub use self::refusal::Refusal;
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
@@ -69,6 +71,8 @@ pub struct Client {
     pub process: Option<Pid>,
     /// It has chosen its disk, and no other client has had that one open since.
     pub is_alone: bool,
+    /// Set while its guest seems to be paused for want of room.
+    pub refusal: Option<Refusal>,
     stream: UnixStream,
     phase: Phase,
     /// Read from the socket, but not yet taken: part of a message, or requests that lack room.
@@ -132,6 +136,7 @@ impl Client {
             is_device: false,
             process: peer_of(&stream),
             is_alone: false,
+            refusal: None,
             stream,
             phase: Phase::Handshake(Handshake::greet(&mut outbox.headers)),
             unread: Vec::new(),

@@ -26,7 +26,7 @@ use tracing::{debug, warn};
 
 pub use self::handover::Saved;
 use self::rivals::Rivals;
-use crate::client::{Client, ClientError, Intake, Shared};
+use crate::client::{Client, ClientError, Intake, Refusal, Shared};
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
@@ -314,6 +314,11 @@ impl Frontend {
         self.clients_of(generation).next().is_some()
     }
 
+    /// The generations whose guests seem to be paused for want of room.
+    pub fn refused(&self) -> impl Iterator<Item = Generation> {
+        self.clients.values().filter(|it| it.refusal.is_some()).map(|it| it.generation)
+    }
+
     pub fn written_at(&self, generation: Generation) -> Time {
         self.doors.get(&generation).map_or(Time(0), |door| door.shared.written_at.get())
     }
@@ -489,6 +494,17 @@ impl Frontend {
             self.meters.record(now, pending.key, &pending.request, latency);
         }
         if let Some(client) = self.clients.get_mut(&pending.client) {
+            match result {
+                Err(Errno::NoSpc) => {
+                    client.refusal = Refusal::of(client.process, now, &pending.request)
+                }
+                Ok(_) => {
+                    _ = client
+                        .refusal
+                        .take_if(|it| it.is_ended_by(&pending.request, pending.received_at))
+                }
+                Err(_) => {}
+            }
             client.reply(&pending.request, result);
             if client.is_crowded() {
                 self.review_at.get_or_insert(now + REVIEW_INTERVAL);

@@ -42,6 +42,7 @@ pub enum Disks {
 struct Domain {
     disks: Disks,
     sighting: Sighting,
+    has_failed: bool,
 }
 
 impl Domain {
@@ -104,7 +105,8 @@ impl Domains {
     ) -> io::Result<Self> {
         let ((prompts, ends), watched_since) = (Default::default(), baton_net::now());
         let surveyed = connection.domains()?.into_iter().chain(active.keys().copied()).collect();
-        let here = |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here });
+        let here =
+            |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here, has_failed: false });
         let domains = active.into_iter().map(here).collect();
         let mut this =
             Self { connection, sockets, domains, surveyed, prompts, ends, watched_since };
@@ -129,6 +131,15 @@ impl Domains {
     /// A generation whose guest seems to have left or ended, and is worth asking about.
     pub fn poll_prompt(&mut self) -> Option<Generation> {
         self.prompts.pop_first()
+    }
+
+    /// The generations whose guests an I/O error has paused.
+    pub fn failed(&self) -> BTreeSet<Generation> {
+        let listed = self.domains.values().filter_map(|domain| match &domain.disks {
+            Disks::Listed(all) if domain.has_failed => Some(all),
+            _ => None,
+        });
+        listed.flatten().copied().collect()
     }
 
     /// A generation whose guest has ended. Another may have taken its place by now.
@@ -170,8 +181,9 @@ impl Domains {
 
     /// The running domains that could have any disk.
     fn hidden(&self) -> Vec<Uuid> {
-        let is_hidden =
-            |it: &Domain| matches!(it, Domain { disks: Disks::Hidden, sighting: Sighting::Here });
+        let is_hidden = |it: &Domain| {
+            matches!(it, Domain { disks: Disks::Hidden, sighting: Sighting::Here, .. })
+        };
         self.domains.iter().filter(|it| is_hidden(it.1)).map(|it| *it.0).collect()
     }
 
@@ -184,7 +196,7 @@ impl Domains {
         Ok(match (heard, self.connection.state(uuid)?) {
             (Sighting::Migrated(_), None | Some(State::Migrated)) => heard,
             (_, Some(State::PostCopy)) => Sighting::PostCopy,
-            (_, Some(State::Here)) => Sighting::Here,
+            (_, Some(State::Here | State::Failed)) => Sighting::Here,
             _ => Sighting::None,
         })
     }
@@ -212,11 +224,13 @@ impl Domains {
         let sighting = match (state, &known) {
             (Some(State::Inactive), _) | (None, None) => return Ok(()),
             (Some(State::Stopped), _) => Sighting::Stopped,
-            (Some(State::Here), _) => Sighting::Here,
+            (Some(State::Here | State::Failed), _) => Sighting::Here,
             (Some(State::PostCopy), _) => Sighting::PostCopy,
             (Some(State::Migrated), _) => Sighting::Migrated(baton_net::now()),
             (None, Some(known)) => known.sighting,
         };
+        let has_failed =
+            state.map_or(known.as_ref().is_some_and(|it| it.has_failed), |it| it == State::Failed);
         let is_start = known.as_ref().is_none_or(|it| it.sighting != Sighting::Here)
             && sighting == Sighting::Here;
         let disks = match known.map(|it| it.disks) {
@@ -242,7 +256,7 @@ impl Domains {
         {
             self.prompts.extend(all);
         }
-        self.domains.insert(uuid, Domain { disks, sighting });
+        self.domains.insert(uuid, Domain { disks, sighting, has_failed });
         Ok(())
     }
 

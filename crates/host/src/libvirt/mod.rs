@@ -11,7 +11,7 @@ mod rpc;
 mod tests;
 mod watcher;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
@@ -49,6 +49,7 @@ pub struct Libvirt<Asker> {
     watcher: Watcher<Asker>,
     /// Who is to be told of post-copy, and when.
     draining: VecDeque<(Time, Asker)>,
+    failed: BTreeSet<Generation>,
     pause: Pause,
     pauses: u64,
 }
@@ -82,7 +83,13 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
         let watcher = Watcher::start(addresses, inherited, sockets, is_connected, wake)?;
-        Ok(Self { watcher, draining: VecDeque::new(), pause: Pause::None, pauses: 0 })
+        Ok(Self {
+            watcher,
+            draining: VecDeque::new(),
+            failed: BTreeSet::new(),
+            pause: Pause::None,
+            pauses: 0,
+        })
     }
 
     /// There is no answer while libvirt hangs.
@@ -104,6 +111,11 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
             self.pause = Pause::Asked(self.watcher.pause(self.pauses));
         }
         matches!(self.pause, Pause::Begun { .. }) && self.draining.is_empty()
+    }
+
+    /// The generations whose guests an I/O error has paused, by the news so far.
+    pub fn failed(&self) -> &BTreeSet<Generation> {
+        &self.failed
     }
 
     pub fn unpause(&mut self) {
@@ -128,6 +140,10 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                 Report::Prompt(generation) => return Some(News::Prompt(generation)),
                 Report::Ended(generation) => return Some(News::Ended(generation)),
                 Report::WatchedSince(asker, time) => return Some(News::WatchedSince(asker, time)),
+                Report::Failed(failed) => {
+                    self.failed = failed;
+                    continue;
+                }
                 Report::Paused(number, subscription) => {
                     self.pause = match std::mem::replace(&mut self.pause, Pause::None) {
                         Pause::Asked(_until) if number == self.pauses => {

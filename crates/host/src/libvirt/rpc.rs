@@ -32,6 +32,8 @@ pub type Uuid = u128;
 pub enum State {
     /// It runs here, or may yet.
     Here,
+    /// The same, but an I/O error has paused it.
+    Failed,
     /// It is paused, and sends the rest of its memory to a destination that runs it.
     PostCopy,
     Migrated,
@@ -105,6 +107,7 @@ impl Connection {
         };
         // `virDomainState`, and its reason.
         Ok(Some(match (answer.try_get_u32()?, answer.try_get_u32()?) {
+            (3, 5) => State::Failed,
             (3, 12 | 13) => State::PostCopy,
             (5, 0) => State::Inactive,
             (5, 4) => State::Migrated,
@@ -184,6 +187,7 @@ fn decode_event(procedure: u32, mut body: Bytes) -> io::Result<Option<Event>> {
     }
     // `virDomainEventType`, and its detail.
     let state = match take_words(&mut body)? {
+        [3, 2] => State::Failed,
         [3, 7 | 8] => State::PostCopy,
         [2..=4, _] => State::Here,
         [5, 3] => State::Migrated,

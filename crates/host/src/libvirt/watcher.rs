@@ -1,5 +1,6 @@
 //! The thread that keeps a connection to libvirt, and answers questions over it.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::{io, iter, thread};
@@ -32,6 +33,8 @@ enum Order<Asker> {
 pub enum Report<Asker> {
     Prompt(Generation),
     Ended(Generation),
+    /// These are now all whose guests an I/O error has paused.
+    Failed(BTreeSet<Generation>),
     /// With the number of the pause, and the connection if there is one.
     Paused(u64, Option<Subscription>),
     Answer(Asker, Generation, Sighting),
@@ -55,9 +58,16 @@ impl<Asker: Send + 'static> Watcher<Asker> {
         let ((orders, inbox), (outbox, reports)) =
             (mpsc::sync_channel(QUESTIONS_MAX), mpsc::channel());
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let (domains, problem) = (None, None);
-        let link =
-            Link { addresses, sockets, is_connected, bell: bell.try_clone()?, domains, problem };
+        let (domains, problem, failed) = Default::default();
+        let link = Link {
+            addresses,
+            sockets,
+            is_connected,
+            bell: bell.try_clone()?,
+            domains,
+            problem,
+            failed,
+        };
         let report = move |report| drop(outbox.send(report).map(|()| wake()));
         thread::Builder::new()
             .name("libvirt".to_owned())
@@ -97,6 +107,8 @@ struct Link {
     domains: Option<Domains>,
     /// Why the last try to connect failed, so that it is logged once.
     problem: Option<String>,
+    /// As it was last reported.
+    failed: BTreeSet<Generation>,
 }
 
 impl Link {
@@ -173,6 +185,11 @@ impl Link {
     }
 
     fn pass_on<Asker>(&mut self, report: &impl Fn(Report<Asker>)) {
+        let failed = self.domains.as_ref().map(Domains::failed).unwrap_or_default();
+        if failed != self.failed {
+            self.failed = failed.clone();
+            report(Report::Failed(failed));
+        }
         let Some(domains) = &mut self.domains else { return };
         iter::from_fn(|| domains.poll_end()).map(Report::Ended).for_each(report);
         iter::from_fn(|| domains.poll_prompt()).map(Report::Prompt).for_each(report);

@@ -82,7 +82,7 @@ pub struct Request {
     pub command: Command,
     flags: u16,
     cookie: u64,
-    pub(super) offset: u64,
+    pub offset: u64,
     pub length: u32,
 }
 

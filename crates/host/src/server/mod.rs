@@ -2,16 +2,18 @@
 
 mod leaving;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_core::agent::{self, Agent};
+use baton_core::agent::{self, Agent, Standing};
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, NEVER, Place, Poller};
 use baton_proto::admin::{AdminMessage, Command, Done, Whereabouts};
-use baton_proto::{Generation, HostId, Link, Message, Party, Time};
+use baton_proto::limits::PAUSED_GUESTS_MAX;
+use baton_proto::{Generation, HostId, Link, Message, Party, Time, Version};
 use mio::{Events, Token, Waker};
 use tracing::{info, warn};
 
@@ -150,6 +152,7 @@ impl Server {
     fn take_over(&mut self, Inheritance { state, mut descriptors }: Inheritance) -> io::Result<()> {
         self.agent.take_over(state.agent);
         self.frontend.restore(state.frontend, &mut descriptors)?;
+        self.frontend.latencies.expect_report(baton_net::now());
         // The wait is for news that came while no agent ran, or that the last one had yet to save.
         if state.shut_outs != self.shut_outs() {
             self.endpoint.await_revocations(baton_net::now());
@@ -252,6 +255,9 @@ impl Server {
                 News::Answer(asker, whereabouts) => self.tell(now, asker, whereabouts),
             }
         }
+        if !self.libvirt.failed().is_empty() {
+            self.frontend.latencies.expect_report(now);
+        }
     }
 
     fn tell(&mut self, now: Time, asker: Asker, whereabouts: Whereabouts) {
@@ -335,12 +341,34 @@ impl Server {
         self.endpoint.drop_stale_requests(|| self.agent.awaited_tags().collect());
         self.frontend.send();
         if let Some(latencies) = self.frontend.poll_latencies(now) {
-            let controllers = self.endpoint.parties().filter(|it| matches!(it, Party::Control(_)));
-            for controller in controllers.collect::<Vec<_>>() {
-                let report = AdminMessage::Latencies(latencies.clone());
-                self.endpoint.send(controller, Message::Admin(report));
-            }
+            self.tell_controllers(AdminMessage::Latencies(latencies));
+            self.report_paused_guests(now);
         }
         self.endpoint.flush(now);
+    }
+
+    /// It goes with the latencies, and keeps those coming while there are any such guests.
+    #[cold]
+    fn report_paused_guests(&mut self, now: Time) {
+        let paused = self.frontend.refused().chain(self.libvirt.failed().iter().copied());
+        // A guest that is fenced must stay paused.
+        let paused = paused.filter(|&it| self.agent.standing(it) != Some(Standing::Fenced));
+        let names: BTreeSet<_> =
+            paused.filter_map(|it| self.agent.exported(it)).map(|it| it.attachment).collect();
+        if !names.is_empty() && self.version.get() >= Version::PAUSED_GUESTS {
+            self.tell_controllers(AdminMessage::PausedGuests(
+                names.into_iter().take(PAUSED_GUESTS_MAX).collect(),
+            ));
+        }
+        if self.frontend.refused().next().is_some() || !self.libvirt.failed().is_empty() {
+            self.frontend.latencies.expect_report(now);
+        }
+    }
+
+    fn tell_controllers(&mut self, message: AdminMessage) {
+        let controllers = self.endpoint.parties().filter(|it| matches!(it, Party::Control(_)));
+        for controller in controllers.collect::<Vec<_>>() {
+            self.endpoint.send(controller, Message::Admin(message.clone()));
+        }
     }
 }
