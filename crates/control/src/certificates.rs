@@ -81,8 +81,7 @@ impl Certificates {
         let mut invitation = self.keys.invitations.invite(new, admin).await?;
         if new.roles.contains(&api::Role::Node) {
             // The join asks again.
-            let needed_by =
-                timeout(CALL_TIMEOUT / 2, self.needing(&new.name, Default::default())).await;
+            let needed_by = timeout(CALL_TIMEOUT / 2, self.needing(&new.name, None)).await;
             invitation.needed_by = needed_by.ok().and_then(Result::ok).unwrap_or_default();
         }
         Ok(invitation)
@@ -92,7 +91,7 @@ impl Certificates {
     pub async fn join(&self, join: &api::Join, options: api::JoinOptions) -> Result<api::Joined> {
         let may_replace = async {
             if join.role == api::Role::Node && !options.accept_data_loss {
-                let needed_by = self.needing(&join.name, options).await?;
+                let needed_by = self.needing(&join.name, Some(options)).await?;
                 if !needed_by.is_empty() {
                     return Err(Failure::ReplacesLastCopies(join.name.clone(), list(&needed_by)));
                 }
@@ -113,7 +112,9 @@ impl Certificates {
     }
 
     /// The first volumes that can't do without a node, unless the joining machine has its disks.
-    async fn needing(&self, node: &str, joining: api::JoinOptions) -> Result<Vec<String>> {
+    /// An invitation has no such machine yet, and has no copies read.
+    async fn needing(&self, node: &str, joining: Option<api::JoinOptions>) -> Result<Vec<String>> {
+        let (is_final, joining) = (joining.is_some(), joining.unwrap_or_default());
         let kept = joining.has_data_of;
         let is_kept = |node: &Node| {
             Some(node.address.ip()) == kept
@@ -142,7 +143,11 @@ impl Certificates {
                         checked => checked?,
                     }
                 }
-                Ok(self.losses.without_but_for(&node, &exempt).await?.first)
+                let at_risk = match is_final {
+                    true => self.losses.surely_without(&node, &exempt).await?,
+                    false => self.losses.without_but_for(&node, &exempt).await?,
+                };
+                Ok(at_risk.first)
             }
             _ => Ok(Vec::new()),
         }
@@ -167,7 +172,7 @@ impl Certificates {
                 // Two nodes that may each go, but not both, must not be let go at once.
                 transaction.get::<RosterVersion>("").await?;
                 self.registrar.refresh().await?;
-                let at_risk = self.losses.without(&node).await?;
+                let at_risk = self.losses.surely_without(&node, &Default::default()).await?;
                 if at_risk.count > 0 {
                     return Err(Failure::RevokesLastCopies(node.name, list(&at_risk.first)));
                 }

@@ -41,9 +41,9 @@ use crate::reception::Reception;
 use crate::reception::history::Takeovers;
 use crate::reception::joins::Admissions;
 use crate::reception::testimony::Testimony;
-use crate::recovery::Continuity;
 use crate::recovery::Rebuilder;
 use crate::recovery::v18::OldRebuilds;
+use crate::recovery::{Continuity, Witnesses};
 use crate::remnants::Remnants;
 use crate::room::Room;
 use crate::salvage::Salvages;
@@ -120,7 +120,7 @@ impl Controller {
         let (waits, write_offs) = (Arc::<Waits>::default(), Arc::<WriteOffs>::default());
         let paused_guests = Arc::<PausedGuests>::default();
         let registrar = Arc::new(Registrar::new(catalog.clone(), links.clone(), fleet.clone()));
-        let continuity = Arc::new(Continuity::new(&catalog, links.clone()));
+        let continuity = Arc::new(Continuity::new(&catalog, links.clone(), version.clone()));
         let rebuilder = Arc::new(Rebuilder::new(
             &catalog,
             links.clone(),
@@ -131,6 +131,7 @@ impl Controller {
         ));
         let versions =
             Arc::new(Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()));
+        let witnesses = Witnesses::new(&catalog, &links, &fleet, &versions);
         let numbers = Numbers::new(&catalog, &fleet);
         let room = Room::new(&catalog, &links, &targets, &fleet, &versions, &upkeep);
 
@@ -302,7 +303,7 @@ impl Controller {
         );
         let mover = Mover::new(
             &upkeep, &catalog, &links, &targets, &fleet, &metrics, &deletions, &copies, &stakes,
-            &clones, &exports,
+            &clones, &exports, &witnesses,
         );
         let auditor = Auditor::new(
             &upkeep, &catalog, &metrics, &links, &fleet, &deletions, &remnants, &exports,
@@ -310,8 +311,16 @@ impl Controller {
         );
         let drains = Drains::new(&catalog, &links, &fleet);
         let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
-        let approvals =
-            Approvals::new(&catalog, &links, &targets, &fleet, &write_offs, &stakes, &drives);
+        let approvals = Approvals::new(
+            &catalog,
+            &links,
+            &targets,
+            &fleet,
+            &write_offs,
+            &stakes,
+            &drives,
+            &versions,
+        );
         let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
         let deposits = Deposits::new(&catalog, &links, &versions);
@@ -432,6 +441,7 @@ impl Controller {
         let usage = Usage::new(&catalog, &links, &fleet, &versions, &hosts, &drives);
 
         let calls = Arc::new(Calls {
+            witnesses,
             attachments,
             catch_ups,
             certificates,

@@ -207,6 +207,12 @@ pub enum Failure {
     )]
     RevokesLastCopies(String, String),
     #[error(
+        "node {0} can't be given up yet: the other copies of {1} volumes are still being read, in case they \
+         have rotted. Repeat the call. To shut out a hostile node at once, set accept_data_loss \
+         (--accept-data-loss)"
+    )]
+    Rereading(String, usize),
+    #[error(
         "the machine that is node {0} now may have the last copy of data in {1}, or those volumes could \
          not go on without it, and this one would shut it out. Bring it or their other nodes back, or \
          join under another name. To give up that data, set accept_data_loss (--accept-data-loss)"
@@ -459,7 +465,7 @@ pub enum CatalogError {
     Unavailable(String),
     #[error(
         "the controller waits for the nodes to confirm that its catalog is current; try again once \
-         any is running. After a reboot or an upgrade it needs most of them, or \
+         any is running. After a reboot or an upgrade it needs all but one rack of them, or \
          `baton catalog trust`"
     )]
     Unconfirmed,
@@ -501,7 +507,7 @@ impl Failure {
             HungUp | Overtaken(..) | Unconfirmed => Code::Unavailable,
             SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
-            SourceSilent(..) => Code::Unavailable,
+            SourceSilent(..) | Rereading(..) => Code::Unavailable,
             BackupsUnfinalised | Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
             Unpromoted { .. } | HalfFilled(_) | HalfUpdated { .. } => Code::Conflict,
             Rebuilding => Code::Rebuilding,

@@ -22,6 +22,7 @@ use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
 use crate::outlook::Outlook;
 use crate::peers::Peers;
+use crate::rereads::Rereads;
 use crate::store::{Store, Ticket};
 use crate::tuning::{HISTORY_MAX, LIST_MAX};
 
@@ -87,6 +88,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub peers: Peers,
     pub agenda: Agenda,
     pub absences: Absences,
+    pub rereads: Rereads,
     pub outlook: Outlook,
     pub sharing: Sharing,
     pub long_reads: LongReads,
@@ -130,6 +132,7 @@ impl<S: Store> Context<S> {
             identity,
             peers: Peers::default(),
             absences: Absences::new(now),
+            rereads: Rereads::default(),
             outlook: Outlook::default(),
             sharing: Sharing::new(now),
             long_reads: LongReads::default(),

@@ -30,6 +30,7 @@ mod outlook;
 mod peers;
 mod probes;
 mod replication;
+mod rereads;
 pub mod shard;
 mod silence;
 pub mod store;

@@ -5,7 +5,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use baton_proto::admin::{CommandError, Done};
-use baton_proto::checksum;
 use baton_proto::deposit::{Deposit, DepositCommand, Receipt, SignedDeposit};
 
 use crate::drives::ballast;
@@ -54,9 +53,7 @@ impl Deposits {
         if held.is_some_and(|held| held.version >= new.version && held != *new) {
             return Ok(false);
         }
-        let mut bytes = postcard::to_stdvec(signed).expect("it is plain data");
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        ballast::save(&self.data, &self.folder.join(new.slot.to_string()), &bytes)?;
+        ballast::save_summed(&self.data, &self.folder.join(new.slot.to_string()), signed)?;
         self.receipts().insert(new.slot, Receipt::new(new, &signed.chain));
         Ok(true)
     }
@@ -64,9 +61,7 @@ impl Deposits {
 
 /// A file that is damaged or unreadable counts as none, and so is sent again.
 fn read(folder: &Path, slot: u16) -> Option<Box<SignedDeposit>> {
-    let bytes = std::fs::read(folder.join(slot.to_string())).ok()?;
-    let (body, sum) = bytes.split_last_chunk()?;
-    postcard::from_bytes(body).ok().filter(|_| checksum(body).to_le_bytes() == *sum)
+    ballast::read_summed(&folder.join(slot.to_string()))
 }
 
 #[cfg(test)]

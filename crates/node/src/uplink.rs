@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
-use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Listing, Site};
+use baton_proto::admin::{AdminMessage, CatalogMark, Command, CommandError, Done, Listing, Site};
 use baton_proto::deposit::{Deposit, DepositCommand};
 use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::roster::RosterCommand;
@@ -20,6 +20,7 @@ use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
 use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::Config;
+use crate::catalog_marks::CatalogMarks;
 use crate::deposits::Deposits;
 
 /// A shard with this many messages waiting is stuck, and further calls to it are dropped.
@@ -30,6 +31,8 @@ const GATHERING_TIME: Duration = Duration::from_millis(20);
 /// A node with this many rosters waiting to be saved has a hung disk, and drops any more.
 const ROSTERS_WAITING_MAX: usize = 8;
 const DEPOSITS_WAITING_MAX: usize = Deposit::SEAL as usize;
+/// Each controller sends one at a time.
+const MARKS_WAITING_MAX: usize = 16;
 
 /// What the uplink passes on to a shard.
 #[allow(clippy::large_enum_variant, reason = "nearly all news is an event")]
@@ -73,6 +76,8 @@ pub struct Uplink {
     outbox: Arc<Mailbox<(Party, Forwarded)>>,
     roster_orders: SyncSender<Order<RosterCommand>>,
     deposit_orders: SyncSender<Order<DepositCommand>>,
+    catalog_marks: CatalogMarks,
+    mark_orders: SyncSender<Order<CatalogMark>>,
     /// Taken from the outbox, and due to be sent at `send_at`.
     gathered: Vec<(Party, Forwarded)>,
     send_at: Time,
@@ -94,6 +99,7 @@ impl Uplink {
         endpoint.join(directory.clone(), &config.controllers);
         let outbox = Mailbox::new(poll.registry(), Token(0))?;
         let (rosters, mut deposits) = (directory.clone(), Deposits::new(&config.data));
+        let marks = CatalogMarks::open(&config.data);
         Ok(Self {
             me: Listing {
                 node: NodeId::named(&config.name),
@@ -112,6 +118,8 @@ impl Uplink {
             deposit_orders: keep("deposits", DEPOSITS_WAITING_MAX, &outbox, move |it| {
                 deposits.obey(it)
             })?,
+            catalog_marks: marks.clone(),
+            mark_orders: keep("marks", MARKS_WAITING_MAX, &outbox, move |it| marks.flush(it))?,
             outbox,
             gathered: Vec::new(),
             send_at: NEVER,
@@ -196,6 +204,13 @@ impl Uplink {
                 {
                     let order = Order { controller, member: forwarded.member, tag, command };
                     drop(self.deposit_orders.try_send(order));
+                } else if let ControlMessage::Admin(AdminMessage::Command {
+                    tag,
+                    command: Command::FlushCatalogMark(command),
+                }) = forwarded.message
+                {
+                    let order = Order { controller, member: forwarded.member, tag, command };
+                    drop(self.mark_orders.try_send(order));
                 } else if let Party::Shard(shard) = forwarded.member
                     && shard.node == self.me.node
                     && let Some(inbox) = self.inboxes.get(usize::from(shard.index))
@@ -230,6 +245,7 @@ impl Uplink {
         };
         let done = match command {
             Command::CatalogMark => Done::CatalogMark(self.directory.catalog_mark()),
+            Command::FlushedCatalogMarks => Done::CatalogMarks(self.catalog_marks.list()),
             Command::Recollect => {
                 let (mut recollection, mut me) = (self.directory.recollect(), self.me.clone());
                 for listed in recollection.nodes.extract_if(.., |it| it.node == self.me.node) {

@@ -166,6 +166,20 @@ impl Others {
         })
     }
 
+    /// Those that have a copy of the volume itself.
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        self.found().iter().map(|(shard, _)| *shard).collect()
+    }
+
+    /// Takes in what those shards have said when told to read their copies through. Says whether `copy` can
+    /// be judged without rot that nobody has found: copies that were read stand in for it, or all were read.
+    pub fn are_read_enough(mut self, copy: AtStake, answers: Vec<Found>) -> bool {
+        let asked = self.shards();
+        self.lineage.splice(..self.lineage.len().min(1), [answers]);
+        is_replaceable(copy, &self).is_ok()
+            || self.shards() == asked && replicas(self.found()).all(|it| !it.is_verifying)
+    }
+
     fn found(&self) -> &[Found] {
         self.lineage.first().map_or(&[], Vec::as_slice)
     }

@@ -632,6 +632,13 @@ pub enum Command {
     /// To a host: end these, of the block devices that no export has claimed since its agent started,
     /// and list the rest. Each is a generation, and a volume's name. Since version 20.
     StrayDevices { over: Vec<(Generation, String)> },
+    /// To a node, as any of its shards. It is answered once the mark is flushed. Since version 21.
+    FlushCatalogMark(CatalogMark),
+    /// To a node, as any of its shards: the marks that it has flushed. Since version 21.
+    FlushedCatalogMarks,
+    /// To a shard: like `Copies`, but its replica counts as being verified until it has been read through.
+    /// That begins with the first of these commands for each `cause`. Since version 21.
+    Reread { volume: VolumeId, cause: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -678,6 +685,7 @@ pub enum Done {
     Deposit(Option<Box<SignedDeposit>>),
     Reaches(bool),
     StrayDevices(Vec<(Generation, String)>),
+    CatalogMarks(Vec<CatalogMark>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -86,6 +86,10 @@ impl Version {
     pub const METRICS_TOKEN: Self = Self(21);
     /// Hosts tell of the guests that an I/O error has paused.
     pub const PAUSED_GUESTS: Self = Self(21);
+    /// Two nodes flush the catalog's mark before a call is answered.
+    pub const FLUSHED_MARKS: Self = Self(21);
+    /// A shard can be asked to read its copy through.
+    pub const REREADS: Self = Self(21);
 }
 
 thread_local! {

@@ -1,15 +1,17 @@
 //! Whatever gives up a node says first if a last copy may go with it, and needs `accept_data_loss`.
 
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::PathBuf;
 use std::{fs, thread};
 
-use baton_api::{Node, NodeMode};
+use baton_api::{DriveState, Node, NodeMode};
 use baton_local::Shape;
+use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
-use crate::control_edges::{first_byte, kill, write};
+use crate::control_edges::{first_byte, kill, status, write};
 use crate::half_done::{lose_catalog, rebuild_with};
-use crate::harness::{GIB, Ran, TestCluster, baton, fetch, post, wait_until};
+use crate::harness::{GIB, Ran, TestCluster, baton, fetch, noise, post, wait_until};
 use crate::replaced_machines::Successor;
 use crate::salvage::name_once_replaced;
 
@@ -255,4 +257,76 @@ fn a_rebuild_beside_a_running_node_with_a_dead_drive_gives_up_and_names_the_driv
     kill(&cluster, &["n3"]);
     rebuild_with(&cluster, "--expel n3").ok();
     assert_eq!(first_byte(uri), 7);
+}
+
+/// Only n1 has a good copy of a block, and nobody knows. Also returns the volume's export, and that block.
+fn rotten_but_on_n1() -> (TestCluster, String, Vec<u8>) {
+    let (cluster, block) = (crate::drives::cluster_with(2, 1), noise(1, 4096));
+    let uri = cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"].clone();
+    // They are spread over both drives, and are too large to stay in memory.
+    let mut disk = Client::connect(&uri).unwrap();
+    (0..8).for_each(|at| disk.write(at << 20, &block.repeat(256)).unwrap());
+    cluster.api.wait_healthy("db");
+    for node in ["n2", "n3"] {
+        wait_until("it had every block", || places_of(&cluster, node, &block).len() >= 8 * 256);
+        for (path, at) in places_of(&cluster, node, &block) {
+            fs::File::options()
+                .write(true)
+                .open(path)
+                .unwrap()
+                .write_all_at(&[!block[0]], at)
+                .unwrap();
+        }
+    }
+    (cluster, uri, block)
+}
+
+fn places_of(cluster: &TestCluster, node: &str, block: &[u8]) -> Vec<(PathBuf, u64)> {
+    let mut found = Vec::new();
+    let folders = ["d0", "d1"].map(|it| cluster.process(node).entry().data.join(it));
+    for path in folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path()) {
+        let bytes = fs::read(&path).unwrap();
+        let copies = bytes.chunks(4096).zip(0..).filter(|it| it.0 == block);
+        found.extend(copies.map(|(_, at)| (path.clone(), 4096 * at)));
+    }
+    found
+}
+
+fn assert_whole(uri: &str, block: &[u8]) {
+    let found = Client::connect(uri).unwrap().read(0, 8 << 20);
+    assert!(found.expect("the last good copy has gone") == block.repeat(8 * 256));
+}
+
+/// L436.
+#[test]
+fn a_node_is_not_revoked_with_the_last_copy_of_blocks_that_have_rotted_unnoticed() {
+    let (cluster, uri, block) = rotten_but_on_n1();
+    kill(&cluster, &["n1"]);
+    let revoke = || cluster.api.post("revocations", json!({ "role": "node", "name": "n1" }));
+    revoke().refused(409, "last copy of data in db");
+    cluster.revive("n1");
+    wait_until("the others were mended from it", || revoke().status == 200);
+    kill(&cluster, &["n1"]);
+    assert_whole(&uri, &block);
+}
+
+/// L436.
+#[test]
+fn a_failing_drive_is_not_written_off_with_the_last_copy_of_blocks_that_have_rotted_unnoticed() {
+    let (cluster, uri, block) = rotten_but_on_n1();
+    crate::drives::fail_first_drive(&cluster, "n1");
+    let mut scratch = Client::connect(&uri).unwrap();
+    wait_until("the write-off was held up", || {
+        scratch.write(16 << 20, &noise(2, 1 << 20)).unwrap();
+        let node = cluster.api.get("nodes/n1").ok::<Node>();
+        assert!(node.drives.iter().all(|it| it.state != DriveState::Failed), "it was written off");
+        status(&cluster.api)
+            .problems
+            .iter()
+            .any(|it| it.message.contains("last copy of blocks of db"))
+    });
+    // That ends the fault.
+    kill(&cluster, &["n1"]);
+    cluster.revive("n1");
+    assert_whole(&uri, &block);
 }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use baton_api::{CatalogState, Migration, MigrationState, Node, NodeMode, Rebuild};
-use baton_local::{Role, Shape};
+use baton_local::{Program, Role, Shape};
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
@@ -18,7 +18,7 @@ use crate::control_edges::{
 use crate::etcd::{Etcd, cluster_on};
 use crate::failure_domains::delay_disk;
 use crate::half_done::{lose_catalog, rebuild_with};
-use crate::harness::{Api, GIB, TestCluster, wait_until};
+use crate::harness::{Api, BATON, GIB, TestCluster, wait_until};
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 
@@ -298,10 +298,9 @@ fn a_rebooted_controller_goes_on_beside_one_node_if_a_peer_uses_the_catalog() {
     wait_until_current("c1");
 }
 
-/// A node saves the catalog's mark once a minute, so a power cut can take it back to before a backup.
+/// W280. A node saves its directory once a minute, so a power cut can take that back to before a backup.
 #[test]
 fn a_catalog_from_just_before_a_power_cut_answers_no_call() {
-    baton_known_bug::known_bug!("W280" fails with "the old catalog has answered");
     let cluster = TestCluster::start();
     let api = &cluster.api;
     create(api, "disk");
@@ -326,6 +325,30 @@ fn a_catalog_from_just_before_a_power_cut_answers_no_call() {
         );
         status(api).catalog == CatalogState::Old
     });
+}
+
+/// W280. The call changes no log, and the power fails as soon as it is answered.
+#[test]
+fn a_restored_controller_waits_for_a_witness_of_its_last_call_though_most_nodes_are_up() {
+    let shape = Shape { nodes: 5, racks: 5, ..Shape::default() };
+    let mut cluster = TestCluster::on_volatile_disks(&shape, &Program::at(BATON));
+    // The controller goes on running, since nodes save a new run's mark at once.
+    kill(&cluster, &["h1", "h2", "n1", "n2", "n3"]);
+    cluster.process("c1").pause().unwrap();
+    copy_machine(&cluster, false);
+    cluster.process("c1").resume().unwrap();
+    cluster.baton("invite later --as host").ok();
+    cluster.disks.iter().for_each(|disk| disk.cut_power());
+    kill(&cluster, &["c1", "n4", "n5"]);
+    cluster.disks.iter_mut().for_each(|disk| disk.restore_power());
+
+    copy_machine(&cluster, true);
+    reboot_controller(&cluster);
+    revive(&cluster, &["c1", "n1", "n2", "n3"]);
+    // Each call waits a second for the catalog to be confirmed.
+    (0..3).for_each(|_| assert_eq!(cluster.api.send("GET", "volumes", "").status, 503));
+    cluster.process("n4").start().unwrap();
+    wait_until_old(&cluster.api);
 }
 
 /// K31.

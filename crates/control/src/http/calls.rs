@@ -24,7 +24,7 @@ use crate::nodes::drives::Drives;
 use crate::nodes::modes::NodeModes;
 use crate::nodes::racks::Racks;
 use crate::nodes::views::NodeViews;
-use crate::recovery::Rebuilder;
+use crate::recovery::{Rebuilder, Witnesses};
 use crate::room::Room;
 use crate::salvage::Salvages;
 use crate::salvage::exports::RemnantExports;
@@ -78,4 +78,5 @@ pub struct Calls {
     pub volume_deletions: Arc<VolumeDeletions>,
     pub volume_views: Arc<VolumeViews>,
     pub waiting: Arc<Waiting>,
+    pub witnesses: Arc<Witnesses>,
 }

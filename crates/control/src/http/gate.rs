@@ -18,13 +18,15 @@ use super::extract::malformed;
 use crate::failure::{Failure, Result};
 use crate::metrics::Call;
 use crate::metrics::Metrics;
+use crate::recovery::Witnesses;
 use crate::waiting::Waiting;
 use crate::{Config, Tokens};
 
 /// Calls of each kind that run at once. This bounds the load that a pileup puts on the nodes.
 const RUNNING_MAX: usize = 128;
 const WAITING_MAX: usize = 8192;
-/// With the call's own time limit, this keeps every answer within ten seconds.
+const ANSWER_MAX: Duration = Duration::from_secs(10);
+/// With the call's own time limit, this keeps every answer within [`ANSWER_MAX`].
 const WAIT_MAX: Duration = Duration::from_secs(3);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A stranger can have a join's body held in memory, so it is far smaller than other calls'.
@@ -32,6 +34,7 @@ const JOIN_BYTES_MAX: usize = 4096;
 
 pub struct Gate {
     metrics: Arc<Metrics>,
+    witnesses: Arc<Witnesses>,
     admin_tokens: Tokens,
     read_tokens: Tokens,
     /// Each kind waits in a lane of its own, so that a flood of one starves no other.
@@ -90,9 +93,10 @@ pub async fn hold(
 }
 
 impl Gate {
-    pub fn new(metrics: Arc<Metrics>, config: &Config) -> Self {
+    pub fn new(metrics: Arc<Metrics>, witnesses: Arc<Witnesses>, config: &Config) -> Self {
         Self {
             metrics,
+            witnesses,
             admin_tokens: config.admin_tokens.clone(),
             read_tokens: config.read_tokens.clone(),
             changes: Lane::new(),
@@ -134,6 +138,7 @@ impl Gate {
         let (caller, _wanted) = Socket::caller_of(&mut request);
         // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
         let change = tokio::spawn(async move {
+            let began = Instant::now();
             let _turn = self.changes.enter().await?;
             caller.check()?;
             // It may take effect though this controller does not live to answer it.
@@ -142,6 +147,10 @@ impl Gate {
             let response = caller.serve(next.run(request)).await;
             let status = response.status().as_u16();
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, status);
+            if response.status().is_success() {
+                let left = ANSWER_MAX.saturating_sub(began.elapsed());
+                drop(timeout(left, self.witnesses.flush()).await);
+            }
             Ok(response)
         });
         change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))

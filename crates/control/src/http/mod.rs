@@ -77,7 +77,7 @@ pub async fn serve(
 pub fn router(parts: Arc<Calls>, metrics: Arc<Metrics>, config: &Config) -> Router {
     let (calls, document) = routes::calls();
     let document = document.to_json().expect("the document is plain JSON");
-    let gate = Arc::new(gate::Gate::new(metrics, config));
+    let gate = Arc::new(gate::Gate::new(metrics, parts.witnesses.clone(), config));
     calls
         .fallback(async || Failure::NoSuchCall)
         .method_not_allowed_fallback(async || Failure::NoSuchCall)

@@ -15,12 +15,16 @@ use tokio::time::{Instant, sleep};
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
 use crate::deletions::Deletions;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::members::Fleet;
 use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
 use crate::part::part;
 use crate::problems::named;
 use crate::upkeep::write_offs::{Approvals, is_vouched_for};
+
+/// How long one call waits for copies to be read through. The reading goes on without it.
+const READING_WAIT: Duration = Duration::from_secs(2);
+const READING_POLL: Duration = Duration::from_millis(50);
 
 /// The volumes that wait for a node's vote, by the word of their only other voters.
 #[derive(Default)]
@@ -126,7 +130,29 @@ impl Losses {
         self.without_but_for(node, &BTreeSet::new()).await
     }
 
-    /// The same, where the node has no voter of the `exempt` volumes.
+    /// As [`without_but_for`](Self::without_but_for), and rot can't hide a loss: the other copies are read first.
+    pub async fn surely_without(
+        &self,
+        node: &Node,
+        exempt: &BTreeSet<VolumeId>,
+    ) -> Result<api::Sample> {
+        let at_risk = self.without_but_for(node, exempt).await?;
+        if at_risk.count > 0 {
+            return Ok(at_risk);
+        }
+        let deadline = Instant::now() + READING_WAIT;
+        loop {
+            // The survivor of each of those has read its copy by itself.
+            let waiting = self.awaited(node).waiting;
+            match self.approvals.count_unread(node, node.id().0, &(&waiting | exempt)).await? {
+                0 => return self.without_but_for(node, exempt).await,
+                _ if Instant::now() < deadline => sleep(READING_POLL).await,
+                unread => return Err(Failure::Rereading(node.name.clone(), unread)),
+            }
+        }
+    }
+
+    /// The same as `without`, where the node has no voter of the `exempt` volumes.
     pub async fn without_but_for(
         &self,
         node: &Node,

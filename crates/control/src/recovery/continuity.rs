@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use baton_api::{CatalogState, NodeMode};
+use baton_daemon::ClusterVersion;
 use baton_plan::rebuild::continuity::{Poll, bears};
-use baton_proto::NodeId;
 use baton_proto::admin::{AdminMessage, CatalogMark, Command, Done};
 use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::{Identity, NodeId, Role, Version};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -28,6 +29,7 @@ pub struct Continuity {
     catalog: Catalog,
     guard: Arc<Guard>,
     links: Arc<Links>,
+    version: ClusterVersion,
     /// The nodes whose gateway this controller is.
     nodes: Mutex<HashMap<NodeId, Witness>>,
     wake: Notify,
@@ -66,12 +68,13 @@ enum Witness {
 }
 
 impl Continuity {
-    pub fn new(catalog: &Catalog, links: Arc<Links>) -> Self {
+    pub fn new(catalog: &Catalog, links: Arc<Links>, version: ClusterVersion) -> Self {
         Self {
             guarded: catalog.clone(),
             catalog: catalog.unguarded(),
             guard: catalog.guard().clone(),
             links,
+            version,
             nodes: Mutex::default(),
             wake: Notify::new(),
             closed_at: Mutex::new(Instant::now()),
@@ -154,7 +157,10 @@ impl Continuity {
             true => self.poll().await?,
             false => Default::default(),
         };
+        let of_heard = heard.iter().map(|(name, _)| self.with_flushed_marks(name, None));
+        let of_heard = join_all(Vec::from_iter(of_heard)).await;
         marks.extend(heard.iter().filter_map(|(name, mark)| Some((name.clone(), (*mark)?))));
+        marks.extend(of_heard.into_iter().flatten().flatten());
         if let Some(why) = self.nodes_objection(era, &marks).await? {
             return self.condemn(why).await;
         }
@@ -240,23 +246,43 @@ impl Continuity {
         let ask = async |node: &Node| {
             let party = Machine::Node(node.id()).party();
             match self.links.command_if_alive(party, Command::CatalogMark).await {
-                Some(Ok(Done::CatalogMark(mark))) => Some(mark.map(|it| (node.name.clone(), it))),
+                Some(Ok(Done::CatalogMark(mark))) => {
+                    self.with_flushed_marks(&node.name, mark).await
+                }
                 _ => None,
             }
         };
         let answers = join_all(nodes.iter().map(ask).collect::<Vec<_>>()).await;
-        let answers: Vec<_> = answers.into_iter().flatten().collect();
-        let marks: Vec<_> = answers.iter().flatten().cloned().collect();
-        let may_be_restored = self.may_be_restored();
-        Ok((
-            Poll {
-                nodes: nodes.len(),
-                answers: answers.len(),
-                marks: marks.len(),
-                may_be_restored,
-            },
-            marks,
-        ))
+        let has_mark = |answer: &Option<Vec<_>>| answer.as_ref().is_some_and(|it| !it.is_empty());
+        let revoked = self.catalog.all::<Identity>("").await?;
+        let unheard = nodes.iter().zip(&answers).filter(|(node, answer)| {
+            !has_mark(answer) && !revoked.contains(&Identity::new(Role::Node, &node.name))
+        });
+        let poll = Poll {
+            nodes: nodes.len(),
+            answers: answers.iter().flatten().count(),
+            marks: answers.iter().filter(|it| has_mark(it)).count(),
+            unheard_racks: BTreeSet::from_iter(unheard.map(|(node, _)| &node.rack)).len(),
+            may_be_restored: self.may_be_restored(),
+        };
+        Ok((poll, answers.into_iter().flatten().flatten().collect()))
+    }
+
+    /// Adds to the mark that a node has just shown, whose message has brought this controller up to its version.
+    async fn with_flushed_marks(
+        &self,
+        name: &str,
+        shown: Option<CatalogMark>,
+    ) -> Option<Vec<(String, CatalogMark)>> {
+        let mut marks = Vec::from_iter(shown);
+        if self.version.get() >= Version::FLUSHED_MARKS {
+            let party = Machine::Node(NodeId::named(name)).party();
+            match self.links.command_if_alive(party, Command::FlushedCatalogMarks).await {
+                Some(Ok(Done::CatalogMarks(flushed))) => marks.extend(flushed),
+                _ => return None,
+            }
+        }
+        Some(marks.into_iter().map(|mark| (name.to_owned(), mark)).collect())
     }
 
     /// Why the catalog is old, if it does not bear this controller's marks.

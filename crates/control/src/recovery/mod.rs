@@ -16,6 +16,7 @@ mod continuity;
 mod rows;
 mod survey;
 pub mod v18;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,6 +33,7 @@ use tokio::time::{sleep, timeout};
 use self::backups::Backups;
 pub use self::continuity::Continuity;
 use self::survey::Surveyed;
+pub use self::witnesses::Witnesses;
 use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::{Era, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError};

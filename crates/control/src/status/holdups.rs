@@ -98,6 +98,19 @@ impl Holdups {
     async fn of_write_off(&self, wanted: Wanted) -> Problem {
         let obstacles = self.approvals.obstacles(&wanted, baton_proto::limits::SILENCE);
         let waits = or_else(async { obstacles.await.ok() }, || None).await;
+        if waits.as_ref().is_some_and(Vec::is_empty)
+            && self
+                .fleet
+                .sighting(wanted.from)
+                .is_some_and(|it| it.up && it.report.remnants.count == 0)
+        {
+            let name = self.fleet.roster().node_name(wanted.from);
+            return warning(
+                format!("node {name} waits to write off {}", wanted.write_off.what),
+                "Nothing: that follows once the other copies of its volumes have been read, in case \
+                 they have rotted.",
+            );
+        }
         let reasons = [
             (&[Wait::Unknown, Wait::Writes][..], "writes to"),
             (&[Wait::Blocks], "blocks of"),

@@ -173,10 +173,11 @@ impl Status {
                  But a node that reboots while another is down holds their volumes until then.",
             )),
             Err(_) if self.continuity.may_be_restored() => Some(warning(
-                "the controller has rebooted or been upgraded, and most nodes have yet to confirm that \
+                "the controller has rebooted or been upgraded, and too few nodes have confirmed that \
                  its catalog is current, so calls are held".into(),
-                "Start the nodes. If most are gone, and the controller was not restored from a backup, \
-                 run `baton catalog trust`. If it was, run `baton catalog rebuild --force`.",
+                "Start the nodes: it needs most of them, and all but one rack. If they are gone, and the \
+                 controller was not restored from a backup, run `baton catalog trust`, which needs one \
+                 node. If it was, run `baton catalog rebuild --force`.",
             )),
             Err(_) => Some(warning(
                 "no node has confirmed yet that the catalog is current, so calls are held".into(),

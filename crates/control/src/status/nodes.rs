@@ -126,7 +126,7 @@ impl NodeProblems {
         let obstacle = match rebuild {
             Rebuild::Whole | Rebuild::Partial => None,
             Rebuild::NoPlace => Some(format!(
-                "No other node can take its replicas: add a node or free space, in rack {} or in one \
+                "No other node can take its replicas: add a node or make room, in rack {} or in one \
                  that its volumes don't use.",
                 node.rack
             )),

@@ -24,6 +24,7 @@ use crate::members::{Described, Fleet, Links, Targets};
 use crate::metrics::Metrics;
 use crate::nodes::stakes::Stakes;
 use crate::part::part;
+use crate::recovery::Witnesses;
 use crate::snapshots::clones::Clones;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +47,7 @@ part! {
         stakes: Arc<Stakes>,
         clones: Arc<Clones>,
         exports: Arc<Exports>,
+        witnesses: Arc<Witnesses>,
     }
 }
 
@@ -183,6 +185,7 @@ impl Mover {
                 transaction.put(&next);
                 transaction.commit().await?;
                 tracing::info!(volume = name, ?cause, from = ?next.from, to = ?next.to, "moving");
+                self.witnesses.flush().await;
             }
         }
         // A move can be over before the reconciler would come to the hosts. It tells those that miss this.

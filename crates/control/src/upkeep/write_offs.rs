@@ -5,17 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_plan::release::{AtStake, Others, Wait, may_release};
-use baton_proto::admin::HeldReplica;
-use baton_proto::{NodeId, VolumeId};
+use baton_proto::admin::{Command, Done, HeldReplica};
+use baton_proto::limits::SILENCE;
+use baton_proto::{NodeId, Party, ShardId, Version, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, Rebuilt};
 use crate::failure::{Result, known};
-use crate::members::{Fleet, Links, Targets, Wanted, WriteOffs};
+use crate::members::{Fleet, Links, Targets, Versions, Wanted, WriteOffs};
 use crate::nodes::drives::Drives;
-use crate::nodes::stakes::{Stake, Stakes};
+use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
 use crate::part::part;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -32,6 +33,7 @@ part! {
         write_offs: Arc<WriteOffs>,
         stakes: Arc<Stakes>,
         drives: Arc<Drives>,
+        versions: Arc<Versions>,
     }
 }
 
@@ -57,6 +59,13 @@ impl Approvals {
         if !self.obstacles(&wanted, TARGET_TIME).await?.is_empty() {
             return Ok(());
         }
+        // A drive of a node that runs may still read, or may again. What is read through is judged anew.
+        if self.fleet.is_up(wanted.from)
+            && (self.count_unread(node, wanted.write_off.id, &BTreeSet::new()).await? > 0
+                || !self.obstacles(&wanted, TARGET_TIME).await?.is_empty())
+        {
+            return Ok(());
+        }
         // This comes last, since a salvage may just have frozen a copy.
         if !self.stakes.remnants_on(node).await?.is_empty() {
             return Ok(());
@@ -64,6 +73,39 @@ impl Approvals {
         self.stakes.give_up(transaction).await?;
         tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
         self.drives.approve(&node.name, &wanted).await.map(drop)
+    }
+
+    /// Has the other copies of the node's volumes read through, once for each `cause`. Counts the volumes
+    /// for which the node may still have the last copy of a block that has rotted unnoticed.
+    pub async fn count_unread(
+        &self,
+        node: &Node,
+        cause: u64,
+        exempt: &BTreeSet<VolumeId>,
+    ) -> Result<usize> {
+        if self.versions.in_force() < Version::REREADS {
+            return Ok(0);
+        }
+        let (mut stakes, sound) = (self.stakes.of(node).await?, self.sound_beside(node).await);
+        stakes.retain(|it| !exempt.contains(&it.id));
+        let is_read = async |stake: &Stake| {
+            let (copy, others) = self.copies(stake, node.id(), None, &sound, SILENCE).await;
+            let reread = async |shard: ShardId| {
+                let command = Command::Reread { volume: stake.id, cause };
+                match self.links.command_if_alive(Party::Shard(shard), command).await {
+                    Some(Ok(Done::Copies(all))) => all.into_iter().map(|it| (shard, it)).collect(),
+                    _ => Vec::new(),
+                }
+            };
+            let answers = join_all(Vec::from_iter(others.shards().into_iter().map(reread))).await;
+            others.are_read_enough(copy, answers.concat())
+        };
+        let mut unread = 0;
+        for some in stakes.chunks(ASKED_AT_ONCE) {
+            let verdicts = join_all(Vec::from_iter(some.iter().map(is_read))).await;
+            unread += verdicts.into_iter().filter(|is_read| !is_read).count();
+        }
+        Ok(unread)
     }
 
     /// The other nodes that are members, and whose drives all work. A clone's origin may be on any.
@@ -176,9 +218,9 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use baton_net::{Authority, Credentials};
-    use baton_proto::admin::{AdminMessage, Command, Done, DriveCommand, WriteOff};
+    use baton_proto::admin::{AdminMessage, DriveCommand, WriteOff};
     use baton_proto::gateway::ControlMessage;
-    use baton_proto::{Identity, Party, Role, ShardId};
+    use baton_proto::{Identity, Role};
 
     use super::*;
     use crate::catalog::rows::RosterVersion;
@@ -211,8 +253,18 @@ mod tests {
         let (targets, stakes) =
             (Arc::new(Targets::new(links.clone())), Stakes::new(&catalog, &fleet, &registrar));
         let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
-        let approvals =
-            Approvals::new(&catalog, &links, &targets, &fleet, &write_offs, &stakes, &drives);
+        let version = baton_daemon::ClusterVersion::new(Version::NEWEST, Vec::new());
+        let versions = Versions::new("c1", version, catalog.clone(), links.clone(), fleet.clone());
+        let approvals = Approvals::new(
+            &catalog,
+            &links,
+            &targets,
+            &fleet,
+            &write_offs,
+            &stakes,
+            &drives,
+            &versions.into(),
+        );
         let mut join = catalog.transaction();
         let row = serde_json::json!({
             "name": "n1", "rack": "r1", "address": "127.0.0.1:1", "mode": "active",

@@ -176,7 +176,7 @@ impl Reinstatement {
                 });
             }
         } else if std::mem::take(&mut self.reports_waited) > 0 {
-            cx.store.set_rereading(group.volume, false);
+            cx.rereads.stop_unless_wanted(&mut cx.store, group.volume);
         }
     }
 

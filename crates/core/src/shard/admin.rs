@@ -83,6 +83,14 @@ impl<S: Store + 'static> Shard<S> {
                 }
             }
             Command::Copies { volume } => return Ok(Done::Copies(self.copies(volume))),
+            Command::Reread { volume, cause } => {
+                let mut copies = self.copies(volume);
+                let cx = self.cx();
+                for copy in copies.iter_mut().filter(|it| !it.is_remnant) {
+                    copy.is_verifying |= !cx.rereads.is_done(cx.now, &mut cx.store, volume, cause);
+                }
+                return Ok(Done::Copies(copies));
+            }
             Command::Discard { volume, copy } => self.discard(volume, copy),
             Command::Freeze { volume, copy, report } => {
                 self.freeze_on_command(volume, copy, report)?

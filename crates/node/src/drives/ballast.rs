@@ -48,6 +48,20 @@ pub fn save(data: &Path, path: &Path, contents: &[u8]) -> io::Result<()> {
     result
 }
 
+/// The same for a value, with a checksum.
+pub fn save_summed(data: &Path, path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+    let mut bytes = postcard::to_stdvec(value).expect("it is plain data");
+    bytes.extend(baton_proto::checksum(&bytes).to_le_bytes());
+    save(data, path, &bytes)
+}
+
+/// A file that is damaged or unreadable counts as none.
+pub fn read_summed<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
+    let bytes = std::fs::read(path).ok()?;
+    let (body, sum) = bytes.split_last_chunk()?;
+    postcard::from_bytes(body).ok().filter(|_| baton_proto::checksum(body).to_le_bytes() == *sum)
+}
+
 /// Returns whether any was left.
 fn release(data: &Path, bytes: u64) -> io::Result<bool> {
     let file = File::options().write(true).open(data.join(FILE))?;

@@ -10,6 +10,8 @@ use std::time::Duration;
 use baton_proto::admin::CatalogMark;
 use baton_proto::limits::{GATEWAY_SILENCE, REPLICAS};
 
+/// A call is answered once nodes in so many racks have flushed the catalog's mark. A volume's majority has as many.
+pub const WITNESS_RACKS: usize = 2;
 /// How long members are given to find a controller that has just started.
 pub const GATHERING_TIME: Duration = GATEWAY_SILENCE.saturating_mul(2);
 
@@ -31,6 +33,8 @@ pub struct Poll {
     pub answers: usize,
     /// Those of the answers that had a mark.
     pub marks: usize,
+    /// The racks that have a node which has shown no mark, and is not revoked.
+    pub unheard_racks: usize,
     /// The controller's machine has rebooted, so its own mark may have gone back with the catalog.
     pub may_be_restored: bool,
 }
@@ -38,13 +42,14 @@ pub struct Poll {
 impl Poll {
     /// Most nodes must vouch for the catalog. Once the others have had time to connect, one will do:
     /// a salvage needs a controller just when most nodes are gone. But that one may have been down since
-    /// a backup, so it does not do for a controller that may be restored.
+    /// a backup. So may most nodes, and a controller that may be restored must hear a witness of every call.
     pub fn confirms(self, waited: Duration) -> bool {
         let had_no_volumes = self.nodes < REPLICAS;
         let too_few = if self.may_be_restored { self.nodes / 2 } else { 0 };
-        self.nodes == 0
-            || 2 * self.marks > self.nodes
-            || self.answers >= self.nodes
-            || (waited >= GATHERING_TIME && (self.answers > too_few || had_no_volumes))
+        let are_enough = 2 * self.marks > self.nodes
+            || (waited >= GATHERING_TIME && (self.answers > too_few || had_no_volumes));
+        let may_miss_a_call =
+            self.may_be_restored && !had_no_volumes && self.unheard_racks >= WITNESS_RACKS;
+        self.answers >= self.nodes || (are_enough && !may_miss_a_call)
     }
 }

@@ -240,12 +240,32 @@ fn a_catalog_bears_the_marks_of_its_own_past_alone() {
 #[test]
 fn a_catalog_that_has_had_volumes_is_never_used_before_a_node_has_answered() {
     let confirms = |nodes, answers| {
-        let poll = Poll { nodes, answers, marks: answers, may_be_restored: false };
+        let poll = Poll { nodes, answers, marks: answers, ..Poll::default() };
         (poll.confirms(Default::default()), poll.confirms(GATHERING_TIME))
     };
     assert_eq!([confirms(0, 0), confirms(3, 2)], [(true, true); 2]);
     assert_eq!([confirms(2, 0), confirms(3, 1)], [(false, true); 2]);
     assert_eq!(confirms(3, 0), (false, false));
+}
+
+/// W280. Nodes are bits, and every set of them is tried as a call's witnesses and as those that answer.
+#[test]
+fn a_controller_that_may_be_restored_hears_a_witness_of_every_call() {
+    for layout in [&[0, 1, 2][..], &[0, 0, 1, 1, 2, 2], &[0, 1, 2, 3, 4], &[0, 0, 0, 0, 0, 1, 2]] {
+        let (nodes, all) = (layout.len(), (1_u32 << layout.len()) - 1);
+        let racks = |set: u32| {
+            BTreeSet::from_iter((0..nodes).filter(|it| set >> it & 1 == 1).map(|it| layout[it]))
+                .len()
+        };
+        for heard in 0..=all {
+            let (answers, unheard_racks) = (heard.count_ones() as usize, racks(all & !heard));
+            let poll =
+                Poll { nodes, answers, marks: answers, unheard_racks, may_be_restored: true };
+            let is_safe = (0..=all).filter(|it| racks(*it) >= 2).all(|it| it & heard != 0);
+            let is_wanted = is_safe && 2 * answers > nodes;
+            assert_eq!(poll.confirms(GATHERING_TIME), is_wanted, "{layout:?}, {heard:b}");
+        }
+    }
 }
 
 #[test]
