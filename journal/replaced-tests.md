@@ -1368,3 +1368,11 @@ These tested rules that [descent](order-of-backups.md) has replaced. None has be
 | The four tests of a name that is in doubt | Two tests, with the same sequences. The doubt begins with the other cluster's first backup, and a failover ends it only with descent. |
 | `a_pruned_backups_cluster_is_told_by_the_later_backups_alone` | Nothing is inferred from later backups any more. `a_standby_takes_only_what_is_known_to_be_from_its_cluster` demands a refusal in both of its cases. |
 | The three tests of late backups, for L290 and L291 | One test, which demands the whole order, the newest and what pruning keeps, in each of their cases. |
+
+## Damage that parity now mends
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `Folder::spoil` in the backup crate's `tests/damage.rs`; `a_manifest_that_cannot_be_read…`; `of_two_backups_of_one_snapshot…` | Each does the same damage, and takes that object's parity away too. They demand the same. | Not yet reviewed. |
+| `any_object_without_parity_that_is_changed…` | It strips all parity first, and demands the same. `tests/mending.rs` has the cases with parity. | Not yet reviewed. |
+| `a_vms_backups_in_a_folder_hold_only_changes…` | A backup of one changed block may send 12 KiB, where it was 8, since its parity counts. `S3::objects` leaves parity out. | Not yet reviewed. |

@@ -1,17 +1,21 @@
 # L233: a large VM's backup may build on rot that nothing has read
 
+Fixed, as far as parity goes. Damage beyond that is a [limit](../../docs/BACKUPS.md).
+
 ## How it showed
 
-**Open.** It is what remains of [L79](L79-a-backup-built-on-damage.md). An object rots with no change to its listing. Up to 15 more backups of a VM of over 256 MiB exit with 0, and don't restore (D2).
+It was what remained of [L79](L79-a-backup-built-on-damage.md). An object rotted with no change to its listing. Up to 15 more backups of a VM of over 256 MiB exited with 0, and did not restore (D2).
+One bit withheld the whole VM.
 
 ## Cause
 
-Each backup rereads only a share of what it builds on.
+Each backup rereads only a share of what it builds on, and nothing could mend an object.
 
 ## Fix
 
-None, by [decision](../whole-backups.md). The only cure is to fetch the whole VM in every backup, as `backup verify` does.
+[Parity](../parity-in-backups.md) with each pack, page and manifest, which any reader mends from. `backup restore --accept-data-loss` keeps what is readable.
 
 ## Tests
 
-`a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed`, which is expected to fail.
+`a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed`, which had been marked as failing; the backup crate's `tests/mending.rs`, and the seeded tests in `parity.rs`;
+and `rot_is_mended_and_a_restore_that_accepts_loss_keeps_the_rest`, with real processes.

@@ -3,9 +3,10 @@
 //! ```text
 //! baton-backups.json           the format's number, and which key the rest is sealed with
 //! vms/VM/backups/ID            a manifest: for each disk, the page of each GiB that has data
-//! vms/VM/backups/ID.made       empty: it tells a manifest that is lost from one that was deleted
+//! vms/VM/backups/ID.made       its parity, or empty: it tells a manifest that is lost from one that was deleted
 //! vms/VM/backups/RANDOM.hold   what a running backup or restore needs
 //! vms/VM/data/RUN-SUM          a page, which says where each block of its GiB is; or a pack of blocks
+//! vms/VM/data/RUN-SUM.parity   what mends that
 //! vms/VM/data/RUN-SUM.suspect  empty: a reader has found that pack damaged
 //! ```
 //!
@@ -25,6 +26,7 @@ mod manifest;
 mod markers;
 mod mounts;
 mod page;
+mod parity;
 mod prune;
 mod read;
 mod repository;
@@ -45,7 +47,7 @@ pub use hold::Hold;
 pub use location::Location;
 pub use manifest::{BackupId, Disk, Manifest, Origin, Summary};
 pub use prune::{ABANDON_AFTER, Swept};
-pub use read::{Before, Verdict};
+pub use read::{Before, Lost, Verdict};
 pub use repository::{Repository, Vm};
 pub use retention::Expiry;
 pub use seal::Key;

@@ -17,6 +17,29 @@ pub enum Before<T> {
     Unknown,
 }
 
+/// Part of a disk that a damaged object held.
+#[derive(Debug)]
+pub struct Lost {
+    pub damage: String,
+    /// In order. For a page, all that it could have held.
+    pub ranges: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Copy)]
+enum OnDamage {
+    Fail,
+    GoOn,
+}
+
+impl OnDamage {
+    fn sort<T>(self, read: Result<T>) -> Result<Result<T, String>> {
+        match self {
+            Self::Fail => read.map(Ok),
+            Self::GoOn => damage_apart(read),
+        }
+    }
+}
+
 /// What verifying has found of one backup.
 #[derive(Debug)]
 pub struct Verdict {
@@ -34,6 +57,27 @@ impl Vm {
         sink: Arc<dyn Sink>,
         progress: Arc<dyn Progress>,
     ) -> Result<u64> {
+        Ok(self.restore_disk(disk, before, sink, progress, OnDamage::Fail).await?.0)
+    }
+
+    /// Gives a sink that holds zeros all of this disk that can be read. Returns what is left as zeros.
+    pub async fn restore_readable(
+        &self,
+        disk: &Disk,
+        sink: Arc<dyn Sink>,
+        progress: Arc<dyn Progress>,
+    ) -> Result<Vec<Lost>> {
+        Ok(self.restore_disk(disk, Before::Zeros, sink, progress, OnDamage::GoOn).await?.1)
+    }
+
+    async fn restore_disk(
+        &self,
+        disk: &Disk,
+        before: Before<&Disk>,
+        sink: Arc<dyn Sink>,
+        progress: Arc<dyn Progress>,
+        on_damage: OnDamage,
+    ) -> Result<(u64, Vec<Lost>)> {
         let page_of = |disk: &Disk, number| {
             disk.pages.get(&number).copied().map_or(Before::Zeros, Before::Backup)
         };
@@ -46,10 +90,12 @@ impl Vm {
             let (new, sink, progress) =
                 (disk.pages.get(&number).copied(), sink.clone(), progress.clone());
             (before != page_of(disk, number))
-                .then(|| self.clone().restore_page(span, new, before, sink, progress))
+                .then(|| self.clone().restore_page(span, new, before, sink, progress, on_damage))
         };
         let jobs = page::spans(disk.size_bytes).filter_map(job).collect();
-        Ok(each(PAGES_AT_ONCE, jobs).await?.into_iter().sum())
+        let (bytes, lost): (Vec<u64>, Vec<_>) =
+            each(PAGES_AT_ONCE, jobs).await?.into_iter().unzip();
+        Ok((bytes.into_iter().sum(), lost.into_iter().flatten().collect()))
     }
 
     async fn restore_page(
@@ -59,9 +105,13 @@ impl Vm {
         before: Before<ObjectId>,
         sink: Arc<dyn Sink>,
         progress: Arc<dyn Progress>,
-    ) -> Result<u64> {
+        on_damage: OnDamage,
+    ) -> Result<(u64, Vec<Lost>)> {
         let new = match new {
-            Some(id) => self.get_page(id).await?,
+            Some(id) => match on_damage.sort(self.get_page(id).await)? {
+                Ok(page) => page,
+                Err(damage) => return Ok((0, vec![Lost { damage, ranges: vec![span] }])),
+            },
             None => Page::default(),
         };
         let old = match before {
@@ -78,24 +128,33 @@ impl Vm {
             let (vm, sink, progress) = (self.clone(), sink.clone(), progress.clone());
             async move {
                 let _room = vm.room_for_pack().await;
-                let data = vm.get_pack(pack).await?;
+                let data = match on_damage.sort(vm.get_pack(pack).await)? {
+                    Ok(data) => data,
+                    Err(damage) => {
+                        progress.done(bytes_of(&parts));
+                        let ranges = parts.iter().map(|(at, part)| *at..at + part.len() as u64);
+                        return Ok(Some(Lost { damage, ranges: ranges.collect() }));
+                    }
+                };
                 blocking(move || {
-                    sink.write(&data, &parts).map(|()| progress.done(bytes_of(&parts)))
+                    sink.write(&data, &parts)?;
+                    progress.done(bytes_of(&parts));
+                    Ok(None)
                 })
                 .await
             }
         };
         let needed = new.packs.into_iter().zip(writes).filter(|(_, parts)| !parts.is_empty());
         let jobs = needed.map(job).collect();
-        each(PACKS_AT_ONCE, jobs).await?;
+        let lost = each(PACKS_AT_ONCE, jobs).await?.into_iter().flatten().collect();
         if !zeros.is_empty() {
             blocking(move || sink.zero(&zeros)).await?;
         }
-        Ok(bytes)
+        Ok((bytes, lost))
     }
 
-    /// Reads all that a restore of each backup would, but what they share only once. It writes
-    /// nothing. A backup that is deleted meanwhile gets no verdict.
+    /// Reads all that a restore of each backup would, but what they share only once. It changes
+    /// nothing but what it mends. A backup that is deleted meanwhile gets no verdict.
     pub async fn verify(
         &self,
         ids: &[BackupId],
@@ -143,7 +202,7 @@ impl Vm {
             let (vm, progress) = (self.clone(), progress.clone());
             async move {
                 let _room = vm.room_for_pack().await;
-                let damage = damage_apart(vm.get_pack(pack).await)?.err();
+                let damage = damage_apart(vm.check_pack(pack).await)?.err();
                 progress.done(pack.bytes());
                 Ok((pack, damage))
             }

@@ -1,8 +1,10 @@
 //! Opening a repository, and getting, putting and listing its objects.
 
+mod mending;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use baton_proto::{NAME_RULE, is_valid_name};
@@ -27,6 +29,7 @@ const LABEL: &str = "baton-backups.json";
 const PROBE: &str = "baton-backups.probe";
 const FORMAT: u32 = 1;
 const SUSPECT: &str = ".suspect";
+const PARITY: &str = ".parity";
 const RECEIPT: &str = ".made";
 pub(crate) const HOLD: &str = ".hold";
 
@@ -46,6 +49,7 @@ struct Shared {
     store: Arc<dyn ObjectStore>,
     sealer: Sealer,
     packs: Semaphore,
+    on_mended: OnceLock<fn(&str)>,
 }
 
 /// One VM's part of a repository. It shares nothing with the others.
@@ -54,6 +58,8 @@ pub struct Vm {
     shared: Arc<Shared>,
     name: Arc<str>,
     steps: Arc<AtomicU64>,
+    /// The keys have been refused a write, so a reader tries no more.
+    is_read_only: Arc<AtomicBool>,
 }
 
 /// All that keeps a VM's pages and packs from being swept.
@@ -66,17 +72,26 @@ pub(crate) struct Roots {
     pub markers: Markers,
 }
 
+/// An object that has been read, and has passed its checks.
+struct Found<T> {
+    value: T,
+    /// What the storage holds, or should.
+    stored: Vec<u8>,
+    is_mended: bool,
+}
+
 /// A page or a pack, as it is listed.
 #[derive(Default)]
 pub(crate) struct Stored {
     pub stamp: Option<Stamp>,
     /// A reader has found it damaged.
     pub is_suspect: bool,
+    pub parity_bytes: Option<u64>,
 }
 
 impl Stored {
     pub fn bytes(&self) -> u64 {
-        self.stamp.as_ref().map_or(0, |it| it.bytes)
+        self.stamp.as_ref().map_or(0, |it| it.bytes) + self.parity_bytes.unwrap_or(0)
     }
 }
 
@@ -99,7 +114,8 @@ impl Repository {
         create: bool,
     ) -> Result<Self> {
         let (sealer, packs) = (Sealer(key), Semaphore::new(PACKS_AT_ONCE));
-        let this = Self(Arc::new(Shared { location, store, sealer, packs }));
+        let on_mended = OnceLock::new();
+        let this = Self(Arc::new(Shared { location, store, sealer, packs, on_mended }));
         this.check(create).await.map(|()| this)
     }
 
@@ -149,13 +165,24 @@ impl Repository {
         Ok(())
     }
 
+    /// `report` gets a sentence for each damaged object that its parity has made readable.
+    pub fn on_mended(self, report: fn(&str)) -> Self {
+        self.0.on_mended.get_or_init(|| report);
+        self
+    }
+
     pub fn location(&self) -> &Location {
         &self.0.location
     }
 
     pub fn vm(&self, name: &str) -> Result<Vm> {
         match is_valid_name(name) {
-            true => Ok(Vm { shared: self.0.clone(), name: name.into(), steps: Arc::default() }),
+            true => Ok(Vm {
+                shared: self.0.clone(),
+                name: name.into(),
+                steps: Arc::default(),
+                is_read_only: Arc::default(),
+            }),
             false => {
                 Err(Error::Usage(format!("{name:?} is not a name, which must be {NAME_RULE}")))
             }
@@ -237,10 +264,17 @@ impl Vm {
     }
 
     pub async fn manifest(&self, id: BackupId) -> Result<Manifest> {
-        match self.get_root(&id.to_string()).await? {
-            Some(manifest) => Ok(manifest),
+        let (path, receipt) = (self.root_path(id), self.root_path(id) + RECEIPT);
+        match self.get(&path, Some(&receipt), parse_root).await? {
+            // It is not put back, since that could undo its deletion.
+            Some(Found { value, is_mended, .. }) => {
+                if is_mended {
+                    self.report_mended(&path, false);
+                }
+                Ok(value)
+            }
             None if self.has_root(&format!("{id}{RECEIPT}")).await? => {
-                Err(Error::damaged(self.root_path(id), MISSING))
+                Err(Error::damaged(path, MISSING))
             }
             None => Err(Error::NotFound(format!("{} has no backup {id}", self.name))),
         }
@@ -264,8 +298,9 @@ impl Vm {
     }
 
     pub(crate) async fn publish(&self, manifest: &Manifest) -> Result<()> {
-        self.put_root(&manifest.id.to_string(), manifest).await?;
-        self.put_empty_root(&format!("{}{RECEIPT}", manifest.id)).await?;
+        let path = self.root_path(manifest.id);
+        let stored = self.put(&path, json(manifest)).await?;
+        self.put_parity(&(path + RECEIPT), stored).await?;
         // It may have been pruned between the two, which must not look like a loss.
         if !self.has_root(&manifest.id.to_string()).await? {
             self.delete(manifest.id).await?;
@@ -299,11 +334,11 @@ impl Vm {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        self.get(self.root_path(name), |_, contents| serde_json::from_slice(&contents).ok()).await
+        Ok(self.get(&self.root_path(name), None, parse_root).await?.map(|it| it.value))
     }
 
     pub(crate) async fn put_root(&self, name: &str, root: &impl Serialize) -> Result<()> {
-        self.put(self.root_path(name), json(root)).await.map(drop)
+        self.put(&self.root_path(name), json(root)).await.map(drop)
     }
 
     pub(crate) async fn put_empty_root(&self, name: &str) -> Result<()> {
@@ -324,33 +359,49 @@ impl Vm {
                 objects.entry(id).or_default().stamp = stamp;
             } else if let Some(id) = name.strip_suffix(SUSPECT).and_then(ObjectId::parse) {
                 objects.entry(id).or_default().is_suspect = true;
+            } else if let Some(id) = name.strip_suffix(PARITY).and_then(ObjectId::parse) {
+                objects.entry(id).or_default().parity_bytes = Some(stamp.map_or(0, |it| it.bytes));
             }
         }
         Ok(objects)
     }
 
     pub(crate) async fn get_page(&self, id: ObjectId) -> Result<Page> {
-        self.get_object(id, |contents| Page::decode(&contents)).await
+        Ok(self.find_page(id).await?.value)
     }
 
-    /// One that is found damaged is marked, where the keys allow, so that the next backup reads it too.
     pub(crate) async fn get_pack(&self, pack: Pack) -> Result<Vec<u8>> {
-        let decode = move |it: Vec<u8>| (it.len() as u64 == pack.bytes()).then_some(it);
-        let read = self.get_object(pack.id, decode).await;
-        let is_changed = matches!(&read, Err(Error::Damaged { sign, .. }) if sign == CHANGED);
-        if is_changed || matches!(read, Err(Error::Unreadable { .. })) {
-            drop(self.shared.put_empty(&(self.data_path(pack.id) + SUSPECT)).await);
+        Ok(self.find_pack(pack).await?.value)
+    }
+
+    /// As [`get_page`](Self::get_page), and it sees to its parity where the keys allow.
+    pub(crate) async fn check_page(&self, id: ObjectId) -> Result<Page> {
+        let Found { value, stored, .. } = self.find_page(id).await?;
+        self.try_writing(self.renew_parity(id, stored)).await;
+        Ok(value)
+    }
+
+    /// The same for a pack.
+    pub(crate) async fn check_pack(&self, pack: Pack) -> Result<()> {
+        let stored = self.find_pack(pack).await?.stored;
+        self.try_writing(self.renew_parity(pack.id, stored)).await;
+        Ok(())
+    }
+
+    /// For an object that an earlier attempt has stored. Returns the bytes that had to be sent for its
+    /// parity, unless it is damaged.
+    pub(crate) async fn complete_object(&self, id: ObjectId) -> Result<Option<u64>> {
+        match damage_apart(self.get_object(id, |_| Some(())).await)? {
+            Ok(found) => self.renew_parity(id, found.stored).await.map(Some),
+            Err(_) => Ok(None),
         }
-        read
     }
 
-    pub(crate) async fn is_whole(&self, id: ObjectId) -> Result<bool> {
-        Ok(damage_apart(self.get_object(id, |_| Some(())).await)?.is_ok())
-    }
-
-    /// Returns the bytes that it takes.
-    pub(crate) async fn put_object(&self, id: ObjectId, contents: Vec<u8>) -> Result<u64> {
-        self.put(self.data_path(id), contents).await
+    /// Returns the bytes that it takes, and those of its parity.
+    pub(crate) async fn put_object(&self, id: ObjectId, contents: Vec<u8>) -> Result<[u64; 2]> {
+        let path = self.data_path(id);
+        let stored = self.put(&path, contents).await?;
+        Ok([stored.len() as u64, self.put_parity(&(path + PARITY), stored).await?])
     }
 
     /// Whether the bucket would keep this object's bytes, as an old version, once it is deleted. One
@@ -370,9 +421,10 @@ impl Vm {
 
     pub(crate) async fn delete_objects(&self, objects: Vec<(ObjectId, Stored)>) -> Result<()> {
         let mut paths = Vec::new();
-        for (id, Stored { is_suspect, .. }) in objects {
+        for (id, Stored { is_suspect, parity_bytes, .. }) in objects {
             paths.push(Ok(self.data_path(id).into()));
             paths.extend(is_suspect.then(|| Ok((self.data_path(id) + SUSPECT).into())));
+            paths.extend(parity_bytes.map(|_| Ok((self.data_path(id) + PARITY).into())));
         }
         let mut deletions = self.shared.store.delete_stream(stream::iter(paths).boxed());
         while let Some(deletion) = deletions.next().await {
@@ -404,48 +456,96 @@ impl Vm {
         format!("vms/{}/data/{name}", self.name)
     }
 
+    async fn find_page(&self, id: ObjectId) -> Result<Found<Page>> {
+        self.get_object(id, |contents| Page::decode(&contents)).await
+    }
+
+    /// One that is found damaged is marked, where the keys allow, so that the next backup reads it too.
+    async fn find_pack(&self, pack: Pack) -> Result<Found<Vec<u8>>> {
+        let decode = move |it: Vec<u8>| (it.len() as u64 == pack.bytes()).then_some(it);
+        let read = self.get_object(pack.id, decode).await;
+        let is_changed = matches!(&read, Err(Error::Damaged { sign, .. }) if sign == CHANGED);
+        if is_changed || matches!(read, Err(Error::Unreadable { .. })) {
+            drop(self.shared.put_empty(&(self.data_path(pack.id) + SUSPECT)).await);
+        }
+        read
+    }
+
     async fn get_object<T: Send + 'static>(
         &self,
         id: ObjectId,
-        decode: impl FnOnce(Vec<u8>) -> Option<T> + Send + 'static,
-    ) -> Result<T> {
+        decode: impl Fn(Vec<u8>) -> Option<T> + Copy + Send + 'static,
+    ) -> Result<Found<T>> {
         let check = move |sealer: &Sealer, contents: Vec<u8>| {
             Some(contents).filter(|it| sealer.sum(it) == id.1).and_then(decode)
         };
-        let found = self.get(self.data_path(id), check).await?;
-        found.ok_or_else(|| Error::damaged(self.data_path(id), MISSING))
+        let (path, parity) = (self.data_path(id), self.data_path(id) + PARITY);
+        let found = self.get(&path, Some(&parity), check).await?;
+        let found = found.ok_or_else(|| Error::damaged(&path, MISSING))?;
+        if found.is_mended {
+            let is_put_back = self.try_writing(self.put_bytes(&path, found.stored.clone())).await;
+            self.report_mended(&path, is_put_back);
+        }
+        Ok(found)
     }
 
+    /// One that is damaged is mended, if it has `parity` and that is enough.
     async fn get<T: Send + 'static>(
         &self,
-        path: String,
-        decode: impl FnOnce(&Sealer, Vec<u8>) -> Option<T> + Send + 'static,
-    ) -> Result<Option<T>> {
-        let stored = match self.shared.get(&path).await {
-            Err(Error::Storage(cause)) if self.shared.get(LABEL).await.is_ok() => {
-                return Err(Error::Unreadable { object: path, cause });
-            }
-            stored => stored?,
+        path: &str,
+        parity: Option<&str>,
+        decode: impl Fn(&Sealer, Vec<u8>) -> Option<T> + Copy + Send + 'static,
+    ) -> Result<Option<Found<T>>> {
+        let open = |stored: Vec<u8>, is_mended| {
+            let (shared, path) = (self.shared.clone(), path.to_owned());
+            blocking(move || {
+                let contents = shared.sealer.open(&path, stored.clone());
+                Ok(match contents.and_then(|it| decode(&shared.sealer, it)) {
+                    Some(value) => Ok(Found { value, stored, is_mended }),
+                    None => Err(stored),
+                })
+            })
         };
-        self.step();
-        let Some(stored) = stored else { return Ok(None) };
-        let shared = self.shared.clone();
-        blocking(move || {
-            let decoded =
-                shared.sealer.open(&path, stored).and_then(|it| decode(&shared.sealer, it));
-            decoded.map(Some).ok_or_else(|| Error::damaged(path, CHANGED))
-        })
-        .await
+        let (damaged, damage) = match self.get_stored(path).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(stored)) => match open(stored, false).await? {
+                Ok(found) => return Ok(Some(found)),
+                Err(stored) => (Some(stored), Error::damaged(path, CHANGED)),
+            },
+            Err(error @ Error::Unreadable { .. }) => (None, error),
+            Err(error) => return Err(error),
+        };
+        let Some(parity) = parity else { return Err(damage) };
+        let Some(mended) = self.mend(path, parity, damaged).await? else { return Err(damage) };
+        open(mended, true).await?.map(Some).map_err(|_| damage)
     }
 
-    async fn put(&self, path: String, contents: Vec<u8>) -> Result<u64> {
-        let (shared, to) = (self.shared.clone(), Path::from(&*path));
-        let stored = blocking(move || Ok(shared.sealer.seal(&path, &contents))).await?;
+    async fn get_stored(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        match self.shared.get(path).await {
+            Err(Error::Storage(cause)) if self.shared.get(LABEL).await.is_ok() => {
+                Err(Error::Unreadable { object: path.into(), cause })
+            }
+            stored => stored.inspect(|_| self.step()),
+        }
+    }
+
+    /// Returns what it has stored.
+    async fn put(&self, path: &str, contents: Vec<u8>) -> Result<Vec<u8>> {
+        let (shared, name) = (self.shared.clone(), path.to_owned());
+        let stored = blocking(move || Ok(shared.sealer.seal(&name, &contents))).await?;
+        self.put_bytes(path, stored.clone()).await.map(|_| stored)
+    }
+
+    async fn put_bytes(&self, path: &str, stored: Vec<u8>) -> Result<u64> {
         let bytes = stored.len() as u64;
-        self.shared.store.put(&to, stored.into()).await?;
+        self.shared.store.put(&path.into(), stored.into()).await?;
         self.step();
         Ok(bytes)
     }
+}
+
+fn parse_root<T: DeserializeOwned>(_: &Sealer, contents: Vec<u8>) -> Option<T> {
+    serde_json::from_slice(&contents).ok()
 }
 
 fn json(value: &impl Serialize) -> Vec<u8> {

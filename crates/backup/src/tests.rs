@@ -1,6 +1,7 @@
 //! Backups of a model disk, in storage that can fail, pause and rot.
 
 mod damage;
+mod mending;
 mod order;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,6 +151,8 @@ struct Link {
     calls_left: Arc<AtomicI64>,
     dies: bool,
     is_full: bool,
+    /// Reads of this object's first sector fail.
+    bad_sector: Option<Path>,
     paused: Arc<Notify>,
     woken: Arc<Notify>,
 }
@@ -157,7 +160,15 @@ struct Link {
 impl Link {
     fn new(store: &Arc<InMemory>, dies: bool) -> Self {
         let (calls_left, (paused, woken)) = (Arc::new(i64::MAX.into()), Default::default());
-        Self { store: store.clone(), calls_left, dies, is_full: false, paused, woken }
+        Self {
+            store: store.clone(),
+            calls_left,
+            dies,
+            is_full: false,
+            bad_sector: None,
+            paused,
+            woken,
+        }
     }
 
     async fn open(&self, calls: i64) -> Vm {
@@ -234,6 +245,10 @@ impl ObjectStore for Link {
     }
 
     async fn get_opts(&self, at: &Path, how: os::GetOptions) -> os::Result<os::GetResult> {
+        let is_beyond = matches!(&how.range, Some(os::GetRange::Bounded(it)) if it.start >= BLOCK);
+        if self.bad_sector.as_ref() == Some(at) && !is_beyond {
+            return Err(os::Error::Generic { store: "link", source: "bad sector".into() });
+        }
         self.pass().await?.get_opts(at, how).await
     }
 
@@ -499,10 +514,18 @@ async fn a_restore_that_has_begun_ends_well_though_its_backup_is_pruned() {
 }
 
 #[tokio::test]
-async fn any_object_that_is_changed_cut_swapped_or_missing_is_found_and_never_restored() {
+async fn any_object_without_parity_that_is_changed_cut_swapped_or_missing_is_found_and_never_restored()
+ {
     for key in [None, key()] {
         let good = Arc::new(InMemory::new());
         let (_, backups) = two_backups(&open(good.clone(), key.clone()).await.unwrap()).await;
+        for path in paths(&good).await {
+            match path.extension() {
+                Some("parity") => good.delete(&path).await.unwrap(),
+                Some("made") => drop(good.put(&path, "".into()).await.unwrap()),
+                _ => {}
+            }
+        }
         let mut all = paths(&good).await;
         all.retain(|path| path.extension() != Some("made"));
         let read = async |path| good.get(path).await.unwrap().bytes().await.unwrap().to_vec();
@@ -563,7 +586,8 @@ async fn a_repository_opens_only_with_the_key_that_it_was_made_with_and_shows_no
         assert!(matches!(open(store.clone(), wrong).await, Err(Error::Usage(_))));
         for path in paths(&store).await.iter().filter(|it| it.as_ref().contains("/data/")) {
             let bytes = store.get(path).await.unwrap().bytes().await.unwrap();
-            assert_eq!(zstd::zstd_safe::find_frame_compressed_size(&bytes).is_ok(), is_plain);
+            let is_frame = zstd::zstd_safe::find_frame_compressed_size(&bytes).is_ok();
+            assert_eq!(is_frame, is_plain && path.extension().is_none());
         }
     }
 }

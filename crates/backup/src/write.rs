@@ -221,7 +221,7 @@ impl Writer {
         }
         let old = match before {
             Some(id) => {
-                let page = damage_apart(self.vm.get_page(id).await)?;
+                let page = damage_apart(self.vm.check_page(id).await)?;
                 page.inspect_err(|damage| self.progress.avoids(damage)).ok()
             }
             None => None,
@@ -309,11 +309,15 @@ impl Writer {
     }
 
     async fn store(&self, id: ObjectId, contents: Vec<u8>) -> Result<ObjectId> {
-        if !(self.audit.was_there(id) && self.vm.is_whole(id).await?) {
-            let bytes = self.vm.put_object(id, contents).await?;
-            self.audit.note_sent(id, bytes);
+        if self.audit.was_there(id)
+            && let Some(bytes) = self.vm.complete_object(id).await?
+        {
             self.sent_bytes.fetch_add(bytes, Relaxed);
+            return Ok(id);
         }
+        let [bytes, parity_bytes] = self.vm.put_object(id, contents).await?;
+        self.audit.note_sent(id, bytes);
+        self.sent_bytes.fetch_add(bytes + parity_bytes, Relaxed);
         Ok(id)
     }
 }

@@ -1,5 +1,7 @@
 //! What backups and pruning make of damage that is there already.
 
+use std::path::PathBuf;
+
 use baton_known_bug::known_bug;
 
 use super::*;
@@ -20,7 +22,13 @@ impl Folder {
         Self { dir, vm: repository.vm("vm").unwrap() }
     }
 
+    /// It loses its parity too, so nothing mends it.
     async fn spoil(&self, backup: &Manifest, pack: usize, is_silent: bool) {
+        let path = self.flip_a_bit(backup, pack, is_silent).await;
+        std::fs::remove_file(path.with_extension("parity")).unwrap();
+    }
+
+    async fn flip_a_bit(&self, backup: &Manifest, pack: usize, is_silent: bool) -> PathBuf {
         let id = self.vm.get_page(backup.disks[0].pages[&0]).await.unwrap().packs[pack].id;
         let path = self.dir.path().join(format!("vms/vm/data/{id}"));
         let (written, mut bytes) =
@@ -28,7 +36,8 @@ impl Folder {
         bytes[9] ^= 1;
         std::fs::write(&path, bytes).unwrap();
         let time = written.unwrap() + Duration::from_secs((!is_silent).into());
-        std::fs::File::open(path).unwrap().set_modified(time).unwrap();
+        std::fs::File::open(&path).unwrap().set_modified(time).unwrap();
+        path
     }
 }
 
@@ -312,20 +321,21 @@ async fn a_manifest_that_cannot_be_read_is_kept_and_lets_the_others_expire() {
     let (mut disk, [(first, _), (second, _)]) = two_backups(&folder.vm).await;
     disk.back_up(&folder.vm, Some(&second)).await.unwrap();
     let path = folder.dir.path().join(format!("vms/vm/backups/{}", first.id));
+    std::fs::write(format!("{}.made", path.display()), "no parity").unwrap();
     std::fs::remove_file(&path).unwrap();
     std::os::unix::fs::symlink(&path, &path).unwrap();
     let Expiry { expired, spared } = folder.vm.expiry(LAST).await.unwrap();
     assert_eq!((expired, spared), (vec![second.id], [first.id].into()));
 }
 
+/// L233.
 #[tokio::test]
 async fn a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed() {
-    known_bug!("L233" fails with "it was built on rot");
     let (folder, mut disk) = (Folder::new().await, Model::default());
     disk.write(0..8 * 1024);
     let parent = as_if_large(disk.back_up(&folder.vm, None).await.unwrap());
     for pack in 0..8 {
-        folder.spoil(&parent, pack, true).await;
+        folder.flip_a_bit(&parent, pack, true).await;
     }
     let next = disk.back_up(&folder.vm, Some(&parent)).await.unwrap();
     assert!(restore(&folder.vm, next.id).await.is_ok(), "it was built on rot");

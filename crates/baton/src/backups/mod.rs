@@ -195,7 +195,8 @@ impl Place {
 
     async fn open(&self, create: bool, remote: &Remote) -> Result<Repository, Error> {
         let key = self.key_file.as_deref().map(Key::read).transpose()?;
-        Ok(Repository::open(self.location()?, key, create, remote.patience()).await?)
+        let repository = Repository::open(self.location()?, key, create, remote.patience()).await?;
+        Ok(repository.on_mended(|news| eprintln!("warning: {news}. Check its storage")))
     }
 
     /// Begins a repository if there is none, unless there should be one: its folder may be unmounted.

@@ -1,7 +1,7 @@
 //! Making new volumes from a backup.
 
 use baton_api::{Client, Code, FollowedBackup, Meant, Volume, VolumeChange};
-use baton_backup::{BackupId, Before, Disk, History, Manifest, Repository, Vm};
+use baton_backup::{BackupId, Before, Disk, History, Lost, Manifest, Repository, Vm};
 use futures_util::future::try_join_all;
 
 use super::{Bar, newest};
@@ -25,6 +25,9 @@ pub struct Restore {
     /// Only these of its volumes
     #[arg(long, value_name = "VOLUME", value_delimiter = ',')]
     only: Vec<String>,
+    /// Restore what is readable of a damaged backup. The rest reads as zeros, and is listed
+    #[arg(long)]
+    accept_data_loss: bool,
 }
 
 impl Restore {
@@ -113,7 +116,17 @@ impl Restore {
             let bar = Bar::new(out, format!("restoring {}", manifest.id));
             let copy = async |(name, disk): (&String, &&Disk)| {
                 let sink = open_export(&exports[name], &self.host, None)?;
-                Ok(vm.restore(disk, Before::Zeros, sink, bar.clone()).await?)
+                if !self.accept_data_loss {
+                    let restored = vm.restore(disk, Before::Zeros, sink, bar.clone()).await;
+                    return restored.map(drop).map_err(offer_the_rest);
+                }
+                let lost = vm.restore_readable(disk, sink, bar.clone()).await?;
+                if !lost.is_empty() {
+                    // With read-only keys nothing holds the backup, and one that is pruned is not damaged.
+                    vm.manifest(manifest.id).await?;
+                    bar.0.suspend(|| lost.iter().for_each(|it| warn_of_loss(name, it)));
+                }
+                Ok(())
             };
             interruptions.cut_short(try_join_all(names.iter().zip(&disks).map(copy))).await?;
             // Last, so that no limit slows the copy.
@@ -158,4 +171,23 @@ pub fn settings(disk: &Disk, volume: &Volume, follows: Option<FollowedBackup>) -
         reconnect: false,
         finished: false,
     }
+}
+
+fn offer_the_rest(mut error: baton_backup::Error) -> Error {
+    use baton_backup::Error::{Damaged, Unreadable};
+    if let Damaged { sign: text, .. } | Unreadable { cause: text, .. } = &mut error {
+        text.push_str(
+            ". Restore another backup, or what is left of this one with --accept-data-loss",
+        );
+    }
+    error.into()
+}
+
+fn warn_of_loss(volume: &str, Lost { damage, ranges }: &Lost) {
+    let ranges = ranges.iter().map(|it| format!("{}+{}", it.start, it.end - it.start));
+    eprintln!(
+        "warning: the repository's object {damage}. So {volume} has zeros at these offsets and \
+         lengths, in bytes: {}",
+        Vec::from_iter(ranges).join(" ")
+    );
 }

@@ -1,6 +1,7 @@
 //! `baton backup` and `baton standby`, with a folder and with a real S3 server.
 
 mod faults;
+mod rot;
 mod times;
 mod unfinished;
 mod workers;
@@ -111,7 +112,7 @@ fn a_vms_backups_in_a_folder_hold_only_changes_and_each_restores_without_the_oth
     cluster.api.call("PATCH", "volumes/data", json!({ "size_bytes": 3 * GIB })).ok::<Value>();
     let second = back_up();
     assert_eq!(second["read_bytes"], MIB + 4096);
-    assert!(second["sent_bytes"].as_u64().unwrap() < 8192);
+    assert!(second["sent_bytes"].as_u64().unwrap() < 3 * 4096, "one block, its parity and a page");
     assert_eq!(count(&cluster, "snapshots"), 2, "one is kept for the next backup");
 
     let pruned =

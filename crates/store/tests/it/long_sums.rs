@@ -7,11 +7,12 @@ use baton_core::store::prelude::*;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Blocks, Version, checksum};
 use baton_store::Config;
+use baton_store::drive::Operation;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use crate::damage::{find_page, sum_key};
-use crate::memory_disk::{Drive, MemoryDisk};
+use crate::memory_disk::{Drive, HOMES, MemoryDisk};
 use crate::pools::VOLUME;
 use crate::rig::{Rig, block, payload, write_entry};
 
@@ -143,8 +144,11 @@ fn writes_trims_and_power_cuts_while_sums_are_lengthened_lose_nothing() {
             if step == finalised_at {
                 rig.pool.raise_version(Version::LONG_SUMS);
             }
+            // The scrub's read of a piece then ends long after its blocks have been written again.
+            let is_held = |it: &Operation| matches!(it, Operation::Read { buffer, offset } if buffer.len() > BLOCK_BYTES && HOMES.contains(&(offset / BLOCK_BYTES as u64)));
+            rig.drive().holds = (step % 30 < 20).then(|| Box::new(is_held) as _);
             let first = random.random_range(0..BLOCKS);
-            let most = if step < finalised_at { 64 } else { 20 };
+            let most = if step < finalised_at || step % 3 == 0 { 64 } else { 20 };
             let count = random.random_range(1..=most).min(256 - first % 256);
             let (blocks, changed) = (Blocks { first, count }, &mut fills[first as usize..]);
             match random.random_range(0..20) {
@@ -166,6 +170,8 @@ fn writes_trims_and_power_cuts_while_sums_are_lengthened_lose_nothing() {
             (0..random.random_range(0..40))
                 .for_each(|_| rig.turn(std::time::Duration::from_millis(5)));
         }
+        rig.drive().holds = None;
+        rig.rest(1);
         for (first, fill) in (0..).zip(fills) {
             let read = rig.read(VOLUME, Blocks { first, count: 1 });
             assert_eq!(read, Ok(payload(fill, 1)), "seed {seed}, block {first}");

@@ -70,7 +70,8 @@ impl S3 {
     /// The folders in which the server keeps a VM's pages and packs, one in each.
     pub fn objects(&self, vm: &str) -> Vec<PathBuf> {
         let folder = self.dir.path().join(format!("data/bucket/{}/vms/{vm}/data", self.prefix()));
-        fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path()).collect()
+        let all = fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
+        all.filter(|it| it.extension().is_none_or(|it| it != "parity")).collect()
     }
 
     fn prefix(&self) -> String {

@@ -106,7 +106,9 @@ fn of_two_backups_of_one_snapshot_the_later_is_the_newest_and_the_whole_one_is_k
     made.push(site.back_up(&cluster, "--snapshot monday --full"));
     assert_eq!(site.ids(&cluster), made);
     let own = site.files("folder/vms/db/data").into_iter().find(|it| !whole.contains(it));
-    fs::write(own.unwrap(), "rot").unwrap();
+    let own = own.unwrap().with_extension("");
+    fs::write(&own, "rot").unwrap();
+    fs::remove_file(own.with_extension("parity")).unwrap();
     site.run(&cluster, "backup prune --keep-last 1");
     assert_eq!(site.ids(&cluster), made[4..]);
     site.run(&cluster, &format!("backup verify db {}", made[4])).ok();
