@@ -21,7 +21,8 @@ A write's ENOSPC was not counted as an error, on any drive. A durable write that
 ## Fix
 
 Every write goes to room that the store has taken before, so its ENOSPC is an error like EIO. The drive is then `failing`, gets no new data, and is written off if that lasts and its volumes are whole elsewhere.
-The one exception is the header of a folder, whose blocks take their room when they are first written.
+A folder has two exceptions. The blocks of its header take their room when they are first written. And a file system that says that it is full may copy on write.
+The first fix lacked the second, and blamed the drive of a node that was only out of space.
 
 A folder that refuses *more* room is still only full. `status` now names it, even if its file system claims to have room, as under a quota. It also says when a failing drive answers ENOSPC.
 

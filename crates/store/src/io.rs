@@ -18,7 +18,7 @@ use slab::Slab;
 use crate::DriveCounts;
 use crate::bits::Bits;
 use crate::drive::{Aligned, Buffer, Completion, Device, Operation, Provisioning, Queue};
-use crate::layout::{DriveId, DriveNumber, Location, blocks, bytes};
+use crate::layout::{DriveId, DriveNumber, Geometry, Location, blocks, bytes};
 
 /// The longest read or write in the background. A longer one would keep the drive from commits.
 pub const OPERATION_BLOCKS_MAX: u64 = 64;
@@ -317,10 +317,8 @@ impl<Q: Queue> Io<Q> {
             }
         };
         let is_data = !matches!(purpose, Purpose::Probe | Purpose::Root(..));
-        // Every write goes to room that the store already has, but for the header of a thin device.
-        // So ENOSPC is an error like any other: the device has shrunk, or what lies beneath it is full.
         let lacks_room = result.is_err_and(is_lack_of_room);
-        let is_merely_full = lacks_room && !is_data && self.is_thin(drive);
+        let is_merely_full = lacks_room && self.may_be_full(drive, is_data);
         let counts = DriveCounts {
             operations: 1,
             flushes: (is_flush && !is_merely_full).into(),
@@ -392,9 +390,16 @@ impl<Q: Queue> Io<Q> {
         &self.queue
     }
 
-    fn is_thin(&self, drive: DriveNumber) -> bool {
-        let provisioning = self.devices.get(&drive).map(|(_, device)| device.provisioning());
-        matches!(provisioning, Some(Provisioning::Thin { .. }))
+    /// Whether a write's ENOSPC can mean that a file system is full. Data goes to room that the store
+    /// already has, which only one that copies on write needs again. Any other ENOSPC is an error: the
+    /// device has shrunk, or what lies beneath it is full.
+    fn may_be_full(&self, drive: DriveNumber, is_data: bool) -> bool {
+        match self.devices.get(&drive).map(|(_, device)| device.provisioning()) {
+            Some(Provisioning::Thin { free_bytes }) => {
+                !is_data || free_bytes < Geometry::SLAB_BYTES_MAX
+            }
+            _ => false,
+        }
     }
 
     fn failed_flushes(&self, drive: DriveNumber) -> Option<u64> {
