@@ -38,4 +38,6 @@ Old sums could be replaced in two ways.
 
 - An idle shard never replaced a sum. Its log makes long sums only once a record of version 21 is settled, and it had no reason to write one. The scrub now does.
 - The first version asked for a new page only if the old page's own sum was short. A page that was folded halfway through an extent's check then kept its short sums, under deltas.
+- A delta's estimated size in a checkpoint was first raised from 16 bytes to 21. The room kept for emergency checkpoints grew with it, and a node of 400 MiB that was 95% full could no longer catch up.
+  The estimate had had slack, and each checkpoint corrects it, so it is 16 again.
 - The other bytes changed what the seeds of the store's wide model do. Seed 40 no longer shows [H286](bugs/H286-drains-stick-in-the-stores-model.md); seeds 28 and 29 do. Seeds 20 to 119 fail in no other way.

@@ -126,11 +126,7 @@ impl Delta {
 
     /// About what it takes in a checkpoint.
     pub fn image_bytes(&self) -> u64 {
-        match self.sum.is_long() {
-            _ if self.is_zeros() => 8,
-            true => 21,
-            false => 16,
-        }
+        if self.is_zeros() { 8 } else { 16 }
     }
 
     pub fn blocks(&self) -> Range<u32> {
