@@ -102,8 +102,6 @@ pub struct Identity {
     fresh: bool,
     /// The witnesses whose marks the disk has been found to bear, in this run.
     vouchers: BTreeSet<Witness>,
-    /// The controller that vouched for the disk can't say how far each volume has come.
-    pub has_old_controller: bool,
     /// Those that are not heard by now are not waited for.
     is_done_waiting: bool,
     /// The start found that the disk had lost writes, and renewed the identity.
@@ -152,7 +150,6 @@ impl Identity {
             durable_at: Position(0),
             fresh,
             vouchers: BTreeSet::new(),
-            has_old_controller: false,
             is_done_waiting: false,
             began_with_a_loss,
             is_unsaved: false,

@@ -54,7 +54,7 @@ pub enum PeerMessage {
         /// All of them, or none.
         data: Option<Payload>,
     },
-    /// Since version 19, in place of `Borrow`, `Peek`, [`Body::Fetch`], [`Body::Glean`] and their answers.
+    /// It has replaced `Borrow`, `Peek`, [`Body::Fetch`], [`Body::Glean`] and their answers, which are unused.
     Fetch(Box<Fetch>),
 }
 

@@ -1,4 +1,4 @@
-//! What only version 18 needs: its forms of a [fetch](crate::fetch), and what is left of its salvages.
+//! What only version 18 needs: its unused forms of a [fetch](crate::fetch), and what is left of its salvages.
 //!
 //! Those kept the volume's id, and began a new *history* of it. Histories are numbered from 0, and a
 //! member's id holds that number. A replica of an earlier history may return at any time, and must

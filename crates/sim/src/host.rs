@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_core::agent::{Agent, DiskKey, Event, Question, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
-use baton_proto::{Generation, HostId, Message, Output, Party, Time, Version};
+use baton_proto::{Generation, HostId, Message, Output, Party, Time};
 
 use crate::check::{Author, Verdict, Wiretap, require};
 use crate::clock::{Clock, NEVER};
@@ -64,7 +64,6 @@ impl Host {
     pub fn start(&mut self, now: Time, local: Time) {
         self.run += 1;
         self.agent = Some(Agent::new(self.dice.entropy(), local));
-        self.agent().set_version(Version::NEWEST);
         for export in self.exports.clone().into_values() {
             self.export(now, local, export).expect("it was exported before");
         }
@@ -87,7 +86,6 @@ impl Host {
     pub fn hand_over(&mut self, local: Time) {
         let predecessor = self.agent.replace(Agent::new(self.dice.entropy(), local));
         let (predecessor, agent) = (predecessor.expect("it is running"), self.agent());
-        agent.set_version(Version::NEWEST);
         for export in predecessor.generations().filter_map(|it| predecessor.exported(it)) {
             agent.export(local, export).expect("it was exported before");
         }

@@ -10,7 +10,7 @@ use std::io;
 use baton_core::shard::{Bookmark, Memory, Shard};
 use baton_core::store::prelude::*;
 use baton_core::store::{Incomplete, Store, StoreEvent};
-use baton_proto::admin::{AdminMessage, HeldReplica};
+use baton_proto::admin::HeldReplica;
 use baton_proto::health::TcpSample;
 use baton_proto::planted::Tripwire;
 use baton_proto::{
@@ -328,16 +328,7 @@ impl Node {
 
     pub fn handle(&mut self, index: u16, local: Time, from: Party, input: Input) {
         match (self.shards.get_mut(usize::from(index)), input) {
-            (Some(shard), Input::Message(mut message)) => {
-                // Messages are not encoded here, which would leave this out.
-                if let baton_proto::Message::Admin(AdminMessage::Witness { partial, .. }) =
-                    &mut message
-                    && shard.store().version() < baton_proto::Version::SURE_WITNESSES
-                {
-                    partial.0.clear();
-                }
-                shard.handle_message(local, from, message)
-            }
+            (Some(shard), Input::Message(message)) => shard.handle_message(local, from, message),
             (Some(shard), Input::Link(link)) => shard.handle_link(local, from, link),
             (None, _) => {}
         }

@@ -18,14 +18,13 @@ mod read;
 mod resolver;
 mod server;
 mod sources;
-pub mod v18;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use baton_proto::fetch::{Fetch, Image, Reading, Step};
 use baton_proto::peer::{Patch, PatchBlock, PeerMessage};
 use baton_proto::{
-    Blocks, Extent, Payload, Position, ReplicaId, ShardId, SnapshotId, Time, Version, VolumeId,
+    Blocks, Extent, Payload, Position, ReplicaId, ShardId, SnapshotId, Time, VolumeId,
 };
 
 pub use self::read::ReadFetch;
@@ -99,10 +98,9 @@ impl<'a> Env<'a> {
     }
 
     fn send(&mut self, to: ShardId, fetch: Fetch) {
-        match self.cx.store.version() >= Version::ONE_FETCH {
-            _ if to == self.cx.id => self.local.push_back(fetch),
-            true => self.cx.send_peer(to, PeerMessage::Fetch(Box::new(fetch))),
-            false => self.cx.send_peer(to, v18::message(fetch)),
+        match to == self.cx.id {
+            true => self.local.push_back(fetch),
+            false => self.cx.send_peer(to, PeerMessage::Fetch(Box::new(fetch))),
         }
     }
 }

@@ -21,7 +21,7 @@ use baton_proto::admin::{AwaitedVoter, Report};
 use baton_proto::peer::Body;
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, Succession, Time};
-use baton_proto::{Version, is_joint, is_quorum};
+use baton_proto::{is_joint, is_quorum};
 
 use super::Fate;
 use super::doubt::is_stuck;
@@ -100,7 +100,6 @@ impl Demoter {
 
 fn is_overdue(cx: &Context, voter: &Member) -> bool {
     missed_for(cx, voter) >= Some(cx.absences.demote_after())
-        && cx.store.version() >= Version::DEMOTION
 }
 
 /// A follower's answer to the target's question. It needs less time, since it may have restarted.

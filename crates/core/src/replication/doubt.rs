@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_proto::admin::Progress;
 use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
 use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
-use baton_proto::{Index, ReplicaId, Succession, Version, VolumeId, is_quorum};
+use baton_proto::{Index, ReplicaId, Succession, VolumeId, is_quorum};
 
 use super::group::Group;
 use crate::context::Context;
@@ -342,15 +342,11 @@ impl Doubt {
     /// A voter's lost disk can't be told from our own being so old that the volume has moved on to
     /// members whom no answer names. So the answers must have come as far as a controller has found it.
     fn is_witnessed(&self, cx: &Context, survey: &Survey) -> bool {
-        let is_unanswerable =
-            cx.identity.has_old_controller && cx.store.version() < Version::SURE_WITNESSES;
         let is_reached = |(unheard, applied): (&Vec<ShardId>, &Index)| {
             survey.applied.index >= *applied
                 && unheard.iter().all(|it| self.answers.contains_key(it))
         };
-        cx.identity.is_vouched_for_by_catalog()
-            && (self.witnessed.iter().any(is_reached)
-                || (is_unanswerable && self.witnessed.is_empty()))
+        cx.identity.is_vouched_for_by_catalog() && self.witnessed.iter().any(is_reached)
     }
 
     /// Whether it has committed an entry that it logged during this run of ours.

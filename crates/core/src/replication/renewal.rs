@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use baton_proto::peer::{Body, Space};
 use baton_proto::room::reservable;
-use baton_proto::{Member, ReplicaId, Time, Version};
+use baton_proto::{Member, ReplicaId, Time};
 
 use super::group::Group;
 use super::reconfiguration::{Change, Configuration};
@@ -88,7 +88,6 @@ impl Renewal {
 
 fn is_full(cx: &Context, member: &Member) -> bool {
     cx.peers.reach(member).is_some_and(|peer| peer.health().space > Space::Ample)
-        && cx.store.version() >= Version::DEMOTION
 }
 
 /// A follower's answer to the offer. `whole_bytes` is what the target's copy takes.

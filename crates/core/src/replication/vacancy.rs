@@ -10,7 +10,7 @@
 use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Space};
-use baton_proto::{Member, MemberRole, ReplicaId, Time, Version};
+use baton_proto::{Member, MemberRole, ReplicaId, Time};
 
 use super::demotion::is_away;
 use super::group::Group;
@@ -32,8 +32,7 @@ impl Vacancy {
             cx.peers.reach(&next).is_some_and(|it| cx.now - it.found_at() >= STUCK_AFTER);
         // One that is sick or full would only hand back.
         let is_fit = cx.verdict() == Verdict::Healthy && cx.health().space == Space::Ample;
-        if has_lasted && is_fit && cx.now >= self.ask_at && cx.store.version() >= Version::DEMOTION
-        {
+        if has_lasted && is_fit && cx.now >= self.ask_at {
             self.ask_at = cx.now + RECENT;
             group.tell(cx, target, Body::Misses(next.id));
         }

@@ -22,7 +22,6 @@ impl<S: Store + 'static> Shard<S> {
                 if (boot, disk) == (self.cx.identity.boot, self.cx.identity.disk()) =>
             {
                 self.hear_witness(Witness::Catalog, mark);
-                self.cx.identity.has_old_controller = progress.is_empty();
                 let complete =
                     |(volume, applied)| (volume, Progress { applied, unheard: Vec::new() });
                 for (volume, found) in progress.into_iter().map(complete).chain(partial.0) {

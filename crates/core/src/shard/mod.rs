@@ -36,7 +36,7 @@ use self::guard::Restarts;
 use self::remnant_reads::RemnantReads;
 use self::remnants::Remnants;
 use self::v18::Histories;
-use crate::blocks::{self, Fetcher};
+use crate::blocks::Fetcher;
 pub use crate::context::Stats;
 use crate::context::{AfterFlush, Caller, Context};
 pub use crate::flow::Memory;
@@ -355,9 +355,7 @@ impl<S: Store + 'static> Shard<S> {
     fn handle_peer(&mut self, sender: ShardId, message: PeerMessage) {
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, &heartbeat),
-            PeerMessage::Replica(envelope) if !blocks::v18::is_fetch(&envelope.body) => {
-                self.handle_envelope(sender, envelope)
-            }
+            PeerMessage::Replica(envelope) => self.handle_envelope(sender, envelope),
             // A peer's socket can't be left unread, so the only way to push back is to drop it.
             PeerMessage::Relay { .. } if !self.accepts_host_input() => {}
             PeerMessage::Relay { origin: party, request } => {
@@ -371,7 +369,12 @@ impl<S: Store + 'static> Shard<S> {
             }
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
             PeerMessage::Fetch(fetch) => self.handle_fetch(sender, *fetch),
-            old => blocks::v18::fetch(old).into_iter().for_each(|it| self.handle_fetch(sender, it)),
+            // Nobody sends version 18's forms of a fetch.
+            PeerMessage::Borrow { .. }
+            | PeerMessage::Lent { .. }
+            | PeerMessage::Repaid(_)
+            | PeerMessage::Peek { .. }
+            | PeerMessage::Shown { .. } => {}
         }
     }
 

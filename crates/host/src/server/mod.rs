@@ -183,7 +183,6 @@ impl Server {
             }
         }
         self.frontend.receive(now, &mut self.agent, self.endpoint.scratch());
-        self.agent.set_version(self.version.spoken());
         if is_woken || now >= self.libvirt.poll_timeout() {
             self.hear_libvirt(now);
         }

@@ -31,7 +31,7 @@ fn move_to(world: &mut World, nodes: [Pid; 3]) -> Verdict {
 /// The laggard misses a write, and the volume then leaves all of its first three nodes. Node 1 returns
 /// with its disk from before that write, beside the laggard. The new home is cut off as the agent starts.
 fn return_to_the_first_nodes(emptied: &[Pid], catalog: Catalog) {
-    for version in [Version::OLDEST, Version::NEWEST] {
+    for version in [Version::OLDEST_SERVED, Version::NEWEST] {
         return_at(version, emptied, catalog);
     }
 }

@@ -60,7 +60,7 @@ fn a_member_that_returns_during_its_own_rebuild_votes_until_that_is_over() {
 /// The move is held up, since it would leave the volume with no voter to spare.
 #[test]
 fn a_moves_destination_takes_the_vote_of_another_member_that_is_down() {
-    for version in [Version::OLDEST, Version::NEWEST] {
+    for version in [Version::OLDEST_SERVED, Version::NEWEST] {
         for next in [TARGET, SURVIVOR] {
             tell_at(version, &one_volume(), |world| {
                 world.inflict(Fault::PowerOff(ABSENT), FOREVER);

@@ -351,14 +351,6 @@ fn a_disk_that_was_plugged_in_later_is_one_of_the_vms() {
 }
 
 #[test]
-fn a_hypervisors_event_starts_nothing_in_a_cluster_of_version_18() {
-    let mut story = Story::owner(1);
-    story.agent.set_version(Version(18));
-    story.prompt();
-    assert_eq!(story.sent(), NOTHING);
-}
-
-#[test]
 fn a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt() {
     baton_known_bug::known_bug!("T120" fails with "its writes are still held");
     let mut story = Story::busy_source();

@@ -138,7 +138,6 @@ impl Story {
     fn start_agent(&mut self) {
         self.last_id += 1;
         self.agent = Agent::new(self.last_id, self.now);
-        self.agent.set_version(Version::NEWEST);
         for shard in shards() {
             self.agent.handle_link(self.now, Party::Shard(shard), Link::Up);
         }

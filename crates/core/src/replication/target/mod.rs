@@ -139,17 +139,6 @@ impl Target {
         let backlog = Duration::from_millis(request.backlog_ms.into());
         cx.peers.note_backlog(backlog);
         match request.op {
-            // An older build could not read the log.
-            Op::Commit(Record::Yield(_) | Record::WithdrawAsOwner(_)) | Op::Hold(_)
-                if cx.store.version() < baton_proto::Version::LOGGED_HOLDS =>
-            {
-                group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
-            }
-            Op::Commit(Record::ClaimWithKey(..) | Record::LiftHold(_))
-                if cx.store.version() < baton_proto::Version::LOCKED_CLAIMS =>
-            {
-                group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
-            }
             // A new target may have yet to apply the offer, and a refusal would end the grant for good.
             Op::Commit(
                 Record::Open { grant, .. }

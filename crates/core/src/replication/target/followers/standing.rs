@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use baton_proto::peer::{Health, Space};
-use baton_proto::{Member, Version, is_quorum};
+use baton_proto::{Member, is_quorum};
 
 use super::{Follower, Followers};
 use crate::context::Context;
@@ -134,10 +134,9 @@ impl Followers {
         }
         // A full volume takes only overwrites, which cost nothing to a follower that has all the rest.
         // One that is behind may have missed nothing else, and says so if it has.
-        let (space, can_say) =
-            (peer.health().space, || cx.store.version() >= Version::RESERVED_ROOM);
+        let space = peer.health().space;
         let keeps_up = space == Space::Scarce
-            && (follower.is_in_step(group) || (can_say() && !follower.waits_for_room))
+            && (follower.is_in_step(group) || !follower.waits_for_room)
             && !Need::Growth.is_met(cx, group, false);
         if space >= Space::Scarce && !keeps_up {
             let is_needed = follower.member.is_voter()
