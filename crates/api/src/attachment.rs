@@ -39,7 +39,7 @@ pub struct Attachment {
     pub name: String,
     /// The latest under which its host owns any of its volumes. No other attachment has the same.
     pub generation: u64,
-    /// From cluster version 20 on. Unlike `generation`, it also changes when a migration is aborted.
+    /// Unlike `generation`, it also changes when a migration is aborted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
     pub host: String,
@@ -112,7 +112,7 @@ pub struct NewMigration {
     /// The destination host.
     pub to: String,
     /// Whether the destination's writes wait until the source has let go of the guest, or for `switch` or
-    /// `finish`. They do by default, from cluster version 19 on. Say `false` only if the destination stays
+    /// `finish`. They do by default. Say `false` only if the destination stays
     /// paused until you know that the source will not run again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold_writes: Option<bool>,

@@ -644,7 +644,7 @@ impl Client {
         self.send(Method::DELETE, path, &|it| it).await.map(drop)
     }
 
-    /// Names what is there now, or else id 0. Before finalising, a controller may refuse either.
+    /// Names what is there now, or else id 0. The controller of a cluster below version 20 may refuse either.
     async fn delete_as_found<T: DeserializeOwned>(
         &self,
         path: &str,

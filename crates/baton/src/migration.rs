@@ -42,8 +42,7 @@ enum Verb {
         /// paused there until you know that the source will not run again
         #[arg(long)]
         no_hold_writes: bool,
-        /// Hold the destination's writes until the source has let go: the default, from cluster
-        /// version 19 on
+        /// Hold the destination's writes until the source has let go: the default
         #[arg(long, conflicts_with = "no_hold_writes")]
         hold_writes: bool,
     },

@@ -10,7 +10,7 @@ use baton_proto::Role;
 
 use crate::error::Error;
 use crate::output::{Output, Row};
-use crate::remote::{Remote, if_found};
+use crate::remote::Remote;
 use crate::{drive, role, size};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -347,29 +347,9 @@ async fn catch_up_left(
         from_id.set(0);
         return Ok(Some(node.replicas));
     }
-    let left = match if_found(api.catch_up(&node.name, from_id.get()).await)? {
-        Some(CatchUp { left, next_id }) => {
-            from_id.set(next_id.unwrap_or(0));
-            left
-        }
-        None => v18::volumes_behind(api, &node.name).await?,
-    };
+    let CatchUp { left, next_id } = api.catch_up(&node.name, from_id.get()).await?;
+    from_id.set(next_id.unwrap_or(0));
     Ok((left > 0).then_some(left))
-}
-
-/// A controller of release 0.1.0 can't be asked about one node's volumes, but only about all.
-mod v18 {
-    use baton_api::{Client, Error, ReplicaState, Volume};
-    use baton_proto::limits::REPLICAS;
-
-    pub async fn volumes_behind(api: &Client, node: &str) -> Result<u64, Error> {
-        let is_behind = |Volume { replicas, .. }: &Volume| {
-            // One on an empty disk is removed from its group before it is added again.
-            replicas.len() < REPLICAS
-                || replicas.iter().any(|it| it.node == node && it.state != ReplicaState::Current)
-        };
-        Ok(api.all::<Volume>().await?.into_iter().filter(is_behind).count() as u64)
-    }
 }
 
 /// A wait for work that the cluster does by itself.

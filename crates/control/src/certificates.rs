@@ -181,7 +181,7 @@ impl Certificates {
         }
         transaction.put(&member);
         self.registrar.commit(transaction).await?;
-        self.registrar.confirm_revocation(&member).await?;
+        self.registrar.confirm().await?;
         Ok(api::Revocation { role: revocation.role, name: member.name })
     }
 

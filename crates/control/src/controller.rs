@@ -127,18 +127,17 @@ impl Controller {
             fleet.clone(),
             continuity.clone(),
             write_offs.clone(),
-            version.clone(),
         ));
         let versions =
             Arc::new(Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()));
         let witnesses = Witnesses::new(&catalog, &links, &fleet, &versions);
         let numbers = Numbers::new(&catalog, &fleet);
-        let room = Room::new(&catalog, &links, &targets, &fleet, &versions, &upkeep);
+        let room = Room::new(&catalog, &links, &targets, &fleet, &upkeep);
 
-        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions);
+        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar);
         let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
         let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);
-        let remnants = Remnants::new(&catalog, &links, &fleet, &versions);
+        let remnants = Remnants::new(&catalog, &links, &fleet);
         let copies = Copies::new(&catalog, &links, &targets, &fleet, &remnants);
         let stakes = Stakes::new(&catalog, &fleet, &registrar);
         let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
@@ -162,9 +161,9 @@ impl Controller {
             &drives,
             &node_views,
             &remnants,
-            &LinkTests::new(&links, &targets, &versions),
+            &LinkTests::new(&links),
         );
-        let racks = Racks::new(&catalog, &fleet, &registrar, &versions, &node_views, &node_modes);
+        let racks = Racks::new(&catalog, &fleet, &registrar, &node_views, &node_modes);
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
         let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);
         let holds = Holds::new(&catalog, &deletions);
@@ -173,7 +172,6 @@ impl Controller {
             &catalog,
             &targets,
             &fleet,
-            &versions,
             &numbers,
             &room,
             &remnants,
@@ -205,25 +203,14 @@ impl Controller {
             &continuity,
             &hosts,
             &snapshot_exports,
-            &versions,
         );
-        let disks = Disks::new(
-            &catalog,
-            &targets,
-            &versions,
-            &numbers,
-            &hosts,
-            &deletions,
-            &exports,
-            &standby_guard,
-        );
-        let migrations = Migrations::new(
-            &catalog, &targets, &registrar, &versions, &numbers, &hosts, &exports, &disks,
-        );
+        let disks =
+            Disks::new(&catalog, &targets, &numbers, &hosts, &deletions, &exports, &standby_guard);
+        let migrations =
+            Migrations::new(&catalog, &targets, &registrar, &numbers, &hosts, &exports, &disks);
         let migration_holds = MigrationHolds::new(&catalog, &links, &targets, &migrations);
         let connections = Connections::new(
             &catalog,
-            &versions,
             &targets,
             &hosts,
             &copies,
@@ -323,7 +310,7 @@ impl Controller {
         );
         let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
-        let deposits = Deposits::new(&catalog, &links, &versions);
+        let deposits = Deposits::new(&catalog, &links);
         let waiting = Waiting::new(&catalog, &fleet, &registrar, &versions, &continuity, &deposits);
         let certificates = Certificates::new(
             &name,
@@ -395,7 +382,7 @@ impl Controller {
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
         let schedules =
-            Schedules::new(&catalog, &versions, &deposits, &metrics, &snapshots, &snapshot_exports);
+            Schedules::new(&catalog, &deposits, &metrics, &snapshots, &snapshot_exports);
         let status = Status::new(
             &name,
             &catalog,
@@ -438,7 +425,7 @@ impl Controller {
             &takeovers,
             &admissions,
         );
-        let usage = Usage::new(&catalog, &links, &fleet, &versions, &hosts, &drives);
+        let usage = Usage::new(&catalog, &links, &fleet, &hosts, &drives);
 
         let calls = Arc::new(Calls {
             witnesses,
@@ -448,7 +435,6 @@ impl Controller {
             connections,
             copies,
             creations,
-            deposits: deposits.clone(),
             doubts,
             drives,
             hosts,
@@ -467,7 +453,7 @@ impl Controller {
             schedules,
             snapshot_exports,
             snapshots,
-            standbys: Standbys::new(&catalog, &versions, &deposits, &standby_guard),
+            standbys: Standbys::new(&catalog, &deposits, &standby_guard),
             status,
             usage,
             versions: versions.clone(),

@@ -146,20 +146,10 @@ pub enum Failure {
     )]
     PartBuilt(String, u64),
     #[error(
-        "a salvage needs version {}: upgrade every member, revoke those that are lost, and run \
-         `baton upgrade finalise`. Or roll back, and salvage with the earlier release",
-        Version::REMNANTS
-    )]
-    SalvageUnfinalised,
-    #[error(
         "volume {0} is moving to three other nodes, and can be cloned once one of them has it; try \
          again, and start those nodes if they are down"
     )]
     InTransit(String),
-    #[error(
-        "schedules and standbys need the upgrade to be finalised: run `baton upgrade finalise`"
-    )]
-    BackupsUnfinalised,
     #[error("{0} needs the upgrade to be finalised: run `baton upgrade finalise`")]
     Unfinalised(&'static str),
     #[error("the backup of {0} is not due, or another worker has it: take another job")]
@@ -373,12 +363,6 @@ pub enum Failure {
     )]
     UnreadableNodes(String),
     #[error(
-        "this release rebuilds a catalog only once the upgrade is finalised: run `baton upgrade \
-         finalise`. If the catalog is lost, roll the controllers back to the last release, and rebuild \
-         it with that first"
-    )]
-    RebuildBeforeFinalising,
-    #[error(
         "the catalog is current, so no rebuild has expelled node {0}: use `baton node remove {0}`, or \
          `baton cert revoke node {0}`"
     )]
@@ -434,11 +418,6 @@ pub enum Failure {
     Expelled(String),
     #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
     Untold(String),
-    #[error(
-        "it is revoked, and you can go on as if this call had succeeded. But too few nodes have \
-         heard so, and a lost catalog could undo that; try again once nodes of two racks are up"
-    )]
-    UnrecordedRevocation,
     #[error(
         "the catalog's last rebuild was incomplete, and may have left it out; bring the absent nodes \
          back and rebuild it again, or revoke those that are lost, and then try again"
@@ -500,15 +479,15 @@ impl Failure {
             NoAuthority(_) | Pki(_) | AbsentNodes(_) | StuckNodes(_) | UnreadableNodes(_) => {
                 Code::Unavailable
             }
-            RebuildBeforeFinalising | NoRebuildToExpel(_) => Code::Conflict,
+            NoRebuildToExpel(_) => Code::Conflict,
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
-            UnrecordedRevocation | MayBeLeftOut => Code::Unavailable,
+            MayBeLeftOut => Code::Unavailable,
             HungUp | Overtaken(..) | Unconfirmed => Code::Unavailable,
-            SalvageUnfinalised | NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
+            NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) | Rereading(..) => Code::Unavailable,
-            BackupsUnfinalised | Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
+            Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
             Unpromoted { .. } | HalfFilled(_) | HalfUpdated { .. } => Code::Conflict,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,

@@ -7,14 +7,14 @@ use std::time::Duration;
 use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::limits::SILENCE;
-use baton_proto::{Grant, HostId, Identity, Party, Role, Version, VolumeId};
+use baton_proto::{Grant, HostId, Identity, Party, Role, VolumeId};
 use futures_util::future::join_all;
 
 use crate::attachments::last_writes::LastWrites;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Disk, Host};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Fleet, Links, Registrar, Roster, Versions};
+use crate::members::{Fleet, Links, Registrar, Roster};
 use crate::part::part;
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,7 +37,6 @@ part! {
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
-        versions: Arc<Versions>,
     }
     owns {
         last_writes: LastWrites,
@@ -127,9 +126,6 @@ impl Hosts {
 
     /// It waits for as long as the host lives.
     async fn await_writes(&self, host: &str, disks: &[Disk]) {
-        if self.versions.in_force() < Version::ORDERLY_DETACH {
-            return;
-        }
         let host = Party::Host(HostId::named(host));
         self.fleet.await_dialling(|| !self.links.is_up(host)).await;
         let ask = |&Disk { id: volume, generation, .. }| {

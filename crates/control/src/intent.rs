@@ -9,7 +9,7 @@
 use std::sync::{Arc, OnceLock};
 
 use baton_api::Meant;
-use baton_proto::{Since, Version};
+use baton_proto::Since;
 
 use crate::catalog::rows::{Deed, Volume};
 use crate::failure::{Failure, Result};
@@ -117,8 +117,8 @@ impl Intent {
 }
 
 /// An id for a connection or a schedule. It is never 0, and fits the numbers of any JSON parser.
-pub fn draw_id(version: Version) -> Since<20, Option<u64>> {
-    Since((version >= Version::GUARDED_DELETIONS).then(|| rand::random_range(1..1 << 53)))
+pub fn draw_id() -> Since<20, Option<u64>> {
+    Since(Some(rand::random_range(1..1 << 53)))
 }
 
 fn differ(meant: Meant, found: Meant) -> bool {

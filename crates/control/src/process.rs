@@ -188,11 +188,11 @@ async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool)
     });
     parts.spawn({
         let it = controller.clone();
-        async move { it.registrar.keep_publishing(&it.versions, |why| it.continuity.condemn(why)).await }
+        async move { it.registrar.keep_publishing(|why| it.continuity.condemn(why)).await }
     });
     parts.spawn({
         let it = controller.clone();
-        async move { it.registrar.keep_proving(&it.versions).await }
+        async move { it.registrar.keep_proving().await }
     });
     parts.spawn(controller.reception.clone().digest_reports());
     parts.spawn(controller.reception.clone().save_marks());

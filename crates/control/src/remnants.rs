@@ -9,15 +9,15 @@ use std::sync::Arc;
 use baton_plan::salvage::rank;
 use baton_proto::admin::{Command, Done};
 use baton_proto::{
-    CopyId, Grant, Party, Pin, Reader, Record, Remnant, ShardId, SnapshotId, Stamp, Version,
-    VolumeCopy, VolumeId,
+    CopyId, Grant, Party, Pin, Reader, Record, Remnant, ShardId, SnapshotId, Stamp, VolumeCopy,
+    VolumeId,
 };
 use futures_util::future::{join_all, try_join_all};
 
 use crate::catalog::rows::{Hold, Node, Pinned, RemnantOn, Volume, VolumeName};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
-use crate::members::{Fleet, Links, Versions};
+use crate::members::{Fleet, Links};
 use crate::part::part;
 
 part! {
@@ -25,7 +25,6 @@ part! {
         catalog: Catalog,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
-        versions: Arc<Versions>,
     }
 }
 
@@ -40,11 +39,7 @@ impl Remnants {
         remnant.ok_or(crate::failure::CONTENDED)
     }
 
-    /// Until the upgrade is finalised, none can be used.
     pub async fn on(&self, shard: ShardId, volume: VolumeId) -> Result<Vec<Remnant>> {
-        if self.versions.in_force() < Version::REMNANTS {
-            return Ok(Vec::new());
-        }
         match self.order(shard, Command::Remnants { volume }).await? {
             Done::Remnants(remnants) if remnants.iter().all(|it| it.shard == shard) => Ok(remnants),
             _ => Err(Failure::Silent(self.node(shard))),
@@ -194,12 +189,5 @@ impl Remnants {
 
     fn node(&self, shard: ShardId) -> String {
         format!("node {}", self.fleet.roster().node_name(shard))
-    }
-
-    pub fn check_version(&self) -> Result<()> {
-        match self.versions.in_force() >= Version::REMNANTS {
-            true => Ok(()),
-            false => Err(Failure::SalvageUnfinalised),
-        }
     }
 }

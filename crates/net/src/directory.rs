@@ -72,9 +72,6 @@ struct Contents {
     /// A controller is passing on each revocation as it is made.
     #[serde(skip)]
     is_informed: bool,
-    /// Those of `revoked` that the file does not have yet.
-    #[serde(skip)]
-    unsaved_revoked: BTreeSet<Revocation>,
     /// The revocations of which a peer has shown proof.
     #[serde(skip)]
     proven: BTreeSet<Revocation>,
@@ -325,7 +322,7 @@ impl Directory {
         if !mem::take(&mut contents.unsaved) && is_there {
             return Ok(());
         }
-        let (bytes, revoked) = (contents.encode(), contents.unsaved_revoked.clone());
+        let bytes = contents.encode();
         let sure_of =
             bookmark::height(&contents.rosters.register).filter(|_| contents.is_roster_sure);
         drop(contents);
@@ -333,9 +330,7 @@ impl Directory {
         if let (Ok(()), Some(bookmark), Some(height)) = (&result, &self.0.bookmark, sure_of) {
             bookmark.keep(height);
         }
-        let mut contents = self.contents();
-        contents.unsaved |= result.is_err();
-        contents.unsaved_revoked.retain(|it| result.is_err() || !revoked.contains(it));
+        self.contents().unsaved |= result.is_err();
         result
     }
 

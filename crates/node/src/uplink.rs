@@ -255,7 +255,6 @@ impl Uplink {
                 Done::Recollection(recollection)
             }
             Command::Salvaged { after } => Done::Salvaged(self.directory.salvages(*after)),
-            Command::HasRevoked(member) => Done::Saved(self.directory.has_saved_revocation(member)),
             _ => return None,
         };
         Some(AdminMessage::Done { tag: *tag, result: Ok(done) })

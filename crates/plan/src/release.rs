@@ -189,9 +189,7 @@ impl Others {
 /// one may have forgotten some in a reboot. Then the copy's own word is needed too.
 fn bar_of_partners(copy: AtStake, found: &[Found]) -> Option<Bar> {
     let latest = latest(found)?;
-    let Some(partners) = partners(copy.node, latest, found) else {
-        return v18::bar_of_partners(copy, latest, found);
-    };
+    let partners = partners(copy.node, latest, found)?;
     let partners = partners.into_iter().map(|id| members(found).find(|it| it.id == id));
     let partners: Vec<_> = partners.collect::<Option<_>>()?;
     // The volume must be able to go on, whatever becomes of the copy. A demoted member will do for that.
@@ -297,21 +295,6 @@ fn origin(copy: &VolumeCopy) -> Option<&Origin> {
 
 fn missing_blocks(copy: &VolumeCopy) -> Option<&[Want]> {
     copy.detail.0.as_ref()?.missing_blocks.as_deref()
-}
-
-/// Version 18 does not say where the voters are, but has never fewer than three while all have disks.
-mod v18 {
-    use super::*;
-
-    pub fn bar_of_partners(copy: AtStake, latest: &VolumeCopy, found: &[Found]) -> Option<Bar> {
-        // One that is behind may have yet to hear that it is promoted.
-        let votes =
-            |it: &VolumeCopy| it.is_member && (it.was_voter || latest.voters.contains(&it.id));
-        let voters = || found.iter().filter(|(_, it)| votes(it));
-        let nodes = BTreeSet::from_iter(voters().map(|(shard, _)| shard.node));
-        let listed = copy.listed.filter(|_| nodes.len() >= REPLICAS - 1)?;
-        Some(voters().map(|(_, it)| Bar::of_copy(it)).fold(listed, Bar::max))
-    }
 }
 
 #[cfg(test)]

@@ -22,16 +22,6 @@ impl Version {
     pub const OLDEST_SERVED: Self = Self(20);
     pub const NEWEST: Self = Self(21);
 
-    /// A migration's hold on the destination's writes is in the volume's log.
-    pub const LOGGED_HOLDS: Self = Self(19);
-    /// A salvage makes a new volume from a remnant of the old one.
-    pub const REMNANTS: Self = Self(19);
-    /// One kind of message fetches blocks for repairs, fills and reads.
-    pub const ONE_FETCH: Self = Self(19);
-    /// Membership is one signed roster, and a catalog is rebuilt from all of its nodes.
-    pub const ROSTER: Self = Self(19);
-    /// The catalog has schedules of backups, and standbys.
-    pub const BACKUP_SCHEDULES: Self = Self(19);
     /// Nodes report the room that is promised to copies under way.
     pub const RESERVED_ROOM: Self = Self(19);
     /// A store's sums are AEGIS, and a frame's is made of its blocks'.
@@ -40,40 +30,10 @@ impl Version {
     pub const SKIPPING_FRAMES: Self = Self(19);
     /// A store's cold log adopts segments. An older build would take no writes until it had emptied them.
     pub const ADOPTED_SEGMENTS: Self = Self(19);
-    /// A detach first lets the host finish the writes of clients that have disconnected.
-    pub const ORDERLY_DETACH: Self = Self(19);
-    /// A voter that has long been away is demoted.
-    pub const DEMOTION: Self = Self(19);
-    /// The clones of one snapshot share its blocks on each shard.
-    pub const SHARED_BASES: Self = Self(19);
-    /// Hosts can be asked what their VMs do, or to have them reconnect, and a drain can have a window.
-    pub const FLEET_TOOLS: Self = Self(19);
-    /// A disk is given a serial number when it is attached.
-    pub const DISK_SERIALS: Self = Self(19);
-    /// The nodes keep the schedules of backups, and the standbys.
-    pub const DEPOSITS: Self = Self(20);
-    /// Every controller vouches for each volume of a rebooted disk, and nodes for their rosters.
-    pub const SURE_WITNESSES: Self = Self(20);
-    /// Nodes and hosts can be asked to test a link.
-    pub const PROBES: Self = Self(20);
-    /// Hosts can be asked for the block devices that they have no export for.
-    pub const STRAY_DEVICES: Self = Self(20);
-    /// Shards report the bases of their clones.
-    pub const REPORTED_BASES: Self = Self(20);
-    /// A backup's job has its VM's volumes, and outlasts a detach.
-    pub const JOB_HISTORY: Self = Self(20);
     /// A standby's record names the cluster that it follows.
     pub const FOLLOWED_CLUSTERS: Self = Self(20);
-    /// An invitation's end is also kept by the uptime of each controller's machine.
-    pub const UPTIME_DEADLINES: Self = Self(20);
-    /// A destination claims its other disks with the lead's key, and may lift an abandoned hold.
-    pub const LOCKED_CLAIMS: Self = Self(20);
-    /// An attachment has a revision, which a migration's beginning can name.
-    pub const ATTACHMENT_REVISIONS: Self = Self(20);
     /// Connections and schedules have ids. Their deletions, and a standby's, can name what they mean.
     pub const GUARDED_DELETIONS: Self = Self(20);
-    /// A disk can leave from an attachment of its own, though its VM has the same generation.
-    pub const DISKS_ASIDE: Self = Self(20);
     /// A store frees the extents of a base that no heir needs.
     pub const SHRINKING_BASES: Self = Self(20);
     /// A target can answer that a write has no room yet, and a host then parks it.

@@ -43,7 +43,7 @@ use crate::copies::Copies;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::hosts::Hosts;
 use crate::intent::{Caller, Intent, draw_id};
-use crate::members::{Targets, Versions};
+use crate::members::Targets;
 use crate::part::part;
 
 /// Of the migrations that a connection begins.
@@ -56,7 +56,6 @@ const SOURCE_WATCH: Duration = Duration::from_secs(2);
 part! {
     pub struct Connections {
         catalog: Catalog,
-        versions: Arc<Versions>,
         targets: Arc<Targets>,
         hosts: Arc<Hosts>,
         copies: Arc<Copies>,
@@ -74,7 +73,7 @@ impl Connections {
             volume: volume.to_owned(),
             host: new.host.clone(),
             is_closed: false,
-            id: draw_id(self.versions.in_force()),
+            id: draw_id(),
         };
         let mut transaction = self.catalog.transaction();
         let attachment = transaction.get::<Attachment>(&new.attachment).await?;

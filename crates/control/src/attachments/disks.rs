@@ -13,7 +13,7 @@ use baton_api::{Change, Meant};
 use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::{
-    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, checksum,
+    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, checksum,
 };
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
@@ -28,7 +28,7 @@ use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, known};
 use crate::hosts::Hosts;
 use crate::intent::{Caller, Intent};
-use crate::members::{Targets, Versions};
+use crate::members::Targets;
 use crate::numbers::Numbers;
 use crate::part::part;
 
@@ -46,7 +46,6 @@ part! {
     pub struct Disks {
         catalog: Catalog,
         targets: Arc<Targets>,
-        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         hosts: Arc<Hosts>,
         deletions: Arc<Deletions>,
@@ -139,9 +138,8 @@ impl Disks {
             let Volume { name, id, owner_changes, .. } = volume;
             let is_free = |slot: &u8| attachment.disks.iter().all(|disk| disk.slot != *slot);
             let slot = (0..=u8::MAX).find(is_free).expect("there are more slots than disks");
-            let has_serial = self.versions.in_force() >= Version::DISK_SERIALS;
             attachment.disks.push(Disk {
-                serial: Since(has_serial.then(|| serial(&name))),
+                serial: Since(Some(serial(&name))),
                 name,
                 id,
                 slot,
@@ -312,21 +310,15 @@ impl Disks {
         };
         let leaving: Vec<_> = disks.into_iter().zip(volumes).filter_map(undeleted).collect();
 
-        let is_alone = |disk: &Disk| {
-            let all = attachment.disks.iter().chain(leaving.iter().map(|(_, it)| it));
-            all.filter(|it| it.generation == disk.generation).count() == 1
-        };
-        // An older controller would close a shared export, and confirm an unplug without its fence.
-        let is_known = self.versions.in_force() >= Version::DISKS_ASIDE;
-        let may_go_aside = |disk: &Disk| match subject {
+        let may_go_aside = match subject {
             _ if is_aside => false,
             // An attachment that is gone must mean a detach that is complete.
-            Subject::Attachment => is_known && !attachment.disks.is_empty(),
-            Subject::Connection => is_known || is_alone(disk),
+            Subject::Attachment => !attachment.disks.is_empty(),
+            Subject::Connection => true,
         };
         let releases: Vec<_> = leaving
             .iter()
-            .map(|(volume, disk)| self.fence(volume, disk.generation, may_go_aside(disk)))
+            .map(|(volume, disk)| self.fence(volume, disk.generation, may_go_aside))
             .collect();
         let unexports: Vec<_> = over.iter().map(|&grant| self.hosts.unexport(grant)).collect();
         let fenced = tokio::join!(try_join_all(releases), join_all(unexports)).0?;

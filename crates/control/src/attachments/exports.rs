@@ -17,7 +17,7 @@ use crate::catalog::rows::{
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::hosts::Hosts;
-use crate::members::{Fleet, Links, Targets, Versions};
+use crate::members::{Fleet, Links, Targets};
 use crate::part::part;
 use crate::recovery::Continuity;
 use crate::repeat::repeat;
@@ -37,7 +37,6 @@ part! {
         continuity: Arc<Continuity>,
         hosts: Arc<Hosts>,
         snapshot_exports: Arc<SnapshotExports>,
-        versions: Arc<Versions>,
     }
 }
 

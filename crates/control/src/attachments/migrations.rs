@@ -29,7 +29,6 @@ use baton_proto::admin::Export;
 use baton_proto::planted::Bug;
 use baton_proto::{
     ClaimKey, Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record, Since,
-    Version,
 };
 use futures_util::future::{join_all, try_join_all};
 
@@ -42,7 +41,7 @@ use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::hosts::Hosts;
 use crate::intent::Intent;
-use crate::members::{Registrar, Targets, Versions};
+use crate::members::{Registrar, Targets};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::problems::LISTED_MAX;
@@ -56,7 +55,6 @@ part! {
         catalog: Catalog,
         targets: Arc<Targets>,
         registrar: Arc<Registrar>,
-        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         hosts: Arc<Hosts>,
         exports: Arc<Exports>,
@@ -99,11 +97,6 @@ impl Migrations {
             }
             begun => Ok(begun),
         }
-    }
-
-    /// What a beginning's `if_revision` must be. An older controller would refuse that parameter.
-    pub fn revision(&self, attachment: &Attachment) -> Option<u64> {
-        (self.versions.in_force() >= Version::ATTACHMENT_REVISIONS).then(|| attachment.revision())
     }
 
     pub async fn get(&self, id: &str) -> Result<api::Migration> {
@@ -195,8 +188,6 @@ impl Migrations {
         }
         self.hosts.ready(&new.to).await?;
         let generation = self.numbers.generation(attachment.highest).await?;
-        let can_log_hold = self.versions.in_force() >= Version::LOGGED_HOLDS;
-        let holds = new.hold_writes.unwrap_or(can_log_hold);
         let migration = Migration {
             id: new.id.clone(),
             attachment: name.clone(),
@@ -209,8 +200,8 @@ impl Migrations {
             state: State::Open,
             begun_ms: now_ms(),
             may_have_moved: false,
-            holds_writes: holds && !can_log_hold,
-            is_hold_logged: Since(holds && can_log_hold),
+            holds_writes: false,
+            is_hold_logged: Since(new.hold_writes.unwrap_or(true)),
         };
         (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
         transaction.put(&attachment);
@@ -262,7 +253,6 @@ impl Migrations {
             attachment,
             volumes,
             is_held,
-            can_lock: self.versions.in_force() >= Version::LOCKED_CLAIMS,
         };
         under_way.carry_out(wish).await?;
         let held = under_way.is_held && under_way.migration.state == State::Open;
@@ -386,7 +376,6 @@ struct UnderWay<'a> {
     volumes: Vec<Volume>,
     /// It has a hold, which the lead has not been seen to have lifted.
     is_held: bool,
-    can_lock: bool,
 }
 
 impl UnderWay<'_> {
@@ -465,7 +454,7 @@ impl UnderWay<'_> {
 
     async fn lock_claims(&self) -> Result<()> {
         let (handoff, others) = (self.handoff(), &self.volumes[1..]);
-        if self.can_lock && !others.is_empty() {
+        if !others.is_empty() {
             let lock = handoff.lock_lead(ClaimKey(rand::random()));
             let outcome = self.targets.commit(&self.volumes[0], lock).await?;
             if let Some(lock) = handoff.lock_others(outcome) {
@@ -792,7 +781,7 @@ mod tests {
     /// H146
     #[tokio::test(flavor = "multi_thread")]
     async fn an_unfinished_unplug_does_not_pin_its_vm() {
-        let rig = Rig::at(Version::OLDEST_SERVED).await;
+        let rig = Rig::at(baton_proto::Version::OLDEST_SERVED).await;
         rig.add_volume("root").await;
         rig.add_volume("lost").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["root".into(), "lost".into()]);
@@ -813,7 +802,7 @@ mod tests {
     /// H321
     #[tokio::test(flavor = "multi_thread")]
     async fn a_device_that_a_migration_has_left_behind_is_ended() {
-        let rig = Rig::at(Version::OLDEST_SERVED).await;
+        let rig = Rig::at(baton_proto::Version::OLDEST_SERVED).await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
         let vm = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;

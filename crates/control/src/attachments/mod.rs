@@ -203,7 +203,7 @@ impl Attachments {
     }
 
     fn shown(&self, attachment: Attachment) -> api::Attachment {
-        let revision = self.migrations.revision(&attachment);
+        let revision = Some(attachment.revision());
         let exports = uris(&attachment.disks, |disk| match &disk.stage {
             DiskStage::Exported { socket } => Some(socket),
             _ => None,

@@ -15,16 +15,16 @@ use baton_api::{BackupSchedule, Standby};
 use baton_plan::roster::is_majority;
 use baton_proto::admin::{Command, Done};
 use baton_proto::deposit::{Deposit, DepositCommand, Receipt};
-use baton_proto::{NodeId, Party, Version};
+use baton_proto::{NodeId, Party};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
-use crate::catalog::rows::{Deposited, Format, RosterHead};
+use crate::catalog::rows::{Deposited, RosterHead};
 use crate::catalog::{Catalog, CatalogError, Row, Transaction, path};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Links, Machine, SAVING_TIME, Versions};
+use crate::members::{Links, Machine, SAVING_TIME};
 use crate::part::part;
 use crate::repeat::repeat;
 
@@ -44,7 +44,6 @@ part! {
     pub struct Deposits {
         catalog: Catalog,
         links: Arc<Links>,
-        versions: Arc<Versions>,
     }
 }
 
@@ -61,23 +60,19 @@ impl Deposits {
             (Some(old), None) => transaction.delete(&old),
             (None, None) => {}
         }
-        // Reading the format keeps a change from slipping in behind a finalisation.
-        let format = transaction.get("").await?.map(|Format(version)| version);
-        if format.max(Some(self.versions.in_force())) >= Some(Version::DEPOSITS) {
-            let old = read(&mut transaction, slot_of::<R>(key)).await?;
-            let unsealed = self.unsealed().await?;
-            let mut rows = match unsealed.as_ref().and_then(|it| it.get(&old.slot)) {
-                Some(keys) => self.all_rows(&old, keys).await?,
-                None => old.rows.clone(),
-            };
-            match new.map(encode) {
-                Some(json) => rows.insert(path::<R>(key), json),
-                None => rows.remove(&path::<R>(key)),
-            };
-            // Without the seal, only a slot that is there shows a rebuild that a row is gone.
-            if rows != old.rows || unsealed.is_some() {
-                self.put_next(&mut transaction, Deposit { rows, ..old }).await?;
-            }
+        let old = read(&mut transaction, slot_of::<R>(key)).await?;
+        let unsealed = self.unsealed().await?;
+        let mut rows = match unsealed.as_ref().and_then(|it| it.get(&old.slot)) {
+            Some(keys) => self.all_rows(&old, keys).await?,
+            None => old.rows.clone(),
+        };
+        match new.map(encode) {
+            Some(json) => rows.insert(path::<R>(key), json),
+            None => rows.remove(&path::<R>(key)),
+        };
+        // Without the seal, only a slot that is there shows a rebuild that a row is gone.
+        if rows != old.rows || unsealed.is_some() {
+            self.put_next(&mut transaction, Deposit { rows, ..old }).await?;
         }
         if transaction.has_writes() {
             transaction.commit().await?;
@@ -90,11 +85,8 @@ impl Deposits {
         self.confirm_slot(slot_of::<R>(key)).await
     }
 
-    /// For a finalisation. Returns once no loss of the catalog could take a row of version 19.
+    /// Returns once no loss of the catalog could take a row of version 19.
     pub async fn take_over(&self) -> Result<()> {
-        if self.versions.in_force() < Version::DEPOSITS {
-            return Ok(());
-        }
         let completed = self.complete(&self.catalog.all("").await?).await;
         let standbys = self.catalog.count::<Standby>("").await?;
         match standbys + self.catalog.count::<BackupSchedule>("").await? {
@@ -135,9 +127,7 @@ impl Deposits {
             let (began, chain) = (Instant::now(), self.chain());
             let slots = self.catalog.all::<Deposited>("").await;
             let pause = super::pause_after(began);
-            if let Ok(slots) = slots
-                && self.versions.in_force() >= Version::DEPOSITS
-            {
+            if let Ok(slots) = slots {
                 if let Err(failure) = self.complete(&slots).await {
                     tracing::debug!(%failure, "the schedules and standbys could not be deposited");
                 }

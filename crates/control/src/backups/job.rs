@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use baton_api::{self as api, BACKUP_CLAIM_S, BackupReport, BackupSchedule};
-use baton_proto::{Since, Version, VolumeId};
+use baton_proto::{Since, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::TEXT_CHARS_MAX;
@@ -31,7 +31,7 @@ pub struct Job {
     claim: Option<Claim>,
     /// When the last try failed, and why.
     failure: Option<(u64, String)>,
-    /// The VM's, as last seen. In version 19 they are found out afresh at each reading.
+    /// The VM's, as last seen. A row of version 19 has none.
     #[serde(default)]
     volumes: Since<20, BTreeSet<VolumeId>>,
     /// When the default schedule let go of the VM, for being detached.
@@ -60,14 +60,6 @@ impl Job {
             volumes: Since::default(),
             rests_since_ms: Since::default(),
         }
-    }
-
-    /// As a cluster of that version stores it.
-    pub fn into_version(mut self, version: Version) -> Self {
-        if version < Version::JOB_HISTORY {
-            self.volumes.0.clear();
-        }
-        self
     }
 
     pub fn last_ms(&self) -> Option<u64> {

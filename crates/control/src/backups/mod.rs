@@ -11,10 +11,7 @@ pub mod v19;
 
 use std::time::{Duration, Instant};
 
-use baton_proto::Version;
-
 use crate::failure::{Failure, Result};
-use crate::members::Versions;
 
 const TEXT_CHARS_MAX: usize = 1024;
 /// A survey reads every VM's rows. So the pause after it is this many times as long as it took.
@@ -24,12 +21,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(baton_api::BACKUP_CLAIM_S);
 
 fn pause_after(survey_began: Instant) -> Duration {
     (REST * survey_began.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX)
-}
-
-fn check_finalised(versions: &Versions) -> Result<()> {
-    (versions.in_force() >= Version::BACKUP_SCHEDULES)
-        .then_some(())
-        .ok_or(Failure::BackupsUnfinalised)
 }
 
 fn check_repository(text: &str) -> Result<()> {

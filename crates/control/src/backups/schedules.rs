@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use baton_api::{
     BackupJob, BackupPlace, BackupReport, BackupSchedule, Meant, Page, Paging, Problem,
 };
-use baton_proto::{Since, Version, VolumeId};
+use baton_proto::{Since, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,12 +15,11 @@ use tokio::time::timeout;
 
 use super::deposits::Deposits;
 use super::job::Job;
-use super::{PAUSE_MAX, check_finalised, check_repository, pause_after, v19};
+use super::{PAUSE_MAX, check_repository, pause_after, v19};
 use crate::catalog::rows::{Attachment, DiskStage, Snapshot, now_ms};
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::intent::{Caller, Intent, draw_id};
-use crate::members::Versions;
 use crate::metrics::Metrics;
 use crate::part::part;
 use crate::problems::{LISTED_MAX, list, warning};
@@ -36,7 +35,6 @@ const PATH_BYTES_MAX: usize = 4096;
 part! {
     pub struct Schedules {
         catalog: Catalog,
-        versions: Arc<Versions>,
         deposits: Arc<Deposits>,
         metrics: Arc<Metrics>,
         snapshots: Arc<Snapshots>,
@@ -66,12 +64,11 @@ impl Schedules {
         if schedule.every_s > 0 || !schedule.repository.is_empty() {
             check_repository(&schedule.repository)?;
         }
-        check_finalised(&self.versions)?;
         if let Some(vm) = &schedule.attachment {
             check_name(vm)?;
             self.catalog.known::<Attachment>("attachment", vm).await?;
         }
-        let new = BackupSchedule { id: draw_id(self.versions.in_force()), ..schedule.clone() };
+        let new = BackupSchedule { id: draw_id(), ..schedule.clone() };
         self.commit(self.catalog.transaction(), &new.key(), Some(&new)).await?;
         Ok(without_id(new))
     }
@@ -117,7 +114,7 @@ impl Schedules {
         }
         let mut transaction = self.catalog.transaction();
         let noted = transaction.get::<BackupPlace>(&place.key()).await?;
-        if noted.is_none() && self.versions.in_force() >= Version::DEPOSITS {
+        if noted.is_none() {
             self.deposits.commit(transaction, &place.key(), Some(place)).await?;
         }
         Ok(noted.unwrap_or_else(|| place.clone()))
@@ -173,7 +170,6 @@ impl Schedules {
         let mut job = before.clone();
         self.follow_volumes(&mut job).await?;
         let outcome = change(&mut job);
-        let mut job = job.into_version(self.versions.in_force());
         if job != before {
             transaction.put(&job);
             transaction.commit().await?;
@@ -225,9 +221,7 @@ impl Schedules {
         loop {
             self.catalog.opened().await;
             let began = Instant::now();
-            if check_finalised(&self.versions).is_ok()
-                && let Err(failure) = self.survey().await
-            {
+            if let Err(failure) = self.survey().await {
                 tracing::debug!(%failure, "the schedules of backups could not be surveyed");
             }
             let overdue =
@@ -248,18 +242,11 @@ impl Schedules {
             true => BTreeMap::new(),
             false => by_key(self.catalog.all::<Attachment>("").await?),
         };
-        let version = self.versions.in_force();
-        if version < Version::JOB_HISTORY {
-            // The rows have no volumes, so look again only at VMs whose volumes have changed.
-            for (vm, seen) in &self.seen.lock().jobs {
-                jobs.entry(vm.clone()).and_modify(|job| job.set_volumes(seen.volumes().clone()));
-            }
-        }
         let is_stale = |vm: &&String| {
             let (job, attachment) = (jobs.get(*vm), attachments.get(*vm));
             let [own, default] = [Some(vm.as_str()), None].map(|it| schedules.get(key(it)));
             let volumes = attachment.and_then(volumes_of);
-            wanted(vm, job, own, default, attachment.is_some(), version).as_ref() != job
+            wanted(vm, job, own, default, attachment.is_some()).as_ref() != job
                 || job.zip(volumes).is_some_and(|(job, volumes)| *job.volumes() != volumes)
         };
         let named = schedules.values().filter_map(|it| it.attachment.as_ref());
@@ -296,9 +283,8 @@ impl Schedules {
                 old = None;
             }
         }
-        let (version, mut left) = (self.versions.in_force(), None);
-        let mut new =
-            wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached, version);
+        let mut left = None;
+        let mut new = wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached);
         // One that rests has let go of its snapshots, and any later ones are not its own.
         if let Some(old) = old.as_ref().filter(|job| !job.is_resting())
             && new.as_ref().is_none_or(|new| {
@@ -317,7 +303,7 @@ impl Schedules {
         }
         if let Some(job) = &mut new {
             self.follow_volumes(job).await?;
-            transaction.put(&job.clone().into_version(version));
+            transaction.put(&*job);
         }
         transaction.commit().await?;
         self.leftovers.lock().extend(left);
@@ -401,14 +387,13 @@ fn wanted(
     own: Option<&BackupSchedule>,
     default: Option<&BackupSchedule>,
     is_attached: bool,
-    version: Version,
 ) -> Option<Job> {
     let default = default.filter(|_| !baton_api::is_scaffolding(vm));
     let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
     let schedule = &without_id(schedule.clone());
     let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
     if own.is_none() && !is_attached {
-        let mut job = old.filter(|job| version >= Version::JOB_HISTORY && !job.has_expired(now))?;
+        let mut job = old.filter(|job| !job.has_expired(now))?;
         job.rest(now);
         return Some(job);
     }

@@ -4,21 +4,18 @@
 use std::sync::Arc;
 
 use baton_api::{Page, Paging, Standby, StandbyState};
-use baton_proto::Version;
 
+use super::check_repository;
 use super::deposits::Deposits;
 use super::guard::StandbyGuard;
-use super::{check_finalised, check_repository};
 use crate::catalog::Catalog;
 use crate::failure::{Failure, Result, check_name};
 use crate::intent::{Caller, Intent};
-use crate::members::Versions;
 use crate::part::part;
 
 part! {
     pub struct Standbys {
         catalog: Catalog,
-        versions: Arc<Versions>,
         deposits: Arc<Deposits>,
         guard: Arc<StandbyGuard>,
     }
@@ -32,12 +29,6 @@ impl Standbys {
             .chain(&new.cluster.0)
             .try_for_each(|it| check_name(it))?;
         check_repository(&new.repository)?;
-        check_finalised(&self.versions)?;
-        if new.cluster.0.is_some() && self.versions.in_force() < Version::FOLLOWED_CLUSTERS {
-            return Err(Failure::Malformed(
-                "`cluster` needs `baton upgrade finalise` first".into(),
-            ));
-        }
         let mut transaction = self.catalog.transaction();
         let follows = match transaction.get::<Standby>(&new.name).await? {
             Some(old) => old == *new || (&old.id, old.revision + 1) == (&new.id, new.revision),

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use crate::attachments::Attachments;
 use crate::attachments::connections::Connections;
 use crate::attachments::migrations::Migrations;
-use crate::backups::deposits::Deposits;
 use crate::backups::schedules::Schedules;
 use crate::backups::standbys::Standbys;
 use crate::certificates::Certificates;
@@ -49,7 +48,6 @@ pub struct Calls {
     pub connections: Arc<Connections>,
     pub copies: Arc<Copies>,
     pub creations: Arc<Creations>,
-    pub deposits: Arc<Deposits>,
     pub doubts: Arc<Doubts>,
     pub drives: Arc<Drives>,
     pub votes: Arc<Votes>,

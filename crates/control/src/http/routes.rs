@@ -803,9 +803,6 @@ async fn versions(State(control): Control) -> Json<Versions> {
 async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
     control.waiting.end_without(&to.without).await?;
     let versions = repeat(|| control.versions.finalise(Version(to.version), &to.without)).await?;
-    // Full disks must not fail it. Until the first roster is saved, a rebuild goes by version 18's lists.
-    drop(control.registrar.confirm().await);
-    repeat(|| control.deposits.take_over()).await?;
     Ok(Json(versions))
 }
 

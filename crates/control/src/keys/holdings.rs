@@ -39,7 +39,7 @@ pub(super) async fn forget_keys(catalog: &Catalog, member: &Identity) -> Result<
     {
         enrolment.promote();
         enrolment.replaced.append(&mut enrolment.keys);
-        enrolments::store(&mut transaction, member, enrolment).await?;
+        enrolments::store(&mut transaction, member, enrolment);
         transaction.commit().await?;
         tracing::info!(%member, "a revoked controller's authority is no longer accepted");
     }

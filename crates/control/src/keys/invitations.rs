@@ -15,16 +15,14 @@ use baton_api::{self as api, ControllerSecrets, JoinToken};
 use baton_net::{Authority, Fingerprint, PublicKey, serial_after, unix_s};
 use baton_proto::admin::Certificates;
 use baton_proto::roster::Certified;
-use baton_proto::{Identity, Role, Serial, Since, Version};
+use baton_proto::{Identity, Role, Serial, Since};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::OnceCell;
 
 use super::signer::Signer;
 use crate::Config;
-use crate::catalog::rows::{
-    Enrolled, Format, Holding, Host, Invitation, Node, Presence, member_key,
-};
+use crate::catalog::rows::{Enrolled, Holding, Host, Invitation, Node, Presence, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 use crate::members::enrolments::{self, is_listed};
@@ -157,9 +155,7 @@ impl Invitations {
 
     /// Its `made_s` must be up to date.
     async fn note_deadline(&self, invitation: &mut Invitation) -> Result<()> {
-        let version = self.catalog.get("").await?.map(|Format(version)| version);
-        if let Some(boot) = self.boot.clone().filter(|_| version >= Some(Version::UPTIME_DEADLINES))
-        {
+        if let Some(boot) = self.boot.clone() {
             let deadline_s = uptime_s() + (invitation.expires_s - invitation.made_s);
             invitation.uptime_deadlines_s.0.entry(boot).or_insert(deadline_s);
         }
@@ -287,14 +283,13 @@ impl Invitations {
         } else if is_repeat && enrolment.knows(key) {
             return Ok(enrolment.latest());
         } else if again || is_listed(&self.catalog, member).await? {
-            let has_serials = enrolments::has_roster(transaction).await?;
-            let serial = if has_serials { serial_after(enrolment.latest()) } else { Serial(0) };
+            let serial = serial_after(enrolment.latest());
             enrolment.join(Certified { key, serial });
         } else {
             enrolment.keys.insert(key);
         }
         let serial = enrolment.latest();
-        enrolments::store(transaction, member, enrolment).await?;
+        enrolments::store(transaction, member, enrolment);
         Ok(serial)
     }
 
@@ -420,9 +415,6 @@ mod tests {
         let config = serde_json::from_value(config).unwrap();
         let signer = Signer::open(&config, Credentials::load(path).unwrap()).unwrap();
         let catalog = Catalog::embedded(&path.join("catalog")).unwrap();
-        let mut transaction = catalog.transaction();
-        transaction.put(&Format(Version::NEWEST));
-        transaction.commit().await.unwrap();
         let invitations = Invitations::new(&config, signer.into(), catalog);
 
         let new = json!({ "name": "h7", "roles": ["host"], "valid_for_s": valid_for_s });

@@ -129,7 +129,7 @@ impl Issuer {
                 return Ok(Err(Failure::Uncertified(member.clone())));
             }
             enrolment.keys.insert(certified.key);
-            enrolments::store(&mut transaction, member, enrolment).await?;
+            enrolments::store(&mut transaction, member, enrolment);
         } else if !enrolment.knows(certified.key) {
             return Ok(Err(Failure::OtherKey(member.clone())));
         }
@@ -240,7 +240,7 @@ impl Issuer {
             return Err(Failure::ReplacedKey(own.identity));
         } else if !enrolment.knows(holding.key.into()) {
             enrolment.keys.insert(holding.key.into());
-            enrolments::store(&mut transaction, &own.identity, enrolment).await?;
+            enrolments::store(&mut transaction, &own.identity, enrolment);
         }
         self.record(transaction, &holding).await
     }

@@ -10,13 +10,12 @@ use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::{Health, Space};
-use baton_proto::{Base, ControlId, Generation, Identity, Party, ShardId, VolumeId};
+use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::{Reports, Roster};
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
-use crate::members::tally::Answering;
 use crate::problems::STUCK_FLUSH_US;
 
 /// A shard that has missed this many reports counts as down. It takes fewer to give up a silent
@@ -42,9 +41,6 @@ struct Inner {
     sightings: HashMap<ShardId, Sighting>,
     /// For each shard that has not been sighted: the longest that a peer has missed it, as of when.
     missed: HashMap<ShardId, (Duration, Instant)>,
-    /// Each shard's clones, as it has last listed them. Version 19's reports don't tell of bases.
-    clones: HashMap<ShardId, HashMap<VolumeId, Base>>,
-    answering: Answering,
     placer: Placer,
     started: Instant,
     /// When a shard last came or went, or a target last failed.
@@ -97,8 +93,6 @@ impl Fleet {
             roster: Arc::default(),
             sightings: HashMap::new(),
             missed: HashMap::new(),
-            clones: HashMap::new(),
-            answering: Answering::default(),
             placer: Placer::new(&[], 0),
             started: Instant::now(),
             unsettled: Instant::now(),
@@ -136,20 +130,8 @@ impl Fleet {
         MutexGuard::map(self.inner.lock(), |inner| &mut inner.placer)
     }
 
-    /// Later reports are completed from these.
-    pub fn note_clones(&self, clones: HashMap<ShardId, HashMap<VolumeId, Base>>) {
-        self.inner.lock().clones = clones;
-    }
-
-    pub fn note_report(&self, shard: ShardId, mut report: Arc<Report>) {
+    pub fn note_report(&self, shard: ShardId, report: Arc<Report>) {
         let (mut inner, now) = (self.inner.lock(), Instant::now());
-        if let Some(clones) = inner.clones.get(&shard) {
-            let Report { room, served, .. } = Arc::make_mut(&mut report);
-            room.0.get_or_insert_default().bases.0.extend(clones.values().map(|it| it.id));
-            for it in &mut served.0 {
-                it.base.0 = it.base.0.or(clones.get(&it.volume).copied());
-            }
-        }
         let last = inner.sightings.get(&shard).filter(|last| last.up);
         // A node that is changing its gateway reports through both.
         if last.is_some_and(|it| it.report.boot == report.boot && it.report.sent >= report.sent) {
@@ -314,7 +296,7 @@ impl Fleet {
         self.inner.lock().sightings.iter().map(|(&shard, it)| (shard, it.clone())).collect()
     }
 
-    /// Whether either shard says that it misses the other. Version 18's reports never do.
+    /// Whether either shard says that it misses the other.
     pub fn is_cut(&self, a: ShardId, b: ShardId) -> bool {
         let misses = |shard, peer| {
             let sighting = self.sighting(shard).filter(|it| it.up);
@@ -341,13 +323,7 @@ impl Fleet {
     }
 
     pub fn reports(&self) -> Reports {
-        let answering = self.inner.lock().answering.clone();
         Reports::new(self.sightings().into_iter().map(|(_, it)| it.report).collect())
-            .knowing(answering)
-    }
-
-    pub fn set_answering(&self, answering: Answering) {
-        self.inner.lock().answering = answering;
     }
 
     /// The highest volume id in any shard's latest report.

@@ -6,7 +6,7 @@ use baton_plan::roster::{self as plan, Muster, Rivals};
 use baton_proto::NodeId;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::{MemberState, Register, Roster, RosterCommand};
-use baton_proto::{Party, Role, Version};
+use baton_proto::{Party, Role};
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
@@ -26,21 +26,12 @@ pub struct Mustered {
 }
 
 /// It changes nothing.
-pub async fn muster(
-    catalog: &Catalog,
-    links: &Links,
-    version: Version,
-    expel: &[String],
-) -> Result<Mustered> {
+pub async fn muster(catalog: &Catalog, links: &Links, expel: &[String]) -> Result<Mustered> {
     let reached = links.nodes();
     // This comes first, since a node becomes sure by accepting a roster.
-    let mut sure = BTreeSet::new();
-    if version >= Version::SURE_WITNESSES {
-        let is_sure = |done| (done == Done::Saved(true)).then_some(());
-        sure.extend(
-            ask(links, &reached, Command::Roster(RosterCommand::IsSure), is_sure).await.into_keys(),
-        );
-    }
+    let is_sure = |done| (done == Done::Saved(true)).then_some(());
+    let sure = ask(links, &reached, Command::Roster(RosterCommand::IsSure), is_sure).await;
+    let sure = BTreeSet::from_iter(sure.into_keys());
     let shown = registers(links, &reached, RosterCommand::Show).await;
     let header = catalog.get::<RosterHead>("").await?.map(|it| it.header).unwrap_or_default();
     let mut left = Roster { header, members: super::Roster::read(catalog).await?.entries() };

@@ -11,7 +11,7 @@ use std::time::Instant;
 use baton_plan::roster as plan;
 use baton_proto::admin::{AdminMessage, Command, Done};
 use baton_proto::roster::{Header, Roster, RosterCommand, SignedRoster};
-use baton_proto::{NodeId, Since, Version};
+use baton_proto::{NodeId, Since};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -94,7 +94,7 @@ impl Publisher {
 
     /// Finds out whether the catalog lacks a change that was confirmed. Until the nodes have shown that
     /// it does not, it may be as old as a restored disk, and must not make that one's node sure.
-    pub async fn prove(&self, version: Version) {
+    pub async fn prove(&self) {
         let told = self.told.lock().clone();
         let Some(edition) = told.filter(|_| !self.is_proven()) else { return };
         let (nodes, mut reached) = (edition.whole.roster.nodes(), self.links.nodes());
@@ -104,8 +104,7 @@ impl Publisher {
             answer == Ok(Some(Ok(Done::Saved(true))))
         };
         let ask = async |(node, party): (NodeId, _)| {
-            let is_sure = version >= Version::SURE_WITNESSES
-                && agrees(party, Command::Roster(RosterCommand::IsSure)).await;
+            let is_sure = agrees(party, Command::Roster(RosterCommand::IsSure)).await;
             (node, is_sure, agrees(party, edition.save(false)).await)
         };
         let mut asked = FuturesUnordered::from_iter(reached.into_iter().map(ask));

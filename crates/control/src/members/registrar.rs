@@ -9,14 +9,14 @@ use baton_net::Fingerprint;
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
 use baton_proto::roster::Enrolment;
-use baton_proto::{HostId, Identity, NodeId, Party, Role, Version};
+use baton_proto::{HostId, Identity, NodeId, Party, Role};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::enrolments;
 use super::publisher::Publisher;
 use super::roster::{PAUSE, SAVING_TIME};
-use super::{Fleet, Links, Machine, Roster, Versions, v18};
+use super::{Fleet, Links, Machine, Roster};
 use crate::catalog::rows::{Node, RosterVersion};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result};
@@ -82,8 +82,7 @@ impl Registrar {
         let mut transaction = self.catalog.transaction();
         let node =
             transaction.get::<Node>(&member.name).await?.filter(|_| member.role == Role::Node);
-        let is_expelled = node.is_some_and(|it| it.mode == NodeMode::Removed)
-            && enrolments::has_roster(&mut transaction).await?;
+        let is_expelled = node.is_some_and(|it| it.mode == NodeMode::Removed);
         if !is_expelled && let Some(former) = self.promote_in(&mut transaction, member).await? {
             self.commit(transaction).await?;
             for key in former.into_iter().map(Fingerprint::from) {
@@ -104,7 +103,7 @@ impl Registrar {
             return Ok(None);
         }
         let former = enrolment.promote();
-        enrolments::store(transaction, member, enrolment).await?;
+        enrolments::store(transaction, member, enrolment);
         Ok(Some(former))
     }
 
@@ -115,14 +114,12 @@ impl Registrar {
     /// Has the nodes confirm each change, for ever. `condemn` is told why if one shows the catalog to be old.
     pub async fn keep_publishing<F: Future<Output = Result<()>>>(
         &self,
-        versions: &Versions,
         condemn: impl Fn(String) -> F,
     ) {
         loop {
             self.catalog.opened().await;
-            let is_due = versions.in_force() >= Version::ROSTER;
             // What fails is tried again in the next round.
-            if is_due && self.publish(&condemn).await == Err(CONTENDED) {
+            if self.publish(&condemn).await == Err(CONTENDED) {
                 sleep(PAUSE).await;
             } else {
                 drop(timeout(POLL_INTERVAL, self.to_publish.notified()).await);
@@ -131,10 +128,10 @@ impl Registrar {
     }
 
     /// Until the catalog is proven, this is also how a node that was away gets the roster.
-    pub async fn keep_proving(&self, versions: &Versions) {
+    pub async fn keep_proving(&self) {
         loop {
             self.catalog.opened().await;
-            self.publisher.prove(versions.in_force()).await;
+            self.publisher.prove().await;
             sleep(POLL_INTERVAL / 2).await;
         }
     }
@@ -164,23 +161,9 @@ impl Registrar {
     /// Waits until no loss of the catalog could undo the changes that have been committed.
     pub async fn confirm(&self) -> Result<()> {
         let (asked_at, mut confirmed) = (Instant::now(), self.confirmed_up_to.subscribe());
-        if enrolments::has_roster(&mut self.catalog.transaction()).await? {
-            self.to_publish.notify_one();
-            let confirmed = confirmed.wait_for(|up_to| *up_to >= Some(asked_at));
-            timeout(2 * SAVING_TIME, confirmed)
-                .await
-                .map(drop)
-                .map_err(|_| Failure::Unconfirmed)?;
-        }
-        Ok(())
-    }
-
-    pub async fn confirm_revocation(&self, member: &Identity) -> Result<()> {
-        let roster = self.fleet.roster();
-        match roster.confirmed {
-            Some(_) => self.confirm().await,
-            None => v18::confirm_revocation(&self.links, &roster, member).await,
-        }
+        self.to_publish.notify_one();
+        let confirmed = confirmed.wait_for(|up_to| *up_to >= Some(asked_at));
+        timeout(2 * SAVING_TIME, confirmed).await.map(drop).map_err(|_| Failure::Unconfirmed)
     }
 
     /// Returns those of the `nodes` that have flushed a roster without `out`.

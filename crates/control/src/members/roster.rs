@@ -171,7 +171,7 @@ impl Roster {
     }
 }
 
-/// Until the cluster is finalised, members hear of revocations as a list.
+/// Until the first roster, members hear of revocations as a list.
 mod v18 {
     use baton_proto::admin::Revocation;
 

@@ -8,10 +8,7 @@ use baton_proto::VolumeId;
 use baton_proto::admin::{Report, Sample};
 
 /// The latest report of each shard that is up, all taken at one instant.
-pub struct Reports(Vec<Arc<Report>>, Answering);
-
-/// Volumes whose targets have just answered. In version 18 only that outweighs a replica that knows of none.
-pub type Answering = Arc<BTreeSet<VolumeId>>;
+pub struct Reports(Vec<Arc<Report>>);
 
 /// The volumes of some kind.
 pub struct Tally {
@@ -70,22 +67,18 @@ impl Tally {
 
 impl Reports {
     pub fn new(reports: Vec<Arc<Report>>) -> Self {
-        Self(reports, Answering::default())
-    }
-
-    pub fn knowing(self, answering: Answering) -> Self {
-        Self(self.0, answering)
+        Self(reports)
     }
 
     /// Of a kind that only a volume's target reports.
     pub fn by_targets(&self, of: fn(&Report) -> &Sample) -> Tally {
-        let unlisted = self.0.iter().map(|it| v18::unlisted(of(it))).sum();
+        let unlisted = self.0.iter().map(|it| unlisted(of(it))).sum();
         Tally { listed: self.listed(of).collect(), unlisted }
     }
 
     /// Of a kind that any of its replicas may report.
     pub fn by_replicas(&self, of: fn(&Report) -> &Sample) -> Tally {
-        v18::at_least(self.listed(of).collect(), self.0.iter().map(|it| of(it)))
+        at_least(self.listed(of).collect(), self.0.iter().map(|it| of(it)))
     }
 
     /// `unheld` are the volumes with no replica left to speak of them.
@@ -93,7 +86,7 @@ impl Reports {
         // A target counts a rebooted replica towards its majority, though that confirms nothing yet.
         let waiting = BTreeSet::from_iter(self.listed(|it| &it.in_doubt));
         let mut degraded = self.by_targets(|it| &it.degraded);
-        let miscounted = degraded.listed.extract_if(.., |it| waiting.contains(it)).count() as u64;
+        degraded.listed.retain(|it| !waiting.contains(it));
 
         let (mut served, mut snapshots, mut filling) = (Ids::default(), 0, 0);
         for it in self.0.iter().flat_map(|report| &report.served.0) {
@@ -106,26 +99,14 @@ impl Reports {
         let idle = self.listed(|it| &it.leaderless).chain(self.listed(|it| &it.quarantined));
         let mut lost = BTreeSet::from_iter(idle.chain(unheld));
         lost.retain(|it| !served.contains(*it) && !degraded.listed.contains(it));
-        lost.retain(|it| !self.1.contains(it));
         lost.extend(waiting);
         Service {
-            served: served.count() + v18::total(self, |it| it.targets).saturating_sub(miscounted),
-            snapshots: snapshots + v18::total(self, |it| it.snapshots),
-            filling: filling + v18::total(self, |it| it.filling),
+            served: served.count(),
+            snapshots,
+            filling,
             degraded,
-            unavailable: v18::at_least(lost, self.0.iter().map(|it| &it.leaderless)),
+            unavailable: at_least(lost, self.0.iter().map(|it| &it.leaderless)),
         }
-    }
-
-    /// The volumes that some replica knows no target of, though a report of version 18 may have counted
-    /// one: those whose targets have just answered, and the others.
-    pub fn disputed(&self) -> (Vec<VolumeId>, Vec<VolumeId>) {
-        if v18::total(self, |it| it.targets) == 0 {
-            return Default::default();
-        }
-        let degraded = BTreeSet::from_iter(self.listed(|it| &it.degraded));
-        let leaderless = BTreeSet::from_iter(self.listed(|it| &it.leaderless));
-        leaderless.difference(&degraded).partition(|it| self.1.contains(it))
     }
 
     fn listed(&self, of: fn(&Report) -> &Sample) -> impl Iterator<Item = VolumeId> {
@@ -133,30 +114,18 @@ impl Reports {
     }
 }
 
-/// In version 18 a report only counts the volumes that it serves, and a node of release 0.1.0 lists
-/// no more than 64 of any other kind.
-mod v18 {
-    use super::*;
+/// A list that would not fit in a report is cut short.
+fn unlisted(sample: &Sample) -> u64 {
+    u64::from(sample.count).saturating_sub(sample.first.len() as u64)
+}
 
-    pub fn unlisted(sample: &Sample) -> u64 {
-        u64::from(sample.count).saturating_sub(sample.first.len() as u64)
-    }
-
-    pub fn total(reports: &Reports, of: fn(&Report) -> u32) -> u64 {
-        reports.0.iter().filter(|it| it.served.0.is_empty()).map(|it| u64::from(of(it))).sum()
-    }
-
-    /// No fewer than any one sample stands for. What that leaves out is taken to be like what it lists.
-    pub fn at_least<'a>(
-        listed: BTreeSet<VolumeId>,
-        samples: impl Iterator<Item = &'a Sample>,
-    ) -> Tally {
-        let counts = samples.filter(|it| unlisted(it) > 0).filter_map(|Sample { count, first }| {
-            let kept = first.iter().filter(|it| listed.contains(it)).count() as u64;
-            (u64::from(*count) * kept).checked_div(first.len() as u64)
-        });
-        Tally { unlisted: counts.max().unwrap_or(0).saturating_sub(listed.len() as u64), listed }
-    }
+/// No fewer than any one sample stands for. What that leaves out is taken to be like what it lists.
+fn at_least<'a>(listed: BTreeSet<VolumeId>, samples: impl Iterator<Item = &'a Sample>) -> Tally {
+    let counts = samples.filter(|it| unlisted(it) > 0).filter_map(|Sample { count, first }| {
+        let kept = first.iter().filter(|it| listed.contains(it)).count() as u64;
+        (u64::from(*count) * kept).checked_div(first.len() as u64)
+    });
+    Tally { unlisted: counts.max().unwrap_or(0).saturating_sub(listed.len() as u64), listed }
 }
 
 #[cfg(test)]
@@ -234,12 +203,12 @@ mod tests {
     }
 
     #[test]
-    fn the_short_lists_of_older_nodes_add_up_to_no_more_volumes_than_there_are() {
+    fn lists_that_are_cut_short_add_up_to_no_more_volumes_than_there_are() {
         let report = |from: u64| {
             let sample = Sample { count: 300, first: (from..from + 64).map(VolumeId).collect() };
-            Arc::new(Report { leaderless: sample, targets: 10, ..Report::default() })
+            Arc::new(Report { leaderless: sample, ..Report::default() })
         };
         let service = Reports::new(vec![report(0), report(100)]).service(BTreeSet::new());
-        assert_eq!([service.served, service.unavailable.count()], [20, 300]);
+        assert_eq!(service.unavailable.count(), 300);
     }
 }

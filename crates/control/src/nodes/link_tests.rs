@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_proto::admin::{Command, Done};
-use baton_proto::{Member, Party, ShardId, Version};
+use baton_proto::{Member, Party, ShardId};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -13,8 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
-use crate::catalog::rows::Volume;
-use crate::members::{Described, Links, Targets, Versions};
+use crate::members::Links;
 use crate::part::part;
 
 /// A link is asked about after each of these pauses. They are counted, and not timed, so that a
@@ -26,8 +25,6 @@ const HEAD_START: Duration = Duration::from_millis(200);
 part! {
     pub struct LinkTests {
         links: Arc<Links>,
-        targets: Arc<Targets>,
-        versions: Arc<Versions>,
     }
 }
 
@@ -48,16 +45,11 @@ impl LinkTests {
 
 impl Round<'_> {
     /// The pairs of these members that can't reach each other.
-    pub async fn cuts(
-        &self,
-        volume: &Volume,
-        described: &Described,
-        members: &[Member],
-    ) -> Vec<[ShardId; 2]> {
+    pub async fn cuts(&self, members: &[Member]) -> Vec<[ShardId; 2]> {
         let mut asked = Vec::new();
         for &a in members {
             for &b in members.iter().filter(|b| a.shard.node < b.shard.node) {
-                let are_linked = self.are_linked(volume, described, [a, b]);
+                let are_linked = self.reaches(Party::Shard(a.shard), b.shard);
                 asked.push(async move { (!are_linked.await).then_some([a.shard, b.shard]) });
             }
         }
@@ -77,25 +69,9 @@ impl Round<'_> {
             sleep(HEAD_START).await;
             reaches_any(stopping).await.then_some(()).ok_or(())
         };
-        self.tests.versions.in_force() >= Version::PROBES
-            && self.tests.links.is_up(user)
+        self.tests.links.is_up(user)
             && staying.iter().all(|it| Party::Shard(it.shard) != user)
             && tokio::try_join!(has_no_other, has_this).is_ok()
-    }
-
-    async fn are_linked(&self, volume: &Volume, described: &Described, pair: [Member; 2]) -> bool {
-        let ([a, b], version) = (pair.map(|it| it.shard), self.tests.versions.in_force());
-        if version >= Version::PROBES {
-            return self.reaches(Party::Shard(a), b).await;
-        }
-        // Version 19's reports tell of cuts, and a target knows of its own.
-        if version >= Version::DEMOTION || [a, b].contains(&described.target) {
-            return true;
-        }
-        // The answers are long, so one pair of shards stands for their nodes.
-        let [a, b] = [a, b].map(|it| ShardId { index: 0, ..it });
-        let test = || v18::are_linked(self.tests, volume, described, pair);
-        *self.verdict(Party::Shard(a), b).get_or_init(test).await
     }
 
     async fn reaches(&self, from: Party, to: ShardId) -> bool {
@@ -126,41 +102,4 @@ async fn comes_true<F: Future<Output = bool>>(ask: impl Fn() -> F) -> bool {
         }
     }
     false
-}
-
-/// A shard can't be asked whom it hears. But it can be asked how far its peers' disks have flushed, and
-/// one follower hears that of another only by its heartbeats.
-mod v18 {
-    use baton_proto::{Mark, Record};
-
-    use super::*;
-    use crate::failure::Failure;
-
-    pub async fn are_linked(
-        LinkTests { links, targets, .. }: &LinkTests,
-        volume: &Volume,
-        described: &Described,
-        [a, b]: [Member; 2],
-    ) -> bool {
-        let marks = || async { tokio::try_join!(mark(links, a, b), mark(links, b, a)) };
-        let before = OnceCell::new();
-        comes_true(|| async { before.get_or_try_init(marks).await.is_ok() }).await;
-        let Some(before) = before.get() else { return false };
-        // Both must flush this record, which changes nothing.
-        let placement = described.description.state.placement.clone();
-        if let Err(Failure::Refused(..)) = targets.commit(volume, Record::Place(placement)).await {
-            // It takes no writes as it is.
-            return true;
-        }
-        let have_moved =
-            || async { marks().await.is_ok_and(|now| now.0 != before.0 && now.1 != before.1) };
-        comes_true(have_moved).await
-    }
-
-    async fn mark(links: &Links, witness: Member, of: Member) -> Result<Option<Mark>, ()> {
-        match links.command_if_alive(Party::Shard(witness.shard), Command::Marks).await {
-            Some(Ok(Done::Marks(all))) => Ok(all.iter().find(|it| it.0 == of.disk).map(|it| it.1)),
-            _ => Err(()),
-        }
-    }
 }

@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, Volume};
 use crate::failure::{Failure, Result, known};
-use crate::members::enrolments;
 use crate::members::{Fleet, Registrar, Roster, Targets};
 use crate::nodes::drives::Drives;
 use crate::nodes::link_tests::{LinkTests, Round};
@@ -120,7 +119,7 @@ impl NodeModes {
             (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
                 return Ok(self.node_views.show(node).await);
             }
-            (NodeMode::Removed, _) if enrolments::has_roster(&mut transaction).await? => {
+            (NodeMode::Removed, _) => {
                 return Err(Failure::Expelled(node.name));
             }
             // It only looks again. A commit that met an undrain would be repeated, and undo that.
@@ -232,7 +231,7 @@ impl NodeModes {
                 if found.can_spare(node.id(), fitness, are_linked) {
                     let Some(described) = &described else { break };
                     let users = Users::of(&volume, &described.description.state, node, stays);
-                    let cuts = round.cuts(&volume, described, &users.staying).await;
+                    let cuts = round.cuts(&users.staying).await;
                     let passed = |a, b| !cuts.contains(&[a, b]) && !cuts.contains(&[b, a]);
                     let has_majority = cuts.is_empty()
                         || found

@@ -6,12 +6,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_api::{CanStop, NodeMode, Rack, RackDrain, StoppedWith};
-use baton_proto::{Since, Version};
+use baton_proto::Since;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, now_ms};
 use crate::failure::{Failure, Result, check_name, known};
-use crate::members::{Fleet, Registrar, Versions};
+use crate::members::{Fleet, Registrar};
 use crate::nodes::modes::NodeModes;
 use crate::nodes::views::NodeViews;
 use crate::part::part;
@@ -24,7 +24,6 @@ part! {
         catalog: Catalog,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
-        versions: Arc<Versions>,
         node_views: Arc<NodeViews>,
         node_modes: Arc<NodeModes>,
     }
@@ -54,9 +53,6 @@ impl Racks {
     pub async fn drain(&self, rack: &str, RackDrain { window_s }: RackDrain) -> Result<Rack> {
         if window_s > Some(WINDOW_S_MAX) {
             return Err(Failure::Malformed(format!("a window is at most {WINDOW_S_MAX} s")));
-        }
-        if window_s.is_some() && self.versions.in_force() < Version::FLEET_TOOLS {
-            return Err(Failure::Unfinalised("a drain's window"));
         }
         let mut nodes = self.nodes_in(rack).await?;
         // Windows are renewed last, since any commit makes an unfinished check start afresh.

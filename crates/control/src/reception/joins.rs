@@ -17,7 +17,6 @@ use crate::catalog::rows::{Host, Node, Shard, now_ms};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
-use crate::members::enrolments;
 use crate::members::{Fleet, Links, Registrar};
 use crate::part::part;
 use crate::repeat::repeat;
@@ -130,9 +129,7 @@ impl Applicant {
             self.admissions.keys.issuer.enrol(identity).await?;
         }
         let mut node = joins.row(known.as_ref(), reports);
-        if let Some(expelled) = known.as_ref().filter(|it| it.mode == NodeMode::Removed)
-            && enrolments::has_roster(&mut transaction).await?
-        {
+        if let Some(expelled) = known.as_ref().filter(|it| it.mode == NodeMode::Removed) {
             let is_empty = |(_, report): &Reported| {
                 report.replicas == 0 && expelled.shards.values().all(|it| it.disk != report.disk)
             };

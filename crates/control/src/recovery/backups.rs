@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_api::{BackupPlace, BackupSchedule, Standby};
 use baton_plan::rebuild::{Contents, ERA_BUMP};
+use baton_proto::NodeId;
 use baton_proto::deposit::Deposit;
-use baton_proto::{NodeId, Version};
 
 use crate::backups::deposits::{collect, rows_in, slot_of};
 use crate::backups::job::Job;
@@ -36,14 +36,10 @@ impl Backups {
     pub async fn gather(
         catalog: &Catalog,
         links: &Links,
-        version: Version,
         nodes: &BTreeSet<NodeId>,
         contents: &Contents,
     ) -> Result<Self> {
-        let (mut found, mut unverified) = match version >= Version::DEPOSITS {
-            true => collect(links, nodes).await?,
-            false => Default::default(),
-        };
+        let (mut found, mut unverified) = collect(links, nodes).await?;
         // The new catalog has no seal, so that it deposits whatever is taken from the old one.
         let is_sealed = found.remove(&Deposit::SEAL).is_some();
         let mut unknown = BTreeSet::from_iter(0..Deposit::SEAL);

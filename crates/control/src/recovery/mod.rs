@@ -22,9 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, RebuildOutcome};
-use baton_daemon::ClusterVersion;
 use baton_plan::rebuild::continuity::GATHERING_TIME;
-use baton_proto::Version;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -62,7 +60,6 @@ struct Parts {
     fleet: Arc<Fleet>,
     continuity: Arc<Continuity>,
     write_offs: Arc<WriteOffs>,
-    version: ClusterVersion,
 }
 
 impl Rebuilder {
@@ -72,18 +69,10 @@ impl Rebuilder {
         fleet: Arc<Fleet>,
         continuity: Arc<Continuity>,
         write_offs: Arc<WriteOffs>,
-        version: ClusterVersion,
     ) -> Self {
         let targets = Arc::new(Targets::new(links.clone()));
-        let parts = Parts {
-            catalog: catalog.unguarded(),
-            links,
-            targets,
-            fleet,
-            continuity,
-            write_offs,
-            version,
-        };
+        let parts =
+            Parts { catalog: catalog.unguarded(), links, targets, fleet, continuity, write_offs };
         Self { parts, job: Mutex::default() }
     }
 
@@ -92,9 +81,8 @@ impl Rebuilder {
         Ok(self.parts.continuity.trust().await?)
     }
 
-    /// Has the catalog count as old, unless it could then not be rebuilt.
+    /// Has the catalog count as old.
     pub async fn distrust(&self) -> Result<()> {
-        self.check_version()?;
         self.parts.continuity.condemn("an operator has said so".into()).await
     }
 
@@ -108,25 +96,10 @@ impl Rebuilder {
         if !is_old && !options.dry_run {
             return self.parts.last_rebuild(&options.expel).await;
         }
-        self.check_version()?;
         let (asked, job) = self.join(options.clone());
         let (result, _) = timeout(CALL_WAIT, job.clone()).await.map_err(|_| Failure::Rebuilding)?;
         self.job.lock().take_if(|(_, current)| current.ptr_eq(&job) || current.peek().is_some());
         if asked == options { result } else { Err(Failure::Rebuilding) }
-    }
-
-    fn check_version(&self) -> Result<()> {
-        match self.parts.version.get() >= Version::ROSTER {
-            true => Ok(()),
-            // A controller that has lost its folder learns the version from the nodes.
-            false
-                if self.parts.continuity.age() < GATHERING_TIME
-                    && self.parts.continuity.check().is_err() =>
-            {
-                Err(Failure::Rebuilding)
-            }
-            false => Err(Failure::RebuildBeforeFinalising),
-        }
     }
 
     /// The job that is under way, or else a new one.
@@ -159,14 +132,13 @@ impl Parts {
                 None => return self.last_rebuild(&options.expel).await,
             },
         };
-        let Self { catalog, links, targets, fleet, write_offs, version, .. } = &self;
+        let Self { catalog, links, targets, fleet, write_offs, .. } = &self;
         let mut surveyed =
-            Surveyed::gather(catalog, links, targets, fleet, write_offs, version.get(), &options)
-                .await?;
+            Surveyed::gather(catalog, links, targets, fleet, write_offs, &options).await?;
         let (muster, contents) = (&surveyed.mustered.muster, &mut surveyed.contents);
         // Only a dry run goes on while any is absent.
         let nodes = &muster.roster.nodes() - &muster.absent;
-        let backups = Backups::gather(catalog, links, self.version.get(), &nodes, contents).await?;
+        let backups = Backups::gather(catalog, links, &nodes, contents).await?;
         // They come first, since a long list is cut short.
         contents.notes.splice(..0, backups.notes.clone());
         let mut report = surveyed.report(&options.expel);

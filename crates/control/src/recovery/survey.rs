@@ -9,7 +9,7 @@ use baton_plan::release::{AtStake, Others, is_replaceable};
 use baton_plan::roster::Muster;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::Roster;
-use baton_proto::{HostId, NodeId, Party, ShardId, Version, VolumeId};
+use baton_proto::{HostId, NodeId, Party, ShardId, VolumeId};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -45,10 +45,9 @@ impl Surveyed {
         targets: &Targets,
         fleet: &Fleet,
         write_offs: &WriteOffs,
-        version: Version,
         options: &api::RebuildOptions,
     ) -> Result<Self> {
-        let mustered = muster(catalog, links, version, &options.expel).await?;
+        let mustered = muster(catalog, links, &options.expel).await?;
         let Muster { roster, absent, .. } = &mustered.muster;
         let check = |obstacle: Option<Obstacle>| match obstacle {
             Some(obstacle) if !options.dry_run => Err(refusal(&obstacle, &mustered.muster)),

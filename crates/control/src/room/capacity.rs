@@ -7,7 +7,7 @@ use baton_api::{Capacity, NodeCapacity, NodeMode, Outlook, RackCapacity, Repaira
 use baton_plan::room::Size;
 use baton_plan::room::loss::{self, Holdings, Loss};
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{RackId, Version, VolumeId};
+use baton_proto::{RackId, VolumeId};
 use tokio::time::sleep;
 
 use super::Room;
@@ -21,22 +21,10 @@ const REST_PER_VOLUME: Duration = Duration::from_millis(10);
 
 impl Room {
     pub async fn capacity(&self) -> Result<Capacity> {
-        if self.versions.in_force() < Version::RESERVED_ROOM {
-            return Err(Failure::Unfinalised("the capacity report"));
-        }
-        let (rows, mut sizes) = (self.catalog.all::<Volume>("").await?, self.reported_sizes());
+        let (rows, sizes) = (self.catalog.all::<Volume>("").await?, self.reported_sizes());
         let unmeasured_volumes =
             rows.iter().filter(|it| !sizes.contains_key(&it.id)).count() as u64;
-        let mut racks = self.racks(measured(&rows, &sizes)).await?;
-        if self.versions.in_force() < Version::REPORTED_BASES
-            && racks.iter().any(lacks_room)
-            && rows.iter().any(|it| it.from.is_some())
-        {
-            for (clone, base) in self.clones().await.into_values().flatten() {
-                sizes.entry(clone).and_modify(|it| it.base = Some(base));
-            }
-            racks = self.racks(measured(&rows, &sizes)).await?;
-        }
+        let racks = self.racks(measured(&rows, &sizes)).await?;
         Ok(Capacity { total: racks.iter().map(|it| it.space).sum(), racks, unmeasured_volumes })
     }
 
@@ -82,11 +70,6 @@ impl Room {
             }
         }
     }
-}
-
-fn lacks_room(rack: &RackCapacity) -> bool {
-    let mut losses = rack.nodes.iter().map(|it| it.if_lost).chain([rack.if_lost]);
-    losses.any(|it| it.outlook == Outlook::NoRoom)
 }
 
 fn measured(rows: &[Volume], sizes: &HashMap<VolumeId, Size>) -> Vec<loss::Volume> {

@@ -5,8 +5,6 @@
 //! nothing.
 
 mod capacity;
-mod v18;
-mod v19;
 mod waits;
 
 use std::collections::BTreeSet;
@@ -16,15 +14,14 @@ use baton_plan::placement::NoPlace;
 use baton_plan::room::{Account, footprint_bytes};
 use baton_proto::admin::{Command, Done};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{BaseId, NodeId, Party, ShardId, SnapshotId, Version, VolumeId};
+use baton_proto::{BaseId, NodeId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 
-use self::v18::Promises;
 use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::Volume;
 use crate::failure::{Failure, Result};
-use crate::members::{Fleet, Links, Targets, Versions};
+use crate::members::{Fleet, Links, Targets};
 use crate::part::part;
 
 part! {
@@ -33,11 +30,7 @@ part! {
         links: Arc<Links>,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
-        versions: Arc<Versions>,
         upkeep: Upkeep,
-    }
-    owns {
-        promises: Promises,
     }
 }
 
@@ -54,14 +47,6 @@ pub struct Reservation<'a> {
 }
 
 impl Room {
-    /// What each replica of a clone would take.
-    pub async fn growth_by_clone(&self, source: &Volume, snapshot: SnapshotId) -> Result<u64> {
-        match self.versions.in_force() >= Version::RESERVED_ROOM {
-            true => self.targets.growth_by_clone(source, snapshot).await,
-            false => v18::growth_by_clone(&self.targets, source, snapshot).await,
-        }
-    }
-
     /// Places a new volume on nodes that each reserve this much for it. Its first target comes first.
     pub async fn place(
         &self,
@@ -157,14 +142,11 @@ impl Reservation<'_> {
         let elsewhere =
             Vec::from_iter(self.shards.iter().copied().filter(|it| it.node != shard.node));
         self.release_all_but(&elsewhere).await;
-        let lacked = match self.room.versions.in_force() >= Version::RESERVED_ROOM {
-            true => self.tell(shard, self.footprint_bytes()).await.or_else(|| {
-                // A node that is down counts the fill once it is back. Only it knows if it has the base.
-                let bytes = if self.base.is_some() { 0 } else { self.more_bytes };
-                Some(self.room.account(shard.node)?.reserving(bytes).lacked_bytes())
-            }),
-            false => self.room.promises.make(shard.node, self).await,
-        };
+        let lacked = self.tell(shard, self.footprint_bytes()).await.or_else(|| {
+            // A node that is down counts the fill once it is back. Only it knows if it has the base.
+            let bytes = if self.base.is_some() { 0 } else { self.more_bytes };
+            Some(self.room.account(shard.node)?.reserving(bytes).lacked_bytes())
+        });
         if lacked.is_none_or(|bytes| bytes == 0) {
             self.shards.insert(shard);
         }
@@ -173,11 +155,7 @@ impl Reservation<'_> {
 
     async fn release_all_but(&mut self, kept: &[ShardId]) {
         let released: Vec<_> = self.shards.extract_if(.., |it| !kept.contains(it)).collect();
-        if self.room.versions.in_force() >= Version::RESERVED_ROOM {
-            join_all(released.into_iter().map(|shard| self.tell(shard, 0))).await;
-        } else {
-            released.iter().for_each(|it| self.room.promises.take_back(it.node, self.volume));
-        }
+        join_all(released.into_iter().map(|shard| self.tell(shard, 0))).await;
     }
 
     async fn tell(&self, shard: ShardId, bytes: u64) -> Option<u64> {

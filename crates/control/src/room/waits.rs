@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use baton_api::{self as api, Problem, Severity};
 use baton_plan::room::{Need, Shortfall, Size};
-use baton_proto::{Version, VolumeId};
+use baton_proto::VolumeId;
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{Room, mib, v18};
+use super::{Room, mib};
 use crate::catalog::rows::{Placed, VolumeName};
 use crate::failure::Result;
 use crate::metrics::Metrics;
@@ -51,10 +51,6 @@ impl Waits {
 impl Room {
     /// The leader's work.
     pub async fn watch(&self, metrics: &Metrics) {
-        tokio::join!(self.update_gauges(metrics), self.survey_bases());
-    }
-
-    async fn update_gauges(&self, metrics: &Metrics) {
         let set = |volumes: u64, bytes: u64| {
             metrics.volumes_waiting_for_room.set(volumes as i64);
             metrics.room_needed_bytes.set(bytes as i64);
@@ -98,12 +94,7 @@ impl Room {
     async fn needs(&self) -> Vec<(VolumeId, Need)> {
         let placed = timeout(PATIENCE, self.leaving()).await.ok().and_then(Result::ok);
         let Some(placed) = placed.filter(|it| !it.is_empty()) else { return Vec::new() };
-        let sizes: HashMap<_, _> = if self.versions.in_force() >= Version::RESERVED_ROOM {
-            self.reported_sizes()
-        } else {
-            let sizes = v18::sizes(&self.catalog, &self.targets, &placed, PATIENCE).await;
-            sizes.into_iter().map(|(id, bytes)| (id, bytes.into())).collect()
-        };
+        let sizes = self.reported_sizes();
         let need = |it: Placed| {
             Some((it.id, Need { from: it.shard, shards: it.shards, size: *sizes.get(&it.id)? }))
         };

@@ -39,7 +39,6 @@ impl RemnantExports {
         name: &str,
         new: &api::NewRemnantExport,
     ) -> Result<api::RemnantExport> {
-        self.remnants.check_version()?;
         let (volume, remnants) =
             (self.catalog.known::<Volume>("volume", name).await?, &self.remnants);
         let lineage = self.copies.lineage(&volume).await?;

@@ -133,7 +133,6 @@ impl Salvages {
         of: &api::CopyFilter,
         has_seen_it: bool,
     ) -> Result<Option<Outlook>> {
-        self.remnants.check_version()?;
         let lineage = self.copies.lineage(volume).await?;
         let filter = self.copies.filter(&lineage, of)?;
         let state = match volume.is_unplaced() {

@@ -11,8 +11,7 @@ use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, Version,
-    VolumeId,
+    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, VolumeId,
 };
 use futures_util::future::join_all;
 
@@ -21,7 +20,7 @@ use crate::catalog::rows::{Deed, Happening, Source, Volume, Work, event};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
-use crate::members::{Fleet, Targets, Versions};
+use crate::members::{Fleet, Targets};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::remnants::Remnants;
@@ -38,7 +37,6 @@ part! {
         catalog: Catalog,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
-        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         room: Arc<Room>,
         remnants: Arc<Remnants>,
@@ -79,9 +77,7 @@ impl Clones {
         let entry = state.snapshots.get_kept(snapshot.id).expect("its keeper has it").entry();
         let pin = self.numbers.pin(&[state]).await?;
         // A remnant may lack blocks for good, which must not pass to the snapshot's other clones.
-        let shares = self.versions.in_force() >= Version::SHARED_BASES
-            && remnant.is_none()
-            && !Bug::ClonesShareNothing.is_planted();
+        let shares = remnant.is_none() && !Bug::ClonesShareNothing.is_planted();
         let base = if shares { Some(self.targets.base(&source, snapshot.id).await?) } else { None };
         let source = Source {
             volume: source.id,
@@ -236,7 +232,7 @@ impl Clones {
         } else if self.targets.is_dormant(&volume).await {
             remnants.with_snapshot(&volume, snapshot, |it| source.is(it)).await
         } else {
-            return self.room.growth_by_clone(&volume, snapshot).await;
+            return self.targets.growth_by_clone(&volume, snapshot).await;
         };
         let remnant = remnant.ok_or(Failure::NoTarget(volume.name))?;
         remnants.growth_by_clone(remnant.id(), snapshot).await
@@ -254,7 +250,7 @@ impl Clones {
         let growth = self.targets.growth_by_revert(volume, snapshot);
         let (counted, uncounted) = match tokio::time::timeout(COUNT_TIMEOUT, growth).await {
             Ok(growth) => (growth?, 0),
-            Err(_) => (0, self.room.growth_by_clone(volume, snapshot).await?),
+            Err(_) => (0, self.targets.growth_by_clone(volume, snapshot).await?),
         };
         let reservation = self.room.reserve_to_revert(volume, counted).await?;
         let bytes = reservation.footprint_bytes().saturating_add(uncounted);

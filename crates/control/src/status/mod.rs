@@ -61,7 +61,6 @@ impl Status {
     pub async fn get(&self) -> Result<api::Status> {
         self.node_views.await_admissions().await;
         self.hosts.await_dialling().await;
-        self.unheld.ask_targets().await;
         or_else(self.unheld.catch_up(), || ()).await;
         let roster = self.fleet.roster();
         let reports = self.fleet.reports();

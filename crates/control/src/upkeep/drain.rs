@@ -54,9 +54,8 @@ impl Drains {
             let placed = self.catalog.get::<Volume>(&name).await?.map(|it| it.placement.shards);
             held.push((id, placed.into_iter().flatten().chain(from).collect()));
         }
-        // Version 18 does not list them, so every replica is asked. Those that aren't targets say so.
         let targets = HashSet::<_>::from_iter(report.served.0.iter().map(|it| it.volume));
-        held.retain(|(id, _)| targets.is_empty() || targets.contains(id));
+        held.retain(|(id, _)| targets.contains(id));
         for some in held.chunks(HANDOVERS_AT_ONCE) {
             let roster = self.fleet.roster();
             if roster.is_active(shard) {

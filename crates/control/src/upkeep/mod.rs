@@ -4,7 +4,6 @@
 //! the leader, also repairs, drains, balances and audits. Having only one merely limits the pace:
 //! two at once would do no harm.
 
-pub mod answering;
 pub mod audit;
 pub mod drain;
 pub mod leader;

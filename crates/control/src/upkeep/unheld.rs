@@ -17,7 +17,6 @@ use crate::catalog::{Catalog, Row};
 use crate::failure::Result;
 use crate::members::{Fleet, Targets};
 use crate::part::part;
-use crate::upkeep::answering;
 use crate::upkeep::leftovers::Leftovers;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -56,18 +55,6 @@ impl Unheld {
     }
 
     pub async fn watch(self: Arc<Self>) {
-        tokio::join!(
-            self.keep_finding(),
-            answering::watch(&self.catalog, &self.targets, &self.fleet)
-        );
-    }
-
-    /// Brings up to date which volumes have a target that no report lists.
-    pub async fn ask_targets(&self) {
-        answering::refresh(&self.catalog, &self.targets, &self.fleet).await;
-    }
-
-    async fn keep_finding(&self) {
         let mut lacking = HashMap::new();
         loop {
             drop(timeout(INTERVAL, self.wake.notified()).await);

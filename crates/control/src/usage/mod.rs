@@ -11,14 +11,14 @@ use baton_api::{self as api, NodeSpeed, Top, TopBy, TopOf, TopQuery, VmWaits};
 use baton_proto::admin::{Command, Done};
 use baton_proto::peer::Space;
 use baton_proto::usage::{DiskWaits, Grouping};
-use baton_proto::{HostId, Identity, Party, Role, ShardId, Version};
+use baton_proto::{HostId, Identity, Party, Role, ShardId};
 use futures_util::future::join_all;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Attachment, Migration, Node};
 use crate::failure::{Failure, Result};
 use crate::hosts::Hosts;
-use crate::members::{Fleet, Links, Versions};
+use crate::members::{Fleet, Links};
 use crate::nodes::drives::Drives;
 use crate::part::part;
 
@@ -32,7 +32,6 @@ part! {
         catalog: Catalog,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
-        versions: Arc<Versions>,
         hosts: Arc<Hosts>,
         drives: Arc<Drives>,
     }
@@ -44,7 +43,6 @@ impl Usage {
         let limit @ 1..=ROWS_MAX = query.limit.unwrap_or(ROWS) else {
             return Err(Failure::Malformed(format!("the limit must be 1 to {ROWS_MAX}")));
         };
-        self.check_version()?;
         let mut top = Top::default();
         let (grouping, rows) = match of {
             TopOf::Volumes => (Grouping::Volume, &mut top.volumes),
@@ -82,7 +80,6 @@ impl Usage {
 
     pub async fn waits(&self, name: &str) -> Result<VmWaits> {
         let attachment: Attachment = self.catalog.known("attachment", name).await?;
-        self.check_version()?;
         let mut hosts = BTreeSet::from([attachment.host]);
         if let Some(id) = &attachment.migration {
             hosts.extend(self.catalog.get::<Migration>(id).await?.map(|it| it.to));
@@ -138,11 +135,5 @@ impl Usage {
             (speed.slowest_drive, speed.drive_latency_us) = (Some(drive.path), drive.latency_us);
         }
         speed
-    }
-
-    fn check_version(&self) -> Result<()> {
-        (self.versions.in_force() >= Version::FLEET_TOOLS)
-            .then_some(())
-            .ok_or(Failure::Unfinalised("asking hosts about their VMs"))
     }
 }

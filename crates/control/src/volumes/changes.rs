@@ -81,9 +81,6 @@ impl VolumeChanges {
         if let Some(attachment) = &volume.attachment {
             // Its host could not be told.
             self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
-            if change.reconnect && self.versions.in_force() < Version::FLEET_TOOLS {
-                return Err(Failure::Unfinalised("having a volume's clients reconnect"));
-            }
         }
         if let Some(blocks) = size_blocks {
             if volume.growing_to.is_some_and(|earlier| earlier > blocks) {

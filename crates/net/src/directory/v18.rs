@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use baton_proto::Role;
 use baton_proto::admin::{Recollection, Revocation, SignedRevocations};
-use baton_proto::{Identity, Role};
 
 use super::Directory;
 
@@ -63,21 +63,10 @@ impl Directory {
         let mut contents = self.contents();
         for member in members {
             if contents.revoked.insert(member.clone()) {
-                contents.unsaved_revoked.insert(member.clone());
                 contents.note_change();
             }
         }
         self.save_soon(contents);
-    }
-
-    /// If an earlier try to save it has failed, this begins another.
-    pub fn has_saved_revocation(&self, member: &Identity) -> bool {
-        let member = &Revocation::from(member.clone());
-        let contents = self.contents();
-        let is_saved =
-            contents.revoked.contains(member) && !contents.unsaved_revoked.contains(member);
-        self.save_soon(contents);
-        is_saved
     }
 
     /// All that it holds of the catalog.

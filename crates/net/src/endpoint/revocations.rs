@@ -20,7 +20,7 @@ use std::time::Duration;
 use baton_proto::admin::AdminMessage;
 use baton_proto::limits::GATEWAY_SILENCE;
 use baton_proto::roster::{Entry, MemberState, Roster, SignedRoster};
-use baton_proto::{Message, Op, Party, Record, Request, ShardId, Time, Version};
+use baton_proto::{Message, Op, Party, Record, Request, ShardId, Time};
 use mio::Token;
 use rustc_hash::FxHashMap;
 
@@ -138,7 +138,6 @@ impl Endpoint {
             message
         {
             let certified = self.lines[&self.parties[&host]].certified;
-            let certified = certified.filter(|_| self.version.in_force() >= Version::ROSTER);
             serial.0 = certified.map(|it| it.serial).unwrap_or_default();
         }
     }

@@ -28,10 +28,6 @@ impl Following {
         Self { cluster: ClusterVersion::new(Version::OLDEST_SERVED, Vec::new()), shown: None }
     }
 
-    pub fn in_force(&self) -> Version {
-        self.cluster.get()
-    }
-
     pub fn spoken(&self) -> Version {
         self.cluster.spoken()
     }

@@ -145,16 +145,6 @@ fn a_node_that_lacks_its_voter_is_not_given_up_beside_a_survivor_in_doubt() {
 }
 
 #[test]
-fn in_version_18_a_replica_that_has_not_heard_of_its_promotion_counts_as_a_voter() {
-    let with_voters = |voters: &[u64]| {
-        let ahead = VolumeCopy { applied: 9, detail: Since(None), ..voting(copy(1, 10), voters) };
-        let behind = VolumeCopy { was_voter: false, detail: Since(None), ..copy(1, 5) };
-        judge(listed(stamp(1, 1)), &[ahead, behind])
-    };
-    assert_eq!((with_voters(&[1, 2, 3]), with_voters(&[1, 3, 4])), (Ok(()), Err(Wait::Unknown)));
-}
-
-#[test]
 fn two_replicas_stand_in_together_only_if_one_has_all_that_the_other_lacks() {
     let is_met = |copies: [VolumeCopy; 2]| judge(listed(stamp(1, 10)), &copies).is_ok();
     let (long, short) = (lacking(copy(1, 10), 0, 5..8), VolumeCopy { applied: 7, ..copy(1, 9) });

@@ -5,7 +5,6 @@
 
 pub mod loss;
 mod queue;
-mod v18;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +42,9 @@ impl Account {
     }
 
     pub fn reported(report: &Report) -> Self {
-        let Some(room) = &report.room.0 else { return v18::account(report) };
+        let Some(room) = &report.room.0 else {
+            return Self::new(report.capacity_bytes, report.used_bytes);
+        };
         Self {
             capacity_bytes: report.capacity_bytes,
             used_bytes: report.used_bytes,
@@ -98,7 +99,7 @@ impl std::iter::Sum for Account {
     }
 }
 
-/// The room that one more replica of the volume would take. Version 18 tells only of its data.
+/// The room that one more replica of the volume would take.
 pub fn footprint_bytes(description: &Description) -> u64 {
     description.footprint_bytes.0.unwrap_or(description.used_bytes)
 }

@@ -1,21 +1,11 @@
 //! Version 18 has no roster. Each node remembers what controllers have told it of the members.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use baton_proto::admin::{Listing, NodeMode, Recollection};
+use baton_proto::admin::{NodeMode, Recollection};
 use baton_proto::limits::REPLICAS;
 use baton_proto::roster::{MemberState, Roster};
 use baton_proto::{Identity, NodeId, Party, Role, ShardId};
-
-/// Whether a rebuild by version 18 must hear one of the nodes that have `saved` a revocation. It may
-/// go without one node, or without one rack of three.
-pub fn outlasts_catalog(nodes: &[Listing], saved: &BTreeSet<NodeId>) -> bool {
-    let racks = |have_saved| {
-        let nodes = nodes.iter().filter(|it| saved.contains(&it.node) == have_saved);
-        BTreeSet::from_iter(nodes.map(|it| &it.site.rack)).len()
-    };
-    racks(false) == 0 || (saved.len() > 1 && (racks(true) > 1 || racks(false) < REPLICAS - 1))
-}
 
 /// For a catalog that is lost after it has been finalised, and before any node has a roster. It adds
 /// to `roster`, which is what is left of the catalog. Nothing here is signed, so a node is believed

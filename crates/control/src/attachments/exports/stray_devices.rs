@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_proto::admin::{Command, Done};
-use baton_proto::{Generation, Grant, HostId, Party, Version};
+use baton_proto::{Generation, Grant, HostId, Party};
 use futures_util::future::join_all;
 
 use super::{Exports, UNEXPORTS_MAX};
@@ -17,9 +17,6 @@ impl Exports {
         host: HostId,
         lost: &BTreeSet<Generation>,
     ) -> Result<()> {
-        if self.versions.in_force() < Version::STRAY_DEVICES {
-            return Ok(());
-        }
         let end =
             |over| self.links.command_if_alive(Party::Host(host), Command::StrayDevices { over });
         let Some(Ok(Done::StrayDevices(mut strays))) = end(Vec::new()).await else { return Ok(()) };

@@ -5,19 +5,14 @@ pub(super) mod v18;
 use std::collections::BTreeSet;
 
 use baton_proto::roster::Enrolment;
-use baton_proto::{Identity, Role, Version};
+use baton_proto::{Identity, Role};
 use futures_util::future::try_join_all;
 
-use crate::catalog::rows::{Enrolled, Format, Holding, Host, Node, RosterVersion, member_key};
+use crate::catalog::rows::{Enrolled, Holding, Host, Node, RosterVersion, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::Result;
 
 pub const RECORDED_AT_ONCE: usize = 64;
-
-/// The transaction then commits only if the cluster has not been finalised meanwhile.
-pub async fn has_roster(transaction: &mut Transaction) -> Result<bool> {
-    Ok(transaction.get::<Format>("").await?.is_some_and(|Format(at)| at >= Version::ROSTER))
-}
 
 pub async fn load(
     catalog: &Catalog,
@@ -30,20 +25,12 @@ pub async fn load(
     }
 }
 
-pub async fn store(
-    transaction: &mut Transaction,
-    member: &Identity,
-    enrolment: Enrolment,
-) -> Result<()> {
-    match has_roster(transaction).await? {
-        true => transaction.put(&Enrolled { member: member.clone(), enrolment }),
-        false => v18::store(transaction, member, enrolment),
-    }
+pub fn store(transaction: &mut Transaction, member: &Identity, enrolment: Enrolment) {
+    transaction.put(&Enrolled { member: member.clone(), enrolment });
     transaction.put(&RosterVersion(rand::random()));
-    Ok(())
 }
 
-/// Gives each member a row of the present kind, once the cluster has been finalised.
+/// Gives each member a row of the present kind.
 pub async fn convert(catalog: &Catalog) -> Result<()> {
     let holders = catalog.all::<Holding>("").await?.into_iter().map(|it| it.member);
     let members = BTreeSet::from_iter(holders.chain(v18::load_all(catalog).await?.into_keys()));
@@ -51,7 +38,7 @@ pub async fn convert(catalog: &Catalog) -> Result<()> {
         let mut transaction = catalog.transaction();
         if transaction.get::<Enrolled>(&member_key(member)).await?.is_none() {
             let enrolment = v18::load(catalog, &mut transaction, member).await?;
-            store(&mut transaction, member, enrolment).await?;
+            store(&mut transaction, member, enrolment);
             transaction.commit().await?;
         }
         Ok(())

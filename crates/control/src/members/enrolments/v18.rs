@@ -49,23 +49,3 @@ fn gather(
     }
     all
 }
-
-/// The caller writes the [`Holding`].
-pub fn store(transaction: &mut Transaction, member: &Identity, enrolment: Enrolment) {
-    for key in enrolment.replaced {
-        transaction.put(&ReplacedKey { member: member.clone(), key: key.into() });
-    }
-    let next = enrolment.next.map(|next| next.key);
-    let earlier = enrolment.keys.into_iter().filter(|&key| next.is_some_and(|next| next != key));
-    let succession = Succession {
-        member: member.clone(),
-        key: next.unwrap_or_default().into(),
-        earlier: earlier.map(Into::into).collect(),
-        has_connected: false,
-        lacks_one: false,
-    };
-    match succession.earlier.is_empty() {
-        true => transaction.delete(&succession),
-        false => transaction.put(&succession),
-    }
-}
