@@ -55,6 +55,7 @@ Three smaller things go in the parcel:
 - **That a write was held.** If the switch comes during the handover, the successor's `Open` meets no hold. It must still drop the writes of clients that have gone.
 
 Block devices keep their connections too. But a handover counts as a break in the watch that [L235](bugs/L235-a-dead-guests-write-that-looks-new.md) asks for, so a busy guest that arrives on them waits for `switch` or `finish`.
+A write that is parked for want of room begins its 30 s anew.
 
 ## Figures
 

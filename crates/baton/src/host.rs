@@ -1,5 +1,6 @@
 //! `baton host`
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use baton_api::Host;
@@ -70,6 +71,9 @@ impl Hosts {
             Verb::Evacuate(evacuate) => evacuate.run(&self.remote),
             Verb::Resume(resume) => resume.run(&self.remote),
             Verb::Restart { config } => {
+                // An agent takes one such call at a time, and its successor would know nothing of a second.
+                let turn = File::open(&config).map_err(Error::file(&config))?;
+                turn.lock()?;
                 let config = role::load_config(&config).map_err(Error::Role)?;
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
             }

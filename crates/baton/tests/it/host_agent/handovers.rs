@@ -93,7 +93,11 @@ fn busy_clients_and_new_ones_see_no_error_and_no_wrong_byte() {
             });
         }
         let _stop = scopeguard::guard((), |()| is_over.store(true, Relaxed));
-        (0..10).for_each(|_| drop(cluster.hand_over("h1").ok()));
+        let restart = || (0..5).for_each(|_| drop(cluster.hand_over("h1").ok()));
+        thread::scope(|callers| {
+            callers.spawn(restart);
+            restart();
+        });
     });
 }
 
