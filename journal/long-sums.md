@@ -41,3 +41,4 @@ Old sums could be replaced in two ways.
 - A delta's estimated size in a checkpoint was first raised from 16 bytes to 21. The room kept for emergency checkpoints grew with it, and a node of 400 MiB that was 95% full could no longer catch up.
   The estimate had had slack, and each checkpoint corrects it, so it is 16 again.
 - The other bytes changed what the seeds of the store's wide model do. Seed 40 no longer shows [H286](bugs/H286-drains-stick-in-the-stores-model.md); seeds 28 and 29 do. Seeds 20 to 119 fail in no other way.
+- They also showed [T215](bugs/T215-a-lossy-follower-holds-writes.md), which one lucky seed had hidden.

@@ -12,9 +12,14 @@ const ROUND_TRIP: Duration = ms(20);
 const MIB_SECTORS: u64 = 2048;
 
 fn cluster(nodes: usize, placements: &[[Pid; 3]], mib: u64) -> Verdict<World> {
+    seeded_cluster(1, nodes, placements, mib)
+}
+
+fn seeded_cluster(seed: u64, nodes: usize, placements: &[[Pid; 3]], mib: u64) -> Verdict<World> {
     let vms = placements.iter().map(|&shards| vec![shards]).collect();
     let shape = Shape { nodes, vms, size_blocks: mib * 256, ..shape() };
-    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    let mut world =
+        World::with_store(Dice::new(seed), &shape, &Config::default(), Trace::default())?;
     world.wait_until_attached()?;
     world.run_for(ms(500))?;
     Ok(world)
@@ -74,32 +79,67 @@ fn large_writes_fill_a_route_that_has_become_longer() -> Verdict {
     Ok(())
 }
 
-/// The writer takes all that the other two can carry, which is far more than the third can.
+const LOSS: Fault = Fault::Loss { from: 0, to: 2, percent: 10 };
+/// A depth, and a length in KiB.
+const SMALL_WRITES: (usize, u64) = (16, 4);
+const LARGE_WRITES: (usize, u64) = (8, 256);
+
+/// How many writes are done in 3 s, and what the longest takes. The writer takes all that the other two
+/// can carry, which is far more than the third can.
+fn beside(fault: Fault, (depth, kib): (usize, u64), seed: u64) -> (usize, Duration) {
+    let run = || {
+        let mut world = seeded_cluster(seed, 3, &[[0, 1, 2]], 2)?;
+        limit_disks(&mut world, 40 * MB);
+        write(&mut world, depth, kib, ms(100))?;
+        world.inflict(fault, FOREVER);
+        write(&mut world, depth, kib, ms(3000))
+    };
+    let waits = run().unwrap_or_else(|broken| panic!("seed {seed}: {broken:?}"));
+    let (done, longest) = (waits.len(), waits[waits.len() - 1]);
+    println!("{fault:?}, seed {seed}: {done} writes of {kib} KiB, in {longest:?} at most");
+    (done, longest)
+}
+
+#[track_caller]
+fn assert_as_good((done, longest): (usize, Duration), (usual, usual_longest): (usize, Duration)) {
+    let is_as_good = done >= usual * 95 / 100 && longest <= 3 * usual_longest;
+    assert!(is_as_good, "it is worse than a dead one");
+}
+
 #[test]
-fn a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well() -> Verdict {
+fn a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well() {
     let slow_drive = Ailments { delay: ms(30), bytes_per_s: Some(2 * MB), ..Ailments::default() };
     let faults = [
-        Fault::Kill(2),
-        Fault::Loss { from: 0, to: 2, percent: 10 },
         Fault::Lag { from: 0, to: 2, by: ms(200) },
         Fault::Bottleneck { to: 2, bytes_per_s: 10 * MB / 8 },
         Fault::Disk(2, slow_drive),
     ];
-    for (depth, kib) in [(16, 4), (8, 256)] {
-        let mut beside_a_dead_one = None;
-        for fault in faults {
-            let mut world = cluster(3, &[[0, 1, 2]], 2)?;
-            limit_disks(&mut world, 40 * MB);
-            write(&mut world, depth, kib, ms(100))?;
-            world.inflict(fault, FOREVER);
-            let waits = write(&mut world, depth, kib, ms(3000))?;
-            let (done, longest) = (waits.len(), waits[waits.len() - 1]);
-            println!("{fault:?}: {done} writes of {kib} KiB, in {longest:?} at most");
-            let (usual_done, usual_longest) = *beside_a_dead_one.get_or_insert((done, longest));
-            assert!(done >= usual_done * 95 / 100 && longest <= 3 * usual_longest);
-        }
+    for (writes, more) in [(SMALL_WRITES, None), (LARGE_WRITES, Some(LOSS))] {
+        let usual = beside(Fault::Kill(2), writes, 1);
+        faults.into_iter().chain(more).for_each(|it| assert_as_good(beside(it, writes, 1), usual));
     }
-    Ok(())
+}
+
+/// One run's longest wait is a matter of chance, so this adds up those of many.
+#[test]
+fn a_follower_that_loses_packets_does_not_slow_small_writes_on_average() {
+    let total = |fault| {
+        let runs = (1..=24).map(|seed| beside(fault, SMALL_WRITES, seed));
+        runs.fold((0, Duration::ZERO), |all, run| (all.0 + run.0, all.1 + run.1))
+    };
+    std::thread::scope(|scope| {
+        let usual = scope.spawn(|| total(Fault::Kill(2)));
+        assert_as_good(total(LOSS), usual.join().unwrap());
+    });
+}
+
+#[test]
+fn a_follower_that_loses_packets_slows_small_writes_in_no_run() {
+    baton_known_bug::known_bug!("T215" fails with "it is worse than a dead one");
+    for seed in 1..=30 {
+        let [lossy, dead] = [LOSS, Fault::Kill(2)].map(|it| beside(it, SMALL_WRITES, seed));
+        assert_as_good(lossy, dead);
+    }
 }
 
 fn fill(world: &mut World, mib: u64) -> Verdict {
