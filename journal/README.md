@@ -234,7 +234,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L300](bugs/L300-a-wrong-date-uses-up-kept-days.md),
   [L320](bugs/L320-an-update-cuts-off-the-last-writes.md),
   [L321](bugs/L321-a-new-controller-fences-at-once.md),
-  [L400](bugs/L400-a-backup-of-an-unfinished-restore.md),
+  [L400](bugs/L400-a-backup-of-an-unfinished-restore.md), [L414](bugs/L414-a-stopped-vms-last-writes.md), [L415](bugs/L415-a-copied-clusters-socket.md),
   [L325](bugs/L325-a-rebuild-expels-beside-unfound-rot.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),

@@ -1377,3 +1377,11 @@ These tested rules that [descent](order-of-backups.md) has replaced. None has be
 | `Folder::spoil` in the backup crate's `tests/damage.rs`; `a_manifest_that_cannot_be_read…`; `of_two_backups_of_one_snapshot…` | Each does the same damage, and takes that object's parity away too. They demand the same. | Not yet reviewed. |
 | `any_object_without_parity_that_is_changed…` | It strips all parity first, and demands the same. `tests/mending.rs` has the cases with parity. | Not yet reviewed. |
 | `a_vms_backups_in_a_folder_hold_only_changes…` | A backup of one changed block may send 12 KiB, where it was 8, since its parity counts. `S3::objects` leaves parity out. | Not yet reviewed. |
+## A stopped VM's last backup
+
+Since [L414](bugs/L414-a-stopped-vms-last-writes.md)'s fix a detached VM's job is listed until that backup is made. Neither change has been reviewed yet.
+
+| Test | What it does now |
+| --- | --- |
+| `a_vm_that_is_often_stopped_is_overdue_all_the_same` | It waits for the job to say `stopped`, where it waited for it to go. It demands the same. |
+| `let_the_job_rest`, for H190 and W210 | It gives the volume to an exempt VM, so that the job still rests with no worker. They demand the same. |

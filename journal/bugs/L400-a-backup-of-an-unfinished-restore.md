@@ -25,3 +25,7 @@ So a snapshot of its volumes is refused while the record says so, unless it is t
 ## Cost
 
 One more label in the log for each restored or imported volume.
+
+## What a tester of the fix found
+
+No half-filled backup or clone, in 48 stories. But a VM could attach the blank volume that a follower had made and not yet recorded. That is now refused too.

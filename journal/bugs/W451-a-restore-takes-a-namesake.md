@@ -19,3 +19,7 @@ A restored volume's label now does: see [the order of backups](../order-of-backu
 ## Cost
 
 A failover from before version 21 looks like a namesake, until one backup is made with `--supersedes`. Dates still decide where the earlier cluster's backups are all from 0.2.0, and the later one's first is from 0.2.0 or 0.3.0.
+
+## What a tester found
+
+A backup on the standby's cluster took its stale volume for the VM, which put the name in doubt. A standby is no longer backed up to the repository that it follows.

@@ -54,6 +54,12 @@ pub struct BackupJob {
     pub overdue: bool,
     /// Who is making one now.
     pub worker: Option<String>,
+    /// The VM has been detached, and one last backup is due. It needs cluster version 21.
+    #[serde(default)]
+    pub stopped: bool,
+    /// Those that a stopped VM had. Only the answer to a claim has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub volumes: Vec<String>,
     /// Why the last try failed.
     pub error: Option<String>,
 }

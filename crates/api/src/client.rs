@@ -353,7 +353,8 @@ impl Client {
         volumes: &[impl AsRef<str>],
     ) -> Result<Snapshot, Error> {
         let volumes = volumes.iter().map(|volume| volume.as_ref().to_owned()).collect();
-        self.take(&NewSnapshot { name: name.to_owned(), volumes, creator: None }).await
+        self.take(&NewSnapshot { name: name.to_owned(), volumes, creator: None, apart: false })
+            .await
     }
 
     pub async fn take(&self, new: &NewSnapshot) -> Result<Snapshot, Error> {

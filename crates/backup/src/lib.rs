@@ -38,7 +38,7 @@ mod tests;
 mod write;
 mod zeros_last;
 
-pub use baton_nbd_client::{Bulk, Map};
+pub use baton_nbd_client::{Bulk, Map, Uri};
 pub use descent::{Evidence, Late, Position};
 pub use disk::{Progress, Sink, Source};
 pub use error::Error;

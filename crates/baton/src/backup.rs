@@ -36,7 +36,7 @@ use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
 use crate::size;
 use crate::sums::{CLUSTER_BYTES, Contents, NO_BASE};
-use crate::tool::{Interruptions, QEMU_IMG, QEMU_IO, open_export, take_turn};
+use crate::tool::{Interruptions, QEMU_IMG, QEMU_IO, check_serves, open_export, take_turn};
 
 const READ_BYTES_MAX: u64 = 1 << 20;
 const STEPS_AT_ONCE: usize = 16;
@@ -153,6 +153,7 @@ impl Backup {
         images: &mut [Image],
         out: Output,
     ) -> Result<Vec<Draft>, Error> {
+        check_serves(&export.exports, &self.name, &self.host).await?;
         let mut plans = Vec::new();
         for image in images.iter_mut() {
             let uri = &export.exports[&image.volume];

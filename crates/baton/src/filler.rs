@@ -42,7 +42,10 @@ impl<'a> Filler<'a> {
 
     pub async fn take_snapshot(&self, name: &str, volume: &Volume) -> Result<()> {
         let (volumes, creator) = (vec![volume.name.clone()], self.marks.then(|| self.name.clone()));
-        self.api.take(&NewSnapshot { name: name.into(), volumes, creator }).await.map(drop)
+        self.api
+            .take(&NewSnapshot { name: name.into(), volumes, creator, apart: false })
+            .await
+            .map(drop)
     }
 
     /// Gives a volume that is whole its settings, and with them clears its mark.

@@ -21,7 +21,7 @@ use crate::filler::Filler;
 use crate::output::{BYTES, Output};
 use crate::remote::if_found;
 use crate::sums::{Contents, NO_BASE};
-use crate::tool::{Interruptions, QEMU_IMG, check_in_reach, open_export};
+use crate::tool::{Interruptions, QEMU_IMG, check_in_reach, check_serves, open_export};
 use crate::unpack::unpack;
 use crate::{foreign, headers, size};
 
@@ -278,12 +278,12 @@ async fn while_attached(
     copy: impl AsyncFnOnce(&str) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let copied = async {
-        let uri = &api.attach(name, host, &[&volume.name]).await?.exports[&volume.name];
+        let exports = api.attach(name, host, &[&volume.name]).await?.exports;
         if api.volume(&volume.name).await?.id != volume.id {
             return Err(Error::Conflict(format!("{} is another volume now", volume.name)));
         }
-        check_in_reach(uri, host)?;
-        copy(uri).await
+        check_serves(&exports, name, host).await?;
+        copy(&exports[&volume.name]).await
     };
     let copied = copied.await;
     // Even a call that failed may have attached it. No other attachment ever has this name.

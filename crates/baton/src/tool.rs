@@ -11,7 +11,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::socket_of;
+use baton_api::{Exports, socket_of};
 use baton_backup::Bulk;
 use futures_util::FutureExt;
 use rustix::fs::{Access, AtFlags, CWD, accessat};
@@ -124,6 +124,22 @@ pub fn check_in_reach(uri: &str, host: &str) -> Result<(), Error> {
     match socket_of(uri).map(may_open) {
         Some(Ok(())) => Ok(()),
         _ => Err(Error::OutOfReach { uri: uri.into(), host: host.into() }),
+    }
+}
+
+/// Sees that these exports lead to the attachment or snapshot of that name. A copy of a whole cluster has
+/// the same paths for its sockets. Agents of release 0.3.0 don't say what they serve.
+pub async fn check_serves(exports: &Exports, name: &str, host: &str) -> Result<(), Error> {
+    let uri = exports.values().next().expect("an export has a disk");
+    check_in_reach(uri, host)?;
+    let parsed: baton_backup::Uri = uri.parse().map_err(baton_backup::Error::from)?;
+    let said = tokio::task::spawn_blocking(move || parsed.description());
+    match said.await.map_err(io::Error::other)?.map_err(baton_backup::Error::from)? {
+        Some(other) if other != name => Err(Error::Usage(format!(
+            "{uri} leads to {other} here, which must be on a copy of this cluster. Run this on the \
+             cluster's own {host}"
+        ))),
+        _ => Ok(()),
     }
 }
 

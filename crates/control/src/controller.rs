@@ -382,7 +382,7 @@ impl Controller {
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
         let schedules =
-            Schedules::new(&catalog, &deposits, &metrics, &snapshots, &snapshot_exports);
+            Schedules::new(&catalog, &versions, &deposits, &metrics, &snapshots, &snapshot_exports);
         let status = Status::new(
             &name,
             &catalog,

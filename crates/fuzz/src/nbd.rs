@@ -15,7 +15,13 @@ const SIZE_BLOCKS: u64 = 1 << 20;
 
 pub fn run(mut input: &[u8]) {
     let size_bytes = SIZE_BLOCKS * BLOCK_BYTES as u64;
-    let disks = [Offered { name: "disk".into(), volume: VOLUME, size_bytes, snapshot: None }];
+    let disks = [Offered {
+        description: "vm".into(),
+        name: "disk".into(),
+        volume: VOLUME,
+        size_bytes,
+        snapshot: None,
+    }];
     let mut out = BytesMut::new();
     let mut handshake = Handshake::greet(&mut out);
     loop {

@@ -30,6 +30,13 @@ impl FromStr for Uri {
     }
 }
 
+impl Uri {
+    /// What the server says that the export is, if it says.
+    pub fn description(&self) -> Result<Option<String>, Error> {
+        wire::describe(&mut dial(&self.socket)?, &self.export)
+    }
+}
+
 #[derive(Debug)]
 pub struct Client {
     stream: UnixStream,

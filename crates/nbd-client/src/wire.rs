@@ -16,6 +16,7 @@ const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 
 const FIXED_NEWSTYLE: u32 = 1;
+const OPTION_DESCRIBE: u32 = 6;
 const OPTION_GO: u32 = 7;
 const OPTION_STRUCTURED_REPLY: u32 = 8;
 const OPTION_SET_META_CONTEXT: u32 = 10;
@@ -23,6 +24,7 @@ const OPTION_ACK: u32 = 1;
 const OPTION_INFO: u32 = 3;
 const OPTION_META_CONTEXT: u32 = 4;
 const INFO_EXPORT: u16 = 0;
+const INFO_DESCRIPTION: u16 = 2;
 const OPTION_REPLY_BYTES_MAX: usize = 64 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +114,28 @@ pub(crate) fn handshake_for_status(
         offered.find(|(_, name)| *name == context.as_bytes()).map(|(id, _)| u32::from_be_bytes(*id))
     };
     contexts.iter().map(id).collect::<Option<_>>().ok_or(Error::Protocol("it lacks a context"))
+}
+
+/// Asks for the description of `export` on a fresh connection, and opens nothing.
+pub(crate) fn describe(
+    stream: &mut (impl Read + Write),
+    export: &str,
+) -> Result<Option<String>, Error> {
+    greet(stream)?;
+    let (mut query, mut description) = (counted(export), None);
+    query.put_u16(1);
+    query.put_u16(INFO_DESCRIPTION);
+    send_option(stream, OPTION_DESCRIBE, &query)?;
+    loop {
+        match read_option_reply(stream, OPTION_DESCRIBE)? {
+            (OPTION_ACK, _) => return Ok(description),
+            (OPTION_INFO, body) => {
+                let text = body.strip_prefix(&INFO_DESCRIPTION.to_be_bytes());
+                description = text.map(|it| String::from_utf8_lossy(it).into()).or(description);
+            }
+            (refusal, _) => return Err(Error::Export(refusal)),
+        }
+    }
 }
 
 fn greet(stream: &mut (impl Read + Write)) -> Result<(), Error> {

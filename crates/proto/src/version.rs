@@ -42,6 +42,8 @@ impl Version {
     pub const LONG_SUMS: Self = Self(21);
     /// A volume is marked while a restore or an import fills it, and names the backup that it follows.
     pub const RESTORED_VOLUMES: Self = Self(21);
+    /// The default schedule backs a VM up once more after its detach.
+    pub const LAST_BACKUPS: Self = Self(21);
     /// Off loopback, metrics need a token.
     pub const METRICS_TOKEN: Self = Self(21);
     /// Hosts tell of the guests that an I/O error has paused.

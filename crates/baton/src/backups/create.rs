@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use baton_api::{
-    BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, backup_snapshots,
-    is_scaffolding,
+    BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, Standby, StandbyState,
+    backup_snapshots, is_scaffolding,
 };
 use baton_backup::{
     BackupId, Evidence, History, Late, Manifest, NewBackup, NewDisk, Origin, Position, Progress,
@@ -12,12 +12,13 @@ use baton_backup::{
 };
 use baton_net::Trust;
 
+use super::snapshots::Subjects;
 use super::{Bar, Listed, has_rival, snapshots};
 use crate::backup::turn_at_snapshot;
 use crate::error::Error;
 use crate::output::Output;
 use crate::remote::if_found;
-use crate::tool::{Interruptions, open_export, take_turn};
+use crate::tool::{Interruptions, check_serves, open_export, take_turn};
 
 /// How many of the newest backups are tried as the parent.
 const PARENTS_MAX: usize = 16;
@@ -65,8 +66,9 @@ impl Create {
             None => drop(self.attached_volumes(api).await?),
         }
         let vm = repository.await?.vm(&self.vm)?;
+        check_not_following(api, &vm).await?;
         let bar = Bar::new(out, format!("backing up {}", self.vm));
-        let volumes = self.all_volumes(api, &vm);
+        let volumes = async { self.all_volumes(api, &vm).await.map(Subjects::Together) };
         let made = self.back_up(api, &vm, volumes, bar, &mut Interruptions::catch()?).await?;
         has_rival(&made).into_iter().for_each(|warning| eprintln!("warning: {warning}"));
         out.one(Listed::new(&vm, made))
@@ -76,7 +78,7 @@ impl Create {
         &self,
         api: &Client,
         vm: &Vm,
-        volumes: impl Future<Output = Result<Vec<String>, Error>>,
+        volumes: impl Future<Output = Result<Subjects, Error>>,
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
@@ -209,6 +211,7 @@ impl Create {
             }
         };
         let copy = async {
+            check_serves(&export.exports, &snapshot.name, &self.host).await?;
             // The export went by names, which may have passed to other snapshots meanwhile.
             if let Some(since) = &since {
                 as_it_is_now(api, since).await?;
@@ -242,6 +245,20 @@ impl Create {
             eprintln!("warning: {} is still exported on {}: {error}", snapshot.name, self.host);
         }
         made
+    }
+}
+
+/// A standby's copy may be behind the VM, and must not pass for its newest backup.
+async fn check_not_following(api: &Client, vm: &Vm) -> Result<(), Error> {
+    let follows = |it: &Standby| {
+        it.state != StandbyState::Promoted && it.repository == vm.location().to_string()
+    };
+    match if_found(api.standby(vm.name()).await)?.filter(follows) {
+        Some(Standby { name, .. }) => Err(Error::Conflict(format!(
+            "{name} is a standby here, which follows this very repository. Promote it first, or back \
+             it up to another"
+        ))),
+        None => Ok(()),
     }
 }
 
@@ -306,6 +323,26 @@ async fn find_base(
         }
     }
     Ok(None)
+}
+
+/// A stopped VM's disks, in the order of its last backup. It may have given them up one at a time, so
+/// `last_seen` may lack some.
+pub async fn stopped_disks(api: &Client, vm: &Vm, last_seen: &[String]) -> Result<Subjects, Error> {
+    let mut names = known_volumes(&vm.history().await?);
+    if !names.iter().any(|it| last_seen.contains(it)) {
+        names.clear();
+    }
+    names.extend(Vec::from_iter(last_seen.iter().filter(|it| !names.contains(it)).cloned()));
+    let mut volumes = Vec::new();
+    for name in names {
+        match if_found(api.volume(&name).await)?.filter(|it| it.attachment.is_none()) {
+            None if last_seen.contains(&name) => {
+                return Err(Error::Conflict(format!("{name} is no longer {}'s", vm.name())));
+            }
+            volume => volumes.extend(volume),
+        }
+    }
+    Ok(Subjects::Detached(volumes))
 }
 
 /// Those that the VM had at its last backup.

@@ -9,7 +9,7 @@ use crate::error::Error;
 use crate::filler::Filler;
 use crate::output::Output;
 use crate::remote::if_found;
-use crate::tool::{Interruptions, open_export};
+use crate::tool::{Interruptions, check_serves, open_export};
 
 #[derive(clap::Args)]
 pub struct Restore {
@@ -113,6 +113,7 @@ impl Restore {
                     return Err(Error::Conflict(format!("{} is another volume now", volume.name)));
                 }
             }
+            interruptions.cut_short(check_serves(&exports, run, &self.host)).await?;
             let bar = Bar::new(out, format!("restoring {}", manifest.id));
             let copy = async |(name, disk): (&String, &&Disk)| {
                 let sink = open_export(&exports[name], &self.host, None)?;

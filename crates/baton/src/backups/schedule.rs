@@ -94,6 +94,7 @@ impl Row for BackupJob {
             (true, Some(worker)) => format!("overdue, running as {worker}"),
             (false, Some(worker)) => format!("running as {worker}"),
             (true, None) => "overdue".into(),
+            (false, None) if self.stopped => "stopped, waiting for its last backup".into(),
             (false, None) if self.last.is_none() => "waiting for a worker".into(),
             (false, None) => "on time".into(),
         };

@@ -7,13 +7,14 @@ use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Retention};
+use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Code, Retention};
 use baton_backup::Error::{Denied, NoRoom, Storage};
 use baton_backup::{ABANDON_AFTER, Manifest, Progress, Repository, Vm};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use super::create::Create;
+use super::create::{Create, stopped_disks};
+use super::snapshots::Subjects;
 use super::{avoided, delete, expired, has_rival};
 use crate::error::Error;
 use crate::image::unique;
@@ -190,7 +191,14 @@ impl Worker<'_> {
             new_repository: false,
         };
         // A volume that only has the name of a VM that is gone must not pass for all of it.
-        let volumes = async { Ok(self.api.attachment(&job.attachment).await?.volumes) };
+        let volumes = async {
+            match self.api.attachment(&job.attachment).await {
+                Err(error) if error.code() == Some(Code::NotFound) && job.stopped => {
+                    stopped_disks(self.api, vm, &job.volumes).await
+                }
+                attachment => Ok(Subjects::Together(attachment?.volumes)),
+            }
+        };
         let backup = create.back_up(self.api, vm, volumes, damage.clone(), interruptions).await;
         // Each kind of bucket has its own way to say that it is full.
         if let Err(Error::Backup(NoRoom(_) | Denied(_) | Storage(_))) = backup {

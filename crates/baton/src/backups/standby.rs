@@ -33,7 +33,7 @@ use crate::image::unique;
 use crate::output::{Output, Row, or_dash};
 use crate::remote::{Remote, if_found};
 use crate::size;
-use crate::tool::{Interruptions, open_export};
+use crate::tool::{Interruptions, check_serves, open_export};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -314,6 +314,7 @@ impl<'a> Turn<'a> {
                 return Err(error);
             }
         }
+        check_serves(&exports, &name, host).await?;
         let bar = Bar::new(out, format!("updating {}", vm.name()));
         let copy = async |(disk, held): (&Disk, _)| {
             let sink = ZerosLast::new(open_export(&exports[&disk.volume], host, None)?);

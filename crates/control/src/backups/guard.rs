@@ -44,6 +44,7 @@ impl StandbyGuard {
             check_update(transaction, volume, attachment).await?;
             return self.check_no_pending_snapshot(volume).await;
         }
+        self.check_recorded(volume).await?;
         if let Some(standby) = self.standby_of(volume).await?
             && standby.state != StandbyState::Promoted
             && !self.is_outdated(&standby, volume).await?
@@ -68,9 +69,8 @@ impl StandbyGuard {
                     && new.name.starts_with(&format!("{}.", volume.name))
             }
         };
-        let is_blank_standby = volume.creator.as_deref().is_some_and(is_standbys)
-            && (&volume.attachment, volume.highest.0) == (&None, 0);
-        if is_blank_standby || volume.filler().is_some_and(|filler| !is_fillers(filler)) {
+        self.check_recorded(volume).await?;
+        if volume.filler().is_some_and(|filler| !is_fillers(filler)) {
             return Err(Failure::HalfFilled(volume.name.clone()));
         }
         let standby = self.standby_of(volume).await?;
@@ -89,6 +89,16 @@ impl StandbyGuard {
             return Ok(());
         }
         Err(Failure::HalfUpdated { volume: volume.name.clone(), standby: standby.name })
+    }
+
+    /// Refuses a volume that an update has made, and has yet to record and fill.
+    async fn check_recorded(&self, volume: &Volume) -> Result<()> {
+        if volume.creator.as_deref().is_some_and(is_standbys)
+            && self.targets.describe(volume).await?.description.state.ownership.highest.0 == 0
+        {
+            return Err(Failure::HalfFilled(volume.name.clone()));
+        }
+        Ok(())
     }
 
     /// A pending snapshot may yet reach the volume's log, and would then have part of the update.

@@ -37,6 +37,18 @@ pub struct Job {
     /// When the default schedule let go of the VM, for being detached.
     #[serde(default)]
     rests_since_ms: Since<20, Option<u64>>,
+    /// From the VM's detach until the job rests.
+    #[serde(default)]
+    stop: Since<21, Option<Stop>>,
+}
+
+/// How far the backup of a detached VM's last writes has come.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Stop {
+    /// A backup that is under way may be from before the detach.
+    Owed,
+    Claimed,
+    Made,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +71,7 @@ impl Job {
             failure: None,
             volumes: Since::default(),
             rests_since_ms: Since::default(),
+            stop: Since::default(),
         }
     }
 
@@ -87,14 +100,24 @@ impl Job {
         self.volumes.0 = volumes;
     }
 
+    /// Notes that its VM is detached. Returns whether the last writes have yet to be backed up.
+    pub fn stop(&mut self) -> bool {
+        !self.is_resting() && *self.stop.0.get_or_insert(Stop::Owed) != Stop::Made
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stop.0.is_some()
+    }
+
     /// Until it [wakes](Self::wake), it only remembers how old the VM's last backup is.
     pub fn rest(&mut self, now_ms: u64) {
         self.rests_since_ms.0.get_or_insert(now_ms);
-        (self.claim, self.failure) = (None, None);
+        (self.claim, self.failure, self.stop.0) = (None, None, None);
     }
 
     pub fn wake(&mut self, now_ms: u64) {
-        if self.rests_since_ms.0.take().is_some() && self.last_ms.is_some() {
+        let was_away = self.rests_since_ms.0.take().is_some() | self.stop.0.take().is_some();
+        if was_away && self.last_ms.is_some() {
             self.since_ms = now_ms;
         }
     }
@@ -118,7 +141,7 @@ impl Job {
         1000 * u64::from(self.schedule.every_s.max(1))
     }
 
-    /// The first is due at once, also after a rest. After that each VM has its own moment in the
+    /// The first is due at once, also after a rest, and so is the last. After that each VM has its own moment in the
     /// period, which its name picks, so that a fleet's backups spread evenly.
     pub fn due_ms(&self, now_ms: u64) -> u64 {
         let period = self.period_ms();
@@ -126,6 +149,7 @@ impl Job {
         let phase =
             u64::from_le_bytes(*sum.as_bytes().first_chunk().expect("it is longer")) % period;
         let planned = match self.last_ms.filter(|&last| last >= self.since_ms) {
+            Some(last) if self.stop.0.is_some_and(|it| it != Stop::Made) => last.min(now_ms),
             Some(last) if !self.is_future(last, now_ms) => last + period - (last + phase) % period,
             _ => self.since_ms.min(now_ms),
         };
@@ -158,7 +182,9 @@ impl Job {
         match &mut self.claim {
             Some(claim) if claim.worker == worker => claim.renewed_ms = now_ms,
             claim if is_free => {
-                *claim = Some(Claim { worker: worker.into(), began_ms: now_ms, renewed_ms: now_ms })
+                *claim =
+                    Some(Claim { worker: worker.into(), began_ms: now_ms, renewed_ms: now_ms });
+                self.stop.0 = self.stop.0.map(|_| Stop::Claimed);
             }
             _ => return false,
         }
@@ -171,6 +197,9 @@ impl Job {
         if report.made && claim.began_ms > 0 {
             self.since_ms = self.since_ms.min(claim.began_ms);
             self.last_ms = Some(claim.began_ms);
+            if self.stop.0 == Some(Stop::Claimed) {
+                self.stop.0 = Some(Stop::Made);
+            }
         }
         let error = report.error.as_deref().or((!report.made).then_some("its worker gave it up"));
         // A bucket has a say in it, and terminals show it.
@@ -193,6 +222,8 @@ impl Job {
             next: time(self.due_ms(now_ms)),
             overdue: self.is_overdue(now_ms),
             worker: self.worker(now_ms).map(String::from),
+            stopped: self.is_stopped(),
+            volumes: Vec::new(),
             error: self.error().map(String::from),
         }
     }
@@ -263,6 +294,19 @@ mod tests {
             job.report(&report("w", true), now);
             assert_eq!([job.is_free_and_due(now), job.is_overdue(now)], [!counts; 2]);
         }
+    }
+
+    /// L414.
+    #[test]
+    fn a_stopped_vm_is_owed_a_backup_that_began_after_its_stop() {
+        let mut job = daily("vm");
+        assert!(job.claim("early", 1) && job.stop());
+        job.report(&report("early", true), 2);
+        assert!(job.stop() && job.is_overdue(37 * HOUR) && job.claim("failing", 3));
+        job.report(&report("failing", false), 3);
+        assert!(job.stop() && job.claim("w", HOUR));
+        job.report(&report("w", true), HOUR);
+        assert!(!job.stop());
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use baton_api::{
     BackupJob, BackupPlace, BackupReport, BackupSchedule, Meant, Page, Paging, Problem,
 };
-use baton_proto::{Since, VolumeId};
+use baton_proto::{Since, Version, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,10 +16,11 @@ use tokio::time::timeout;
 use super::deposits::Deposits;
 use super::job::Job;
 use super::{PAUSE_MAX, check_repository, pause_after, v19};
-use crate::catalog::rows::{Attachment, DiskStage, Snapshot, now_ms};
+use crate::catalog::rows::{Attachment, DiskStage, Snapshot, Volume, is_nameless, now_ms};
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::intent::{Caller, Intent, draw_id};
+use crate::members::Versions;
 use crate::metrics::Metrics;
 use crate::part::part;
 use crate::problems::{LISTED_MAX, list, warning};
@@ -35,6 +36,7 @@ const PATH_BYTES_MAX: usize = 4096;
 part! {
     pub struct Schedules {
         catalog: Catalog,
+        versions: Arc<Versions>,
         deposits: Arc<Deposits>,
         metrics: Arc<Metrics>,
         snapshots: Arc<Snapshots>,
@@ -152,7 +154,25 @@ impl Schedules {
     pub async fn claim(&self, vm: &str, worker: &str) -> Result<BackupJob> {
         check_name(worker)?;
         let (job, is_granted) = self.change(vm, |job| job.claim(worker, now_ms())).await?;
-        is_granted.then_some(job).ok_or_else(|| Failure::BackupNotDue(vm.to_owned()))
+        if !is_granted {
+            return Err(Failure::BackupNotDue(vm.to_owned()));
+        }
+        if !job.stopped {
+            return Ok(job);
+        }
+        let volumes = self.free_volumes(&self.catalog.known("backup-job", vm).await?).await?;
+        Ok(BackupJob { volumes: volumes.ok_or(Failure::BackupNotDue(vm.to_owned()))?, ..job })
+    }
+
+    /// The names of a detached VM's volumes. `None` once any is deleted or another's: the VM is gone.
+    async fn free_volumes(&self, job: &Job) -> Result<Option<Vec<String>>> {
+        let rows = Vec::from_iter(job.volumes().iter().map(|&id| self.catalog.volume(id)));
+        let is_free = |it: &Volume| {
+            it.attachment.as_deref().is_none_or(baton_api::is_scaffolding)
+                && !(is_nameless(&it.name) || it.is_replaced())
+        };
+        let names = try_join_all(rows).await?.into_iter().map(|it| Some(it.filter(is_free)?.name));
+        Ok(names.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()))
     }
 
     pub async fn report(&self, vm: &str, report: &BackupReport) -> Result<BackupJob> {
@@ -246,7 +266,9 @@ impl Schedules {
             let (job, attachment) = (jobs.get(*vm), attachments.get(*vm));
             let [own, default] = [Some(vm.as_str()), None].map(|it| schedules.get(key(it)));
             let volumes = attachment.and_then(volumes_of);
-            wanted(vm, job, own, default, attachment.is_some()).as_ref() != job
+            let life = if attachment.is_some() { Life::Attached } else { Life::Gone };
+            // So `update` looks at each VM that has stopped, and sees whether its volumes are left.
+            wanted(vm, job, own, default, life).as_ref() != job
                 || job.zip(volumes).is_some_and(|(job, volumes)| *job.volumes() != volumes)
         };
         let named = schedules.values().filter_map(|it| it.attachment.as_ref());
@@ -274,7 +296,7 @@ impl Schedules {
         let attachment = self.catalog.get::<Attachment>(vm).await?;
         let mut is_attached = attachment.is_some();
         let mut old = transaction.get::<Job>(vm).await?;
-        if let Some(resting) = old.as_ref().filter(|job| job.is_resting()) {
+        if let Some(resting) = old.as_ref().filter(|job| job.is_resting() || job.is_stopped()) {
             transaction.delete(resting);
             // Only its volumes tell the VM from a new one of that name.
             let (had, has) = (resting.volumes(), attachment.as_ref().and_then(volumes_of));
@@ -283,8 +305,20 @@ impl Schedules {
                 old = None;
             }
         }
-        let mut left = None;
-        let mut new = wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), is_attached);
+        let (version, mut left) = (self.versions.in_force(), None);
+        let life = match old.as_ref().filter(|job| !job.is_resting()) {
+            _ if is_attached => Life::Attached,
+            Some(job)
+                if version >= Version::LAST_BACKUPS && self.free_volumes(job).await?.is_some() =>
+            {
+                Life::Stopped
+            }
+            _ => Life::Gone,
+        };
+        let mut new = wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), life);
+        if new == old && life == Life::Stopped {
+            return Ok(());
+        }
         // One that rests has let go of its snapshots, and any later ones are not its own.
         if let Some(old) = old.as_ref().filter(|job| !job.is_resting())
             && new.as_ref().is_none_or(|new| {
@@ -380,21 +414,33 @@ impl Schedules {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Life {
+    Attached,
+    /// It is detached, and its volumes can still be backed up.
+    Stopped,
+    Gone,
+}
+
 /// What becomes of a VM's job, by its own schedule or else by the default.
 fn wanted(
     vm: &str,
     old: Option<&Job>,
     own: Option<&BackupSchedule>,
     default: Option<&BackupSchedule>,
-    is_attached: bool,
+    life: Life,
 ) -> Option<Job> {
     let default = default.filter(|_| !baton_api::is_scaffolding(vm));
     let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
     let schedule = &without_id(schedule.clone());
     let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
-    if own.is_none() && !is_attached {
+    if own.is_none() && life != Life::Attached {
         let mut job = old.filter(|job| !job.has_expired(now))?;
-        job.rest(now);
+        if life == Life::Stopped && job.stop() {
+            job.schedule.clone_from(schedule);
+        } else {
+            job.rest(now);
+        }
         return Some(job);
     }
     let mut job = old.unwrap_or_else(|| Job::new(vm, schedule, now));

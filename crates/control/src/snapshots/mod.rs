@@ -109,7 +109,7 @@ impl Snapshots {
             (volumes, _) => volumes?,
         };
         let states = self.keepers.states(&volumes).await?;
-        let taker = self.taker(&volumes, &states);
+        let taker = if new.apart { Ok(Taker::Controller) } else { self.taker(&volumes, &states) };
         let snapshot = match earlier {
             Some(pending) if pending.volume_ids().eq(volumes.iter().map(|it| it.id)) => pending,
             Some(pending) => return self.resume(transaction, pending).await.and(Err(CONTENDED)),
@@ -351,6 +351,14 @@ impl Snapshots {
         for volume in &volumes {
             self.standby_guard.check_snapshot(transaction, volume, new).await?;
         }
+        if new.apart {
+            return match volumes.iter().find_map(|it| Some((it, it.attachment.clone()?))) {
+                Some((it, attachment)) => {
+                    Err(Failure::Attached { volume: it.name.clone(), attachment })
+                }
+                None => Ok(volumes),
+            };
+        }
         let attachment = &volumes[0].attachment;
         match volumes[1..].iter().find(|it| attachment.is_none() || it.attachment != *attachment) {
             Some(apart) => Err(Failure::Apart(volumes[0].name.clone(), apart.name.clone())),
@@ -391,8 +399,12 @@ mod tests {
             let rig = Rig::new().await;
             rig.add_volume("a").await;
             let snapshots = &rig.calls.snapshots;
-            let new =
-                api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()], creator: None };
+            let new = api::NewSnapshot {
+                name: "s".into(),
+                volumes: vec!["a".into()],
+                creator: None,
+                apart: false,
+            };
             rig.members.lock().delay_next = Some(|it| matches!(it, Record::Snapshot(_)));
             tokio::select! {
                 ended = snapshots.take(&new) => panic!("{ended:?}"),
@@ -415,7 +427,12 @@ mod tests {
     async fn a_call_knows_its_snapshot_though_its_volumes_name_has_passed_on() {
         let rig = Rig::new().await;
         rig.add_volume("a").await;
-        let new = api::NewSnapshot { name: "s".into(), volumes: vec!["a".into()], creator: None };
+        let new = api::NewSnapshot {
+            name: "s".into(),
+            volumes: vec!["a".into()],
+            creator: None,
+            apart: false,
+        };
         rig.members.lock().delay_next = Some(|it| matches!(it, Record::Label(_)));
         let mut take = std::pin::pin!(rig.calls.snapshots.take(&new));
         tokio::select! {

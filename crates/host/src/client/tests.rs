@@ -65,6 +65,7 @@ impl Pair {
         self.poll.poll(&mut events, Some(std::time::Duration::ZERO)).unwrap();
         events.iter().for_each(|event| self.server.handle_ready(event));
         let disks = [Offered {
+            description: "vm".into(),
             name: "disk".into(),
             volume: VolumeId(1),
             size_bytes: SIZE_BYTES,

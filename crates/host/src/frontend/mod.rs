@@ -145,6 +145,7 @@ impl Frontend {
     pub fn open(&mut self, export: &Export) {
         let generation = export.grant.generation;
         let disks = export.volumes.iter().map(|volume| Offered {
+            description: export.attachment.clone(),
             name: volume.name.clone(),
             volume: volume.id,
             size_bytes: volume.size_blocks * BLOCK_BYTES as u64,

@@ -38,12 +38,15 @@ const REP_ERR_INVALID: u32 = 1 << 31 | 3;
 const REP_ERR_UNKNOWN: u32 = 1 << 31 | 6;
 
 const INFO_EXPORT: u16 = 0;
+const INFO_DESCRIPTION: u16 = 2;
 const INFO_BLOCK_SIZE: u16 = 3;
 
 /// A disk that a client may pick.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offered {
     pub name: String,
+    /// The name of its attachment or snapshot.
+    pub description: String,
     pub volume: VolumeId,
     pub size_bytes: u64,
     pub snapshot: Option<ExportedSnapshot>,
@@ -70,7 +73,10 @@ enum Wish<'a> {
     Abort,
     List,
     /// `INFO`, and `GO`, which then ends the handshake.
-    Describe(&'a [u8]),
+    Describe {
+        name: &'a [u8],
+        wants_description: bool,
+    },
     StructuredReplies,
     /// Lists the metadata contexts that match, or selects them.
     Contexts {
@@ -102,10 +108,11 @@ fn decode_wish(code: u32, mut data: &[u8]) -> Option<Wish<'_>> {
         OPT_STRUCTURED_REPLY => Wish::StructuredReplies,
         OPT_INFO | OPT_GO => {
             let name = take_string(&mut data)?;
-            // It lists what it would like to know, but is told all that there is.
-            let wanted = data.try_get_u16().ok()?;
-            data = data.get(2 * usize::from(wanted)..)?;
-            Wish::Describe(name)
+            // It lists what it would like to know, but is told its size and block sizes in any case.
+            let count = data.try_get_u16().ok()?;
+            let wanted = data.split_off(..2 * usize::from(count))?;
+            let wants_description = wanted.chunks(2).any(|it| it == INFO_DESCRIPTION.to_be_bytes());
+            Wish::Describe { name, wants_description }
         }
         OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => {
             let name = take_string(&mut data)?;
@@ -192,8 +199,13 @@ impl Handshake {
                 }
                 replies.send(REP_ACK, &[]);
             }
-            Wish::Describe(name) => match find(name).map(|disk| self.terms(disk)) {
-                Some(terms) => {
+            Wish::Describe { name, wants_description } => match find(name) {
+                Some(disk) => {
+                    if wants_description {
+                        let kind = INFO_DESCRIPTION.to_be_bytes();
+                        replies.send(REP_INFO, &[&kind, disk.description.as_bytes()]);
+                    }
+                    let terms = self.terms(disk);
                     replies.describe(terms);
                     if option.code == OPT_GO {
                         return Step::Transmit(terms);

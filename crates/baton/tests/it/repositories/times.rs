@@ -412,9 +412,13 @@ fn late_backups_of_a_replaced_volume_are_older_than_the_restored_vms() {
     }
 }
 
+/// Another VM has its volume meanwhile, so that no last backup is due.
 fn let_the_job_rest(cluster: &TestCluster) {
     wait_until("it was covered", || count(cluster, "backup-jobs") == 1);
     cluster.baton("attachment delete db").ok();
+    cluster.api.vm("exempt", "h1", &["exempt"], MIB);
+    cluster.baton("backup schedule exempt --never").ok();
+    cluster.baton("attachment add-disk exempt db").ok();
     wait_until("it was let go of", || count(cluster, "backup-jobs") == 0);
 }
 

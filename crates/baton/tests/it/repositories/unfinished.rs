@@ -5,20 +5,33 @@ use super::*;
 use crate::half_done::{lose_catalog, rebuild};
 use crate::upgrade::standbys::Pair;
 
-/// Kills the command once it has attached that volume, and returns its attachment's name.
-fn kill_while_it_fills(site: &Site, cluster: &TestCluster, words: &str, volume: &str) -> String {
+/// Returns the command, paused, once it has attached that volume. `before` runs just ahead of that.
+fn pause_at_attach(
+    site: &Site,
+    cluster: &TestCluster,
+    words: &str,
+    volume: &str,
+    before: impl FnOnce(),
+) -> Background {
     let (url, posts) = holding_posts(&cluster.api());
     let command = site.start(cluster, &format!("{words} --host h1 --api {url}"));
     let next_post = || posts.recv_timeout(Duration::from_secs(60)).unwrap();
     drop(next_post());
     let attach = next_post();
-    check_refused(site, cluster, volume);
-    let id = Pid::from_raw(command.id() as i32).unwrap();
-    kill_process(id, Signal::STOP).unwrap();
+    before();
+    signal(&command, Signal::STOP);
     drop(attach);
-    wait_until("it was attached", || cluster.api.volume(volume).owner.is_some());
-    command.end_with(Signal::KILL);
-    cluster.api.volume(volume).attachment.unwrap()
+    wait_until("it was exported", || {
+        let name = cluster.api.volume(volume).attachment;
+        name.is_some_and(|it| {
+            cluster.api.get(&format!("attachments/{it}")).body["exports"][volume].is_string()
+        })
+    });
+    command
+}
+
+fn signal(command: &Background, signal: Signal) {
+    kill_process(Pid::from_raw(command.id() as i32).unwrap(), signal).unwrap();
 }
 
 #[track_caller]
@@ -42,7 +55,9 @@ fn what_a_killed_restore_or_import_has_left_can_only_be_deleted() {
     let commands =
         [("backup restore db --prefix r-", "r-db"), ("volume import base disk.raw", "base")];
     for (words, volume) in commands {
-        let attachment = kill_while_it_fills(&site, &cluster, words, volume);
+        let before = || check_refused(&site, &cluster, volume);
+        pause_at_attach(&site, &cluster, words, volume, before).end_with(Signal::KILL);
+        let attachment = cluster.api.volume(volume).attachment.unwrap();
         check_refused(&site, &cluster, volume);
         cluster.baton(&format!("attachment delete {attachment}")).ok();
     }
@@ -99,4 +114,50 @@ fn a_standby_takes_no_snapshot_from_the_start_of_an_update_until_that_ends_or_is
     drop(last_post);
     pair.run("snapshot create whole disk").ok();
     pair.boot(1, 2);
+}
+
+/// L400.
+#[test]
+fn no_vm_gets_the_blank_volume_that_a_follower_has_yet_to_record() {
+    let cluster = TestCluster::start();
+    let new = json!({ "name": "disk", "size_bytes": MIB, "creator": "standby-0123456789abcdef" });
+    cluster.api.post("volumes", new).ok::<Value>();
+    cluster.baton("attachment create vm --host h1 disk").failed(4, "is unfinished");
+    cluster.baton("snapshot create blank disk").failed(4, "is unfinished");
+}
+
+/// W451.
+#[test]
+fn a_standby_is_not_backed_up_to_the_repository_that_it_follows() {
+    let ((cluster, site, _), other) = (start(), TestCluster::start());
+    site.back_up(&cluster, "");
+    site.run(&other, "standby follow db --host h1 --once").ok();
+    site.run(&other, "backup create db --host h1").failed(4, "is a standby here");
+    site.back_up(&other, "--repository other");
+}
+
+/// L415. A link stands in for a copy of the cluster, whose socket would have that very path.
+#[test]
+fn a_command_on_the_host_of_a_copied_cluster_writes_nothing_there() {
+    let ((original, site, live), copy) = (start(), TestCluster::start());
+    site.back_up(&original, "");
+    fill(&live, 2, 16);
+    fs::write(site.path("disk.raw"), noise(3, MIB as usize)).unwrap();
+    for words in ["volume import db disk.raw", "backup restore db"] {
+        let mut command = pause_at_attach(&site, &copy, words, "db", || {});
+        let name = copy.api.volume("db").attachment.unwrap();
+        let exports = copy.api.get(&format!("attachments/{name}")).ok::<Attachment>().exports;
+        let [theirs, ours] = [&live, &exports["db"]].map(|it| baton_api::socket_of(it).unwrap());
+        let link = format!("{ours}.link");
+        std::os::unix::fs::symlink(theirs, &link).unwrap();
+        fs::rename(link, ours).unwrap();
+        signal(&command, Signal::CONT);
+        wait_until("it had ended", || !command.is_running());
+        let found = Client::connect(&live).unwrap().read(0, 4096).unwrap();
+        assert!(
+            found == noise(2, 16 * MIB as usize)[..4096],
+            "`{words}` has overwritten a VM's disk"
+        );
+        copy.baton("volume delete db").ok();
+    }
 }

@@ -159,15 +159,42 @@ fn a_vm_that_is_often_stopped_is_overdue_all_the_same() {
     let last = back_up_once(&cluster, &site, "8s");
     wait_until("it was overdue", || {
         cluster.baton("attachment delete db").ok();
-        wait_until("it was let go of", || job(&cluster).is_null());
+        wait_until("its stop was seen", || job(&cluster)["stopped"] == true);
         cluster.baton("attachment create db --host h1 db").ok();
-        wait_until("it was covered again", || !job(&cluster).is_null());
+        wait_until("its start was seen", || job(&cluster)["stopped"] == false);
         assert_eq!(job(&cluster)["last"], last);
         job(&cluster)["overdue"] == true
     });
     wait_until("status said so", || {
         cluster.api.get("status").ok::<Value>()["problems"].to_string().contains("overdue: db")
     });
+}
+
+/// L414.
+#[test]
+fn a_stopped_vms_last_writes_are_backed_up_unless_it_is_deleted() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    let live = cluster.api.vm("db", "h1", &["root", "data"], GIB).exports;
+    fill(&live["root"], 1, 16);
+    back_up_once(&cluster, &site, "1w");
+    Client::connect(&live["data"]).unwrap().write(0, &[2; 4096]).unwrap();
+    cluster.baton("attachment delete db").ok();
+    let worker = site.worker(&cluster, "");
+    wait_until("it was let go of", || job(&cluster).is_null());
+    worker.end_with(Signal::TERM);
+    let listed = site.json(&cluster, "backup list");
+    assert_eq!((&listed[1]["read_bytes"], count(&cluster, "snapshots")), (&json!(4096), 0));
+    site.run(&cluster, "backup restore db --host h1 --prefix r-").ok();
+    for (name, uri) in attach(&cluster, "db", &["root", "data", "r-root", "r-data"]) {
+        let byte = Client::connect(&uri).unwrap().read(0, 4096).unwrap()[0];
+        assert_eq!(byte, if name.ends_with("data") { 2 } else { noise(1, 4096)[0] });
+    }
+
+    wait_until("it was covered again", || !job(&cluster).is_null());
+    cluster.baton("attachment delete db").ok();
+    wait_until("its stop was seen", || job(&cluster)["stopped"] == true);
+    cluster.baton("volume delete data").ok();
+    wait_until("it was let go of", || job(&cluster).is_null());
 }
 
 /// K33. A worker reports the same text to the cluster.
