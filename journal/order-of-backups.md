@@ -21,10 +21,10 @@ and three more rules in the follower. Sixteen bugs were about them, and four sta
 ## Decision
 
 `backup/history.rs` knows two proofs: a shared volume's snapshot numbers, and the *descent* that a manifest records. It sorts by those from the newest down, and takes the latest date where they leave a choice.
-Dates may decide within a cluster, unless the deciding one is in the future. They never decide between clusters. This machine's clock can only cause a refusal ([W382](bugs/W382-a-slow-clock-reorders-a-failover.md)).
+Dates may decide within a cluster, unless the deciding one is in the future, or the snapshots' numbers say otherwise. They never decide between clusters. This machine's clock can only cause a refusal ([W382](bugs/W382-a-slow-clock-reorders-a-failover.md)).
 
 A descent names the last backup of each other volume that this one follows, so it outlasts pruning. Its sources are the order in which one cluster made its backups, the passing of a volume's name,
-the label of a restored volume, and `--supersedes`. A restore of an old backup takes the label of the newest that follows it, since it is meant to replace those too.
+the label of a restored volume, and `--supersedes`. A restore of an old backup takes the label of the newest of the same volumes, since it is meant to replace those too.
 
 A standby's volumes carry the same label. So a promotion needs no repository, its record needs no new field, and a follower with read-only keys knows where a pruned backup stood.
 
@@ -35,3 +35,5 @@ Gone are `put_before`, `put_before_later`, `of_earlier_snapshots`, `finds_namesa
 
 - Numbers alone would have made a fresh backup the older one after a whole cluster was put back, and pruning would have deleted it. Such a volume now gets a new identity.
 - Backups of 0.2.0 can't be tied to a cluster once their link is pruned. To doubt them all would have made most old repositories need an id. So those that 0.3.0 has gone on from count as its cluster's, for a restore but not for a standby.
+- A restore at first took the label of the newest backup that followed its own in any way. A tester's stories showed that this may be another VM's, which had taken the name since.
+- Only dates in the future were doubted at first. The same stories found a slow clock, beside a late backup whose successor had been deleted.

@@ -5,7 +5,7 @@
 //! - They share a volume, whose snapshots are numbered in order.
 //! - The [descent](crate::descent) in a manifest says so.
 //!
-//! Dates order the rest of one cluster's backups, unless the date that would decide is in the future.
+//! Dates order the rest of one cluster's backups, unless the date that would decide looks wrong.
 //! They never decide between two clusters, whose VMs may only share a name.
 
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
@@ -53,8 +53,10 @@ pub enum Doubt {
          VM as {1}"
     )]
     Namesakes(BackupId, BackupId),
-    #[error("backup {0} is dated in the future, and nothing else shows that it is newer than {1}")]
-    Future(BackupId, BackupId),
+    #[error(
+        "only its date shows that backup {0} is newer than {1}, and a clock seems to have been wrong"
+    )]
+    Misdated(BackupId, BackupId),
 }
 
 impl Vm {
@@ -129,18 +131,12 @@ impl History {
         backups.find(|(it, leads)| *leads && it.left_out.is_empty()).map(|it| it.0)
     }
 
-    /// The newest that this one leads to. A restore of either is meant to replace both.
+    /// The newest backup that has one of this one's volumes. A restore of either is meant to replace both,
+    /// but not another VM that has had the name since.
     pub fn end_of_line(&self, id: BackupId) -> Option<&Summary> {
-        let (rank, mut passed) = (self.rank(id)?, vec![false; self.nodes.len()]);
-        for end in (rank..self.nodes.len()).rev() {
-            if !passed[end] && self.nodes[end].backup.is_readable() {
-                passed = self.leading_to([end]);
-                if passed[rank] {
-                    return Some(&self.nodes[end].backup);
-                }
-            }
-        }
-        None
+        let own = &self.nodes[self.rank(id)?];
+        let is_same = |it: &&Node| it.volumes.iter().any(|it| own.volumes.contains(it));
+        Some(&self.nodes.iter().rfind(is_same).unwrap_or(own).backup)
     }
 
     /// Whether `later` is this backup, or comes after it.
@@ -174,7 +170,7 @@ impl History {
         }
     }
 
-    /// Refuses to let a date in the future put that backup after any of these others.
+    /// Refuses to let a date that looks wrong put that backup after any of these others.
     fn check_date(
         &self,
         rank: usize,
@@ -182,12 +178,19 @@ impl History {
         counts: impl Fn(&Node) -> bool,
     ) -> Result<(), Doubt> {
         let own = &self.nodes[rank];
-        let mut others = self.nodes[..rank].iter().zip(self.proven_before(rank)).rev();
-        match others.find(|(it, is_older)| !is_older && counts(it)) {
-            Some((other, _)) if is_future(own.place, now) => {
-                Err(Doubt::Future(own.backup.id, other.backup.id))
-            }
-            _ => Ok(()),
+        // Numbers need not rise from one volume to another, but as a rule they do. Release 0.3.0 has
+        // corrected the dates of its own backups.
+        let is_contradicted = |other: &Node| {
+            own.backup.is_readable()
+                && other.presumed_cluster == own.presumed_cluster
+                && other.backup.origin.id > own.backup.origin.id
+                && (own.backup.descent.is_some() || other.backup.descent.is_some())
+        };
+        let others = self.nodes[..rank].iter().zip(self.proven_before(rank)).rev();
+        let mut others = others.filter(|(it, is_older)| !is_older && counts(it)).map(|it| it.0);
+        match others.find(|it| is_future(own.place, now) || is_contradicted(it)) {
+            Some(other) => Err(Doubt::Misdated(own.backup.id, other.backup.id)),
+            None => Ok(()),
         }
     }
 

@@ -97,7 +97,7 @@ async fn a_marker_of_the_third_release_corrects_a_date_and_stays_until_the_newes
     let vm = new_vm().await;
     let first = back_up_as(Release::Third, &vm, snapshot(&vm, "a-1", 1, 900).await).await;
     let second = back_up_as(Release::Third, &vm, snapshot(&vm, "a-2", 1, 20).await).await;
-    assert_eq!(newest(&vm).await, Err(Doubt::Future(first.id, second.id)));
+    assert_eq!(newest(&vm).await, Err(Doubt::Misdated(first.id, second.id)));
     let marker = format!("{}_20000_0.misdated", first.id);
     vm.put_empty_root(&marker).await.unwrap();
     assert_eq!(newest(&vm).await, Ok(second.id));
@@ -191,6 +191,30 @@ async fn a_backup_of_the_second_release_is_in_doubt_beside_a_new_one_that_is_not
         }
         assert_eq!(newest(&vm).await.is_ok(), is_base || is_by_third);
     }
+}
+
+/// W451.
+#[tokio::test]
+async fn a_restore_by_id_does_not_follow_another_vm_that_has_had_the_name_since() {
+    let (vm, made) = back_up_each(&["a-1", "a-1", "a-2"]).await;
+    let mut new = snapshot(&vm, "b-1", 1, 4).await;
+    let end = new.evidence.history.end_of_line(made[0].id).unwrap().position();
+    new.evidence.follows = vec![end];
+    let restored = back_up(&vm, new).await;
+    assert_eq!(newest(&vm).await, Err(Doubt::Namesakes(restored.id, made[2].id)));
+    vm.delete(made[2].id).await.unwrap();
+    assert_eq!(newest(&vm).await, Ok(restored.id));
+}
+
+/// W371.
+#[tokio::test]
+async fn a_late_backup_does_not_outrank_a_deleted_successors_whose_clock_was_slow() {
+    let vm = new_vm().await;
+    let successor = back_up(&vm, snapshot(&vm, "a-2", 2, 10).await).await;
+    let late = back_up(&vm, late_snapshot(&vm, "a-1", 1, 20).await).await;
+    assert_eq!(newest(&vm).await, Err(Doubt::Misdated(late.id, successor.id)));
+    let fresh = back_up(&vm, snapshot(&vm, "a-3", 1, 5).await).await;
+    assert_eq!(newest(&vm).await, Ok(fresh.id));
 }
 
 /// L276, L277 and W380.

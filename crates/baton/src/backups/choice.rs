@@ -92,7 +92,7 @@ fn check_whole(Manifest { id, left_out, .. }: Manifest) -> Result<BackupId, Erro
 fn stop(vm: &Vm, doubt: Doubt) -> Error {
     match doubt {
         Doubt::Namesakes(other, _) => from_elsewhere(vm, other),
-        Doubt::Future(..) => Error::Conflict(format!(
+        Doubt::Misdated(..) => Error::Conflict(format!(
             "standby {} stays as it is, since {doubt}. Follow it once with `--accept ID` of the newer",
             vm.name()
         )),
