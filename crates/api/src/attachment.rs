@@ -52,6 +52,10 @@ pub struct Attachment {
     /// its start and a checksum. A volume that was attached before cluster version 19 has none.
     #[serde(default)]
     pub serials: BTreeMap<String, String>,
+    /// The discard granularity that the guest is to see for each volume, in bytes. A trim of less can need
+    /// room. A volume that was attached before cluster version 21 has none.
+    #[serde(default)]
+    pub discard_granularities: BTreeMap<String, u32>,
     /// Each volume's NBD URI on `host`.
     #[schema(value_type = BTreeMap<String, String>)]
     pub exports: Exports,

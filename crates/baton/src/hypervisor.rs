@@ -54,6 +54,8 @@ pub struct Disk<'a> {
     socket: &'a str,
     slot: u8,
     serial: Option<&'a str>,
+    /// libvirt is not told it, since before 9.7 that makes a domain fail validation.
+    discard_granularity: Option<u32>,
     secret: Option<&'a str>,
 }
 
@@ -71,6 +73,7 @@ pub fn disks<'a>(
             socket: socket_of(exports.get(volume)?)?,
             slot,
             serial,
+            discard_granularity: vm.discard_granularities.get(volume).copied(),
             secret: encryption.secret_of(volume),
         })
     };
@@ -97,7 +100,12 @@ impl Dialect {
 }
 
 /// A migration matches devices by their addresses alone, so none may be left to QEMU's choice.
-fn qemu(device: &str, Disk { volume, socket, slot, serial, secret }: &Disk) -> String {
+fn qemu(
+    device: &str,
+    Disk { volume, socket, slot, serial, discard_granularity, secret }: &Disk,
+) -> String {
+    let discards =
+        discard_granularity.map(|it| format!(",discard_granularity={it}")).unwrap_or_default();
     let serial = serial.map(|it| format!(",serial={it}")).unwrap_or_default();
     let address = FIRST_ADDRESS + u32::from(*slot);
     let socket = socket.replace(',', ",,");
@@ -108,7 +116,7 @@ fn qemu(device: &str, Disk { volume, socket, slot, serial, secret }: &Disk) -> S
     format!(
         "-blockdev driver=nbd,node-name={node},server.type=unix,server.path={socket},\
          export={volume},reconnect-delay={RECONNECT_DELAY_S},discard=unmap,cache.direct=on\n\
-         {luks}-device virtio-blk-pci,drive={device},id={device},addr={address:#x},werror=stop,rerror=stop{serial}"
+         {luks}-device virtio-blk-pci,drive={device},id={device},addr={address:#x},werror=stop,rerror=stop{discards}{serial}"
     )
 }
 
@@ -158,6 +166,7 @@ mod tests {
             socket: "/a,b/it's.sock",
             slot: 0,
             serial: None,
+            discard_granularity: None,
             secret: None,
         }];
         assert!(Dialect::Qemu.spell(&disks).contains("server.path=/a,,b/it's.sock,"));

@@ -98,6 +98,9 @@ pub struct GrantLabel {
     /// The serial number that the guest sees.
     #[serde(default)]
     pub serial: Since<19, Option<String>>,
+    /// In bytes, as the guest is told it.
+    #[serde(default)]
+    pub discard_granularity: Since<21, Option<u32>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,8 +12,9 @@ use std::time::Duration;
 use baton_api::{Change, Meant};
 use baton_plan::aside;
 use baton_proto::admin::Export;
+use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{
-    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, checksum,
+    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, checksum,
 };
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
@@ -28,7 +29,7 @@ use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, known};
 use crate::hosts::Hosts;
 use crate::intent::{Caller, Intent};
-use crate::members::Targets;
+use crate::members::{Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 
@@ -46,6 +47,7 @@ part! {
     pub struct Disks {
         catalog: Catalog,
         targets: Arc<Targets>,
+        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         hosts: Arc<Hosts>,
         deletions: Arc<Deletions>,
@@ -138,8 +140,10 @@ impl Disks {
             let Volume { name, id, owner_changes, .. } = volume;
             let is_free = |slot: &u8| attachment.disks.iter().all(|disk| disk.slot != *slot);
             let slot = (0..=u8::MAX).find(is_free).expect("there are more slots than disks");
+            let has_granularity = self.versions.in_force() >= Version::DISCARD_GRANULARITY;
             attachment.disks.push(Disk {
                 serial: Since(Some(serial(&name))),
+                discard_granularity: Since(has_granularity.then_some(BLOCK_BYTES as u32)),
                 name,
                 id,
                 slot,
@@ -216,7 +220,7 @@ impl Disks {
         let volumes = volumes_of(transaction, disks).await?;
         let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
         let offer = |(position, disk): (u8, &Disk)| {
-            let Disk { generation, slot, serial, .. } = disk.clone();
+            let Disk { generation, slot, serial, discard_granularity, .. } = disk.clone();
             let (host, attachment) = (host.clone(), name.clone());
             let label = GrantLabel {
                 generation,
@@ -226,6 +230,7 @@ impl Disks {
                 slot,
                 migration: None,
                 serial,
+                discard_granularity,
             };
             (&volumes[usize::from(position)], label)
         };

@@ -634,6 +634,7 @@ impl UnderWay<'_> {
             position: index as u8,
             slot: disks[index].slot,
             serial: disks[index].serial.clone(),
+            discard_granularity: disks[index].discard_granularity,
             migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source, is_held }),
         };
         let disks = Vec::from_iter(disks.iter().map(|disk| (disk.id, disk.generation)));

@@ -213,6 +213,10 @@ impl Attachments {
         let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
         let serials =
             disks.iter().filter_map(|it| Some((it.name.clone(), it.serial.0.clone()?))).collect();
+        let discard_granularities = disks
+            .iter()
+            .filter_map(|it| Some((it.name.clone(), it.discard_granularity.0?)))
+            .collect();
         let volumes = disks.into_iter().map(|disk| disk.name).collect();
         api::Attachment {
             name,
@@ -222,6 +226,7 @@ impl Attachments {
             volumes,
             slots,
             serials,
+            discard_granularities,
             exports,
             migration,
             connections,

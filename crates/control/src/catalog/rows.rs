@@ -476,6 +476,9 @@ pub struct Disk {
     /// One that was attached without a serial stays so: libvirt moves no guest whose serials differ.
     #[serde(default)]
     pub serial: baton_proto::Since<19, Option<String>>,
+    /// Likewise, since a running guest's device must not change.
+    #[serde(default)]
+    pub discard_granularity: baton_proto::Since<21, Option<u32>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

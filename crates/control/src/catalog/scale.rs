@@ -84,6 +84,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             stage,
             owner_changes: 1,
             serial: Default::default(),
+            discard_granularity: Default::default(),
         });
     }
     let grant = Grant { generation, host: HostId::named(&host) };

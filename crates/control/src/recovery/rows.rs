@@ -149,6 +149,7 @@ impl Tables {
             id: disk.volume,
             slot: disk.slot,
             serial: baton_proto::Since(disk.serial.clone()),
+            discard_granularity: baton_proto::Since(disk.discard_granularity),
             generation: disk.generation,
             stage: match disk.is_claimed {
                 true => DiskStage::Exported { socket: path(&disk.socket).unwrap_or_default() },

@@ -25,6 +25,7 @@ pub struct Disk {
     pub volume: VolumeId,
     pub slot: u8,
     pub serial: Option<String>,
+    pub discard_granularity: Option<u32>,
     pub generation: Generation,
     pub socket: Socket,
     /// If not, it must leave: its attaching was cut short before any VM could have it, or it was set aside.
@@ -238,6 +239,7 @@ fn assemble(
             volume: part.id,
             slot: part.holder.slot,
             serial: part.holder.serial.0.clone(),
+            discard_granularity: part.holder.discard_granularity.0,
             generation,
             socket,
             is_claimed,

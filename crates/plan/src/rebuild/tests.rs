@@ -82,6 +82,7 @@ fn grant(generation: u64, host: &str, position: u8, source: Option<u64>) -> Gran
         position,
         slot: position,
         serial: Default::default(),
+        discard_granularity: Default::default(),
         migration,
     }
 }
