@@ -31,6 +31,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Zeros that keep their space](bugs/W86-zeros-without-holes.md): the agent writes them, and no format changes.
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
 - [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
+- [Rewinds](rewinds.md): a revert to the newest snapshot drops the layers above it.
 - [Shared bases](shared-bases.md): a shard stores an image once for all of its clones, and only the store knows.
 - [Boot storms](boot-storms.md): long reads take turns, so that a bystander waits less.
 - [One way to fetch](one-way-to-fetch.md): one request and one resolver for repairs, fills and reads.

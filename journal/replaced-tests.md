@@ -1338,6 +1338,9 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 | `one_full_disk_gives_a_clear_error…` (two), `a_disk_that_fills_while_another_node_stays_away…`, `writes_that_overfill…` with a dead follower, `trims_of_sectors_that_a_full_follower_lacks…`, `a_write_is_answered_though_a_full_node_writes_off…` | Each is told unchanged at version 20. At 21 it allows 30 s more for a [parked write](parked-writes.md). The `parking` stories demand that other requests pass meanwhile. | Not yet reviewed. |
 | `a_target_is_replaced_after…` a full follower's trims (T100) | Unchanged at version 20. At 21 its set-up ends at the first trim that is parked, since none is refused. | Not yet reviewed. |
 | The simulator's judges of P4, `judge_waits` and `demand_progress_without` | Writes and trims of a volume whose every working majority has a full node get 30 s more. Reads get none. | Not yet reviewed. |
+| `a_revert_to_a_deleted_snapshot_ends…undoes_a_trim` | It reverts as a controller now does, by a [rewind](rewinds.md), and also with a replica that has missed a write. Its three siblings are told both ways. | Not yet reviewed. |
+| The simulator's judge of catch-ups | A list of changed extents may omit a write that a rewind has undone. Half of the swarm's reverts try a rewind first. | Not yet reviewed. |
+| `a_full_cluster_refuses_a_snapshot…`, `a_standby_whose_update_has_filled…` | Each takes a later snapshot, so that the revert from which it demands 507 still copies. | Not yet reviewed. |
 | The simulator's history | It also demands that one agent's overlapping writes land in the order in which they came. | Not yet reviewed. |
 ## Revocations of made-up names, and the metrics' token
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no data, and reads are right.
+Fixed in version 21. It lost no data, and reads were right.
 
 ## How it showed
 
@@ -17,7 +17,10 @@ A revert copies the old blocks into the top layer, and frees nothing until it ha
 
 ## Fix
 
-W200's fix took away the usual trigger.
+A revert to the newest snapshot now [drops the layers above it](../rewinds.md). Other reverts copy, and get 507 if they lack the room.
+Only a promotion is let past that check. It still copies if someone has taken a later snapshot of the standby's volumes, and may then wait for room.
+
+Before that, W200's fix took away the usual trigger.
 
 One cure was built, and undone: a revert to a deleted snapshot may take a full node's margin. It was tried with the test below, and with a trim of 48 MiB beside another volume.
 
@@ -27,11 +30,13 @@ One cure was built, and undone: a revert to a deleted snapshot may take a full n
 | `Scarce` | Never ends | Fills 1 MiB, and stops |
 | `Exhausted` | Ends | Fills 7 MiB, and stops. The other volume's overwrite gets ENOSPC |
 
-So it passes the test, but makes a larger trim worse. Two other cures are too large to be safe now, and neither was built:
+So it passes the test, but makes a larger trim worse. Two other cures were too large then, and the second is now the fix:
 
 - Free each extent's old blocks as soon as it is filled. But other replicas read the snapshot from this one, and a new replica could take the freed blocks for zeros.
 - Revert by dropping the top layer's blocks. That takes a new kind of entry, and so a new cluster version.
 
 ## Tests
 
-`a_revert_to_a_deleted_snapshot_ends_on_full_nodes_though_it_undoes_a_trim` is expected to fail.
+`a_revert_to_a_deleted_snapshot_ends_on_full_nodes_though_it_undoes_a_trim` fails with a revert that copies.
+`a_full_cluster_reverts_to_the_newest_snapshot_and_so_gains_room_though_it_undoes_a_trim` fails without the fix, on real processes.
+The simulator's `rewinds` stories and the store's model of three replicas each catch a planted bug.

@@ -172,6 +172,7 @@ impl Controller {
             &catalog,
             &targets,
             &fleet,
+            &versions,
             &numbers,
             &room,
             &remnants,
@@ -204,8 +205,16 @@ impl Controller {
             &hosts,
             &snapshot_exports,
         );
-        let disks =
-            Disks::new(&catalog, &targets, &numbers, &hosts, &deletions, &exports, &standby_guard);
+        let disks = Disks::new(
+            &catalog,
+            &targets,
+            &versions,
+            &numbers,
+            &hosts,
+            &deletions,
+            &exports,
+            &standby_guard,
+        );
         let migrations =
             Migrations::new(&catalog, &targets, &registrar, &numbers, &hosts, &exports, &disks);
         let migration_holds = MigrationHolds::new(&catalog, &links, &targets, &migrations);

@@ -10,6 +10,8 @@ use crate::{ReplicaId, VolumeId};
 pub enum Bug {
     /// Lowers a limit that would take a simulation minutes to reach. It must break no promise.
     FewEpochsRemembered,
+    /// Likewise.
+    FewRewindsRemembered,
     /// Makes the clones that version 18 did. It must break no promise either.
     ClonesShareNothing,
     NoFence,
@@ -46,6 +48,8 @@ pub enum Bug {
     RebuildSkipsUnapplied,
     PinKeepsNothing,
     PatchReachesFrozenLayer,
+    PatchBringsBackUndone,
+    CatchUpKeepsUndone,
     TrimExposesOrigin,
     BaseGoesWithAnyHeir,
     BasesAreConfused,

@@ -133,6 +133,12 @@ pub enum Record {
     ClaimWithKey(Grant, crate::ClaimKey),
     /// The destination lifts its own hold, since its source was released before it had written.
     LiftHold(Grant),
+    /// From version 21. A `Revert` to the newest snapshot that is kept, which drops all that was written
+    /// since and so needs no room. It is `Busy` if there is a later snapshot.
+    Rewind {
+        snapshot: SnapshotId,
+        generation: Generation,
+    },
 }
 
 /// What applying a record did. It is a function of the log alone.

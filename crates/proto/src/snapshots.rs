@@ -294,6 +294,22 @@ impl Snapshots {
         Outcome::Applied
     }
 
+    /// Whether the volume can be [rewound](Record::Rewind) to this snapshot.
+    pub fn can_rewind_to(&self, snapshot: SnapshotId) -> bool {
+        self.origin.is_none() && self.kept.last().is_some_and(|newest| newest.id == snapshot)
+    }
+
+    pub(crate) fn rewind(&mut self, snapshot: SnapshotId, by: Generation, index: Index) -> Outcome {
+        if self.get(snapshot).is_none() {
+            return Outcome::NoSnapshot;
+        }
+        if !self.can_rewind_to(snapshot) {
+            return Outcome::Busy;
+        }
+        (self.reverted_by, self.changed_at) = (by, index);
+        Outcome::Applied
+    }
+
     pub(crate) fn relocate(&mut self, to: &Placement) -> Outcome {
         match self.origin.as_mut().and_then(|origin| origin.source.as_mut()) {
             Some((_, placement)) if placement.version < to.version => {

@@ -8,7 +8,7 @@ use crate::v18::Ancestor;
 use crate::{
     Base, Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member,
     MemberRole, Outcome, Ownership, Placement, RackId, Record, ReplicaId, ShardId, Since, Snapshot,
-    SnapshotId, Snapshots, Stamp, VolumeId, Writer,
+    SnapshotId, Snapshots, Stamp, Undone, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered even if no member needs them.
@@ -43,6 +43,8 @@ pub struct State {
     /// What it shares with the other clones of its snapshot. That never changes.
     #[serde(default)]
     base: Since<19, Option<Box<Base>>>,
+    #[serde(default)]
+    undone: Since<21, Undone>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,7 @@ impl State {
             salvaged_from: None,
             epochs: Vec::new(),
             base: Since(None),
+            undone: Since::default(),
         }
     }
 
@@ -100,6 +103,10 @@ impl State {
 
     pub fn base(&self) -> Option<Base> {
         self.base.0.as_deref().copied()
+    }
+
+    pub fn undone(&self) -> &Undone {
+        &self.undone.0
     }
 
     /// Applies the next committed entry. The blocks of a write change only if it is `Applied`.
@@ -170,7 +177,16 @@ impl State {
             }
             Record::Pin(pin) => self.snapshots.pin(*pin),
             Record::Unpin(generation) => self.snapshots.unpin(*generation, index),
-            Record::Revert { snapshot, generation, .. } => self.revert(*snapshot, *generation),
+            &Record::Revert { snapshot, generation, .. } => {
+                self.revert(generation, |it| it.revert(snapshot, generation, index))
+            }
+            &Record::Rewind { snapshot, generation } => {
+                let outcome = self.revert(generation, |it| it.rewind(snapshot, generation, index));
+                if let (Outcome::Applied, Some(to)) = (outcome, self.snapshots.get(snapshot)) {
+                    self.undone.0.add(to.index, index);
+                }
+                outcome
+            }
             Record::Relocate(placement) => self.snapshots.relocate(placement),
             Record::Filled { version } | Record::WriteOffOrigin { version } => {
                 self.snapshots.end_fill(*version, index)
@@ -281,10 +297,10 @@ impl State {
             || self.base != other.base
     }
 
-    /// Whether it has had to forget the epochs that a member needs which has applied up to `index`.
-    /// That member can't tell which of its entries were committed, so it must not catch up from here.
+    /// Whether it has had to forget the epochs or rewinds that a member needs which has applied up to `index`.
+    /// That member can't tell which of its entries were committed or undone, so it must not catch up from here.
     pub fn has_outrun(&self, index: Index) -> bool {
-        self.are_epochs_full() && index < self.epochs[0].index
+        (self.are_epochs_full() && index < self.epochs[0].index) || self.undone.0.has_outrun(index)
     }
 
     fn are_epochs_full(&self) -> bool {
@@ -327,7 +343,11 @@ impl State {
             && migration.is_some_and(|it| self.ownership.has_released(it.source))
     }
 
-    fn revert(&mut self, snapshot: SnapshotId, generation: Generation) -> Outcome {
+    fn revert(
+        &mut self,
+        generation: Generation,
+        by: impl FnOnce(&mut Snapshots) -> Outcome,
+    ) -> Outcome {
         let Ownership { owner, offered, highest, .. } = &self.ownership;
         if self.snapshots.was_reverted_by(generation) {
             return Outcome::Repeated;
@@ -335,7 +355,7 @@ impl State {
         if owner.is_some() || offered.is_some() || generation <= *highest {
             return Outcome::Fenced;
         }
-        let outcome = self.snapshots.revert(snapshot, generation, self.applied.index);
+        let outcome = by(&mut self.snapshots);
         if outcome == Outcome::Applied {
             self.ownership.withdraw(generation);
         }

@@ -36,6 +36,10 @@ impl Version {
     pub const GUARDED_DELETIONS: Self = Self(20);
     /// A store frees the extents of a base that no heir needs.
     pub const SHRINKING_BASES: Self = Self(20);
+    /// A revert to the newest snapshot drops what was written since, and copies nothing.
+    pub const REWINDS: Self = Self(21);
+    /// A disk is given a discard granularity when it is attached.
+    pub const DISCARD_GRANULARITY: Self = Self(21);
     /// A target can answer that a write has no room yet, and a host then parks it.
     pub const PARKED_WRITES: Self = Self(21);
     /// A store's sums have 64 bits.

@@ -259,6 +259,14 @@ impl<Q: Queue> ShardStore<Q> {
         }
     }
 
+    /// The volume's state has just gone on from this entry.
+    fn follow_rewinds(&mut self, id: VolumeId, applied: Index) {
+        let volume = self.engine.index().volume(id);
+        if !volume.replica().state.undone().missed_by(applied).is_empty() {
+            self.jobs.forget_undone(id, volume);
+        }
+    }
+
     /// Whether what the extent lacks could be stored, if this many more units were in use.
     fn has_room_beyond(&self, volume: VolumeId, extent: Extent, units: u64) -> bool {
         let outlook = self.engine.lease().outlook();
@@ -370,12 +378,10 @@ impl<Q: Queue> Volumes for ShardStore<Q> {
     ) -> Position {
         let applied = self.state(volume).map_or(0, |state| state.applied.index);
         assert!(state.applied.index >= applied, "{volume} cannot go back");
-        self.record_and_sync(Change::Install {
-            volume,
-            vote,
-            state: Box::new(state),
-            changed: changed.clone(),
-        })
+        let (state, changed) = (Box::new(state), changed.clone());
+        let position = self.record_and_sync(Change::Install { volume, vote, state, changed });
+        self.follow_rewinds(volume, applied);
+        position
     }
 
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
@@ -436,7 +442,8 @@ impl<Q: Queue> Logs for ShardStore<Q> {
     fn apply(&mut self, volume: VolumeId) -> Outcome {
         let is_unfilled = |store: &Self| store.next_unfilled(volume, 0).is_some();
         let was_unfilled = is_unfilled(self);
-        let outcome = self.engine.apply(volume);
+        let (applied, outcome) = (self.volume(volume).applied(), self.engine.apply(volume));
+        self.follow_rewinds(volume, applied);
         // Its origin is gone, and has left gaps.
         if was_unfilled && !is_unfilled(self) {
             self.jobs.report_damage(volume);

@@ -399,6 +399,8 @@ fn a_full_cluster_refuses_a_snapshot_and_deleting_one_makes_room() {
     let mut offsets = (0..GIB).step_by(data.len());
     offsets.by_ref().take(8).for_each(|offset| live.write(offset, &data).unwrap());
     api.snapshot("kept", &["disk"]);
+    // A revert to the newest would need no room.
+    api.snapshot("later", &["disk"]);
     live.trim(0, 64 * MIB as u32).unwrap();
     let refused = offsets.find_map(|offset| live.write(offset, &data).err());
     assert!(matches!(refused, Some(Error::Refused(Errno::NOSPC))), "{refused:?}");
@@ -413,7 +415,28 @@ fn a_full_cluster_refuses_a_snapshot_and_deleting_one_makes_room() {
     assert!(head(&api.export("kept", "h2", None)["disk"], data.len()) == data);
     api.delete("snapshots/kept/exports/h2").ok::<Value>();
     api.delete("snapshots/kept").ok::<Value>();
+    api.delete("snapshots/later").ok::<Value>();
     wait_until("there was room again", || live.write(0, &data).is_ok());
+}
+
+/// W225.
+#[test]
+fn a_full_cluster_reverts_to_the_newest_snapshot_and_so_gains_room_though_it_undoes_a_trim() {
+    let cluster = TestCluster::with(Shape { capacity_bytes: Some(128 * MIB), ..Shape::default() });
+    let (api, data) = (&cluster.api, noise(1, 8 * MIB as usize));
+    let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");
+    live.write(0, &data).unwrap();
+    api.snapshot("kept", &["disk"]);
+    live.trim(0, data.len() as u32).unwrap();
+    let refused = (1..).find_map(|nth| live.write(nth * data.len() as u64, &data).err());
+    assert!(matches!(refused, Some(Error::Refused(Errno::NOSPC))), "{refused:?}");
+
+    api.delete("attachments/vm").ok::<Value>();
+    api.post("volumes/disk/revert", json!({ "snapshot": "kept" })).ok::<Volume>();
+    api.delete("snapshots/kept").ok::<Value>();
+    wait_until("the room was free", || status(api).nodes.iter().all(|it| it.used_bytes < 16 * MIB));
+    let expected = [data, vec![0; 8 * MIB as usize]].concat();
+    assert!(head_of_volume(api, "disk", expected.len()) == expected);
 }
 
 fn wait_until_level(api: &Api, volume: &str) {

@@ -136,6 +136,8 @@ fn a_standby_whose_update_has_filled_its_cluster_is_promoted() {
     };
     pair.run("volume create probe --size 1M").ok();
     pair.second.api.snapshot("probe", &["probe"]);
+    // A revert to the newest would need no room.
+    pair.second.api.snapshot("later", &["probe"]);
     fill(1);
     pair.update(1);
     fill(2);

@@ -11,7 +11,8 @@ use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, VolumeId,
+    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, Version,
+    VolumeId,
 };
 use futures_util::future::join_all;
 
@@ -20,7 +21,7 @@ use crate::catalog::rows::{Deed, Happening, Source, Volume, Work, event};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
-use crate::members::{Fleet, Targets};
+use crate::members::{Fleet, Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::remnants::Remnants;
@@ -37,6 +38,7 @@ part! {
         catalog: Catalog,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
+        versions: Arc<Versions>,
         numbers: Arc<Numbers>,
         room: Arc<Room>,
         remnants: Arc<Remnants>,
@@ -283,7 +285,12 @@ impl Clones {
             // This call is a repeat, and no host has had the volume since.
             return Ok(volume);
         }
+        let rewinds = self.versions.in_force() >= Version::REWINDS
+            && state.snapshots.can_rewind_to(snapshot.id);
         let room = async {
+            if rewinds {
+                return Ok((None, None));
+            }
             self.keepers.check_room(&volume, "the old blocks could not be copied back")?;
             Ok(match state.snapshots.origin() {
                 None => Some(self.reserve(&volume, snapshot.id).await?).unzip(),
@@ -308,8 +315,12 @@ impl Clones {
         transaction.put(&volume);
         transaction.commit().await?;
         // A node may have missed its reservation, or refused it.
-        let revert =
-            Record::Revert { snapshot: snapshot.id, generation, footprint_bytes: Since(bytes) };
+        let revert = match rewinds {
+            true => Record::Rewind { snapshot: snapshot.id, generation },
+            false => {
+                Record::Revert { snapshot: snapshot.id, generation, footprint_bytes: Since(bytes) }
+            }
+        };
         let outcome = self.targets.commit(&volume, revert).await?;
         if let Some(reservation) =
             reservation.filter(|_| !matches!(outcome, Outcome::Applied | Outcome::Repeated))
@@ -327,6 +338,8 @@ impl Clones {
                 Ok(volume)
             }
             Outcome::Applied | Outcome::Repeated => Ok(volume),
+            // Another snapshot has just been taken.
+            Outcome::Busy if rewinds => Err(CONTENDED),
             Outcome::Busy => Err(Failure::Filling(volume.name)),
             Outcome::NoSnapshot => {
                 // Unless it has just been deleted.

@@ -205,7 +205,8 @@ mod tests {
         rig.add_volume("disk").await;
         let snapshot = from_value(json!({ "name": "s", "volumes": ["disk"] })).unwrap();
         rig.calls.snapshots.take(&snapshot).await.unwrap();
-        rig.members.lock().delay_next = Some(|it| matches!(it, Record::Revert { .. }));
+        rig.members.lock().delay_next =
+            Some(|it| matches!(it, Record::Revert { .. } | Record::Rewind { .. }));
         let to = from_value(json!({ "snapshot": "s" })).unwrap();
         let call = rig.calls.volume_changes.revert("disk", &to, &intent);
         assert_no_refusal(deleted_during(&rig, call).await);

@@ -82,6 +82,8 @@ pub enum Plan {
     Revert {
         volume: VolumeId,
         snapshot: SnapshotId,
+        /// It is a rewind, if the snapshot is the newest.
+        may_rewind: bool,
     },
     Migrate {
         finish_after: Duration,

@@ -66,8 +66,8 @@ impl Script {
             self.commit(&volumes, Record::Withdraw(home.generation)).await;
             self.commit(&volumes, Record::Release(home.generation)).await;
         }
-        if let Plan::Revert { volume, snapshot } = plan {
-            self.revert(volume, snapshot, Generation(to.generation.0 - 1)).await;
+        if let Plan::Revert { volume, snapshot, may_rewind } = plan {
+            self.revert(volume, snapshot, Generation(to.generation.0 - 1), may_rewind).await;
         }
         let handoff = Handoff { to, is_held: matches!((plan, home), (Plan::Held(_), Some(_))) };
         let disks = Vec::from_iter(volumes.iter().filter_map(|&it| Some((it, home?.generation))));

@@ -191,10 +191,18 @@ impl Script {
     }
 
     /// A refusal is final only once the generation is used up, since a late copy might yet land.
-    pub async fn revert(&self, volume: VolumeId, snapshot: SnapshotId, generation: Generation) {
+    pub async fn revert(
+        &self,
+        volume: VolumeId,
+        snapshot: SnapshotId,
+        generation: Generation,
+        may_rewind: bool,
+    ) {
         let revert = Record::Revert { snapshot, generation, footprint_bytes: Default::default() };
         self.find(Finding::Reverting(generation, volume, snapshot));
-        if self.commit(&[volume], revert.clone()).await != [Outcome::Applied] {
+        let rewind = Record::Rewind { snapshot, generation };
+        let is_rewound = may_rewind && self.commit(&[volume], rewind).await == [Outcome::Applied];
+        if !is_rewound && self.commit(&[volume], revert.clone()).await != [Outcome::Applied] {
             self.commit(&[volume], Record::Withdraw(generation)).await;
         }
         let is_done = self.commit(&[volume], revert).await == [Outcome::Repeated];

@@ -116,7 +116,13 @@ impl SnapshotActs {
                 }
             }
             (Act::Revert, Some((volume, snapshot))) if is_read => {
-                world.revert(volume, snapshot.id, host)
+                let rewinds = world.now().0.is_multiple_of(2);
+                (if rewinds { World::rewind } else { World::revert })(
+                    world,
+                    volume,
+                    snapshot.id,
+                    host,
+                )
             }
             (_, Some((volume, snapshot))) => {
                 let earlier = all.iter().filter(|it| it.0 == volume && it.1.index < snapshot.index);

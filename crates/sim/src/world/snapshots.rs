@@ -94,10 +94,25 @@ impl World {
         Some(clone)
     }
 
-    /// Detaches the volume's VM for it, and attaches it again.
+    /// By copying, as to any snapshot but the newest. Detaches the volume's VM for it, and attaches it again.
     pub fn revert(&mut self, volume: VolumeId, snapshot: SnapshotId, host: Pid) {
+        self.begin_revert(volume, snapshot, host, false);
+    }
+
+    /// The same, but by a rewind if that is possible, as a controller does from version 21.
+    pub fn rewind(&mut self, volume: VolumeId, snapshot: SnapshotId, host: Pid) {
+        self.begin_revert(volume, snapshot, host, true);
+    }
+
+    fn begin_revert(
+        &mut self,
+        volume: VolumeId,
+        snapshot: SnapshotId,
+        host: Pid,
+        may_rewind: bool,
+    ) {
         assert!(self.has_read(volume, snapshot));
-        self.begin(self.vm_of(volume), host, Plan::Revert { volume, snapshot });
+        self.begin(self.vm_of(volume), host, Plan::Revert { volume, snapshot, may_rewind });
     }
 
     pub(super) fn is_withheld(&self, from: Pid, message: &Message) -> bool {

@@ -56,6 +56,12 @@ impl Layers {
         }
     }
 
+    /// Ends the layers whose versions are all from this one on, and returns the lowest of them.
+    pub fn drop_from(&mut self, version: Index) -> Option<Layer> {
+        let staying = self.uppers.partition_point(|upper| upper.base + 1 < version);
+        self.uppers.drain(staying..).next().map(|upper| upper.layer)
+    }
+
     pub fn drop_merged(&mut self, has_rows: impl Fn(Layer) -> bool) {
         self.uppers.retain(|upper| !upper.is_merging || has_rows(upper.layer));
     }

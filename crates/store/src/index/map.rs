@@ -283,6 +283,21 @@ impl Map {
         self.chunks.insert(number, chunk);
     }
 
+    /// Takes out a layer that is above the bottom, and all higher ones. Returns their rows and their chunks.
+    pub fn remove_layers_from(&mut self, lowest: Layer) -> (Vec<RowId>, Vec<Arc<Chunk>>) {
+        assert_ne!(lowest, BOTTOM);
+        let (chunks, mut rows) = (self.chunks.split_off(&RowId::new(lowest, 0)), Vec::new());
+        for (number, chunk) in &chunks {
+            for (within, extent) in chunk.extents() {
+                self.tally -= extent.tally();
+                rows.push(RowId::new(number.layer(), number.extent() + within));
+            }
+            self.tally.image_bytes -= chunk.row_image_bytes(0..CHUNK_EXTENTS);
+        }
+        rows.iter().for_each(|&row| self.stacks.remove(row));
+        (rows, chunks.into_values().collect())
+    }
+
     pub fn into_chunks(self) -> impl Iterator<Item = (RowId, Arc<Chunk>)> {
         self.chunks.into_iter()
     }

@@ -101,6 +101,19 @@ impl MissingBlocks {
         self.review(extent);
     }
 
+    /// No extent lacks any of these versions any more.
+    pub fn close_gaps(&mut self, closed: &[Range<Index>]) {
+        for (gap, extents) in std::mem::take(&mut self.shared) {
+            let rest = difference(Gaps::from_iter([gap]), closed);
+            self.shared.extend(rest.into_iter().map(|gap| (gap, extents.clone())));
+        }
+        self.single.retain(|_, gaps| {
+            *gaps = difference(std::mem::take(gaps), closed);
+            !gaps.is_empty()
+        });
+        self.extents.clone().into_iter().for_each(|extent| self.review(extent));
+    }
+
     pub fn set_damaged(&mut self, row: RowId, blocks: Bits) {
         let key @ (extent, _) = (row.extent(), row.layer());
         let before = match blocks.is_empty() {

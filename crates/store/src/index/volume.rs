@@ -6,6 +6,7 @@
 //! taken or dropped between the applied entry and such a block, so its layer is known.
 
 mod inheritance;
+mod rewind;
 mod room;
 
 use std::collections::VecDeque;
@@ -354,7 +355,10 @@ impl Volume {
         self.truncate(0, garbage);
         assert_eq!(state.base(), self.replica.state.base(), "a volume keeps its base");
         let gap = self.first_own_version().max(self.applied() + 1)..state.applied.index + 1;
-        self.replica.state = state;
+        let applied = std::mem::replace(&mut self.replica.state, state).applied.index;
+        if !Bug::CatchUpKeepsUndone.is_planted() {
+            self.undo_since(applied, garbage);
+        }
         self.follow_snapshots();
         self.replica.missing_blocks.add_gap(gap, changed);
     }
@@ -428,6 +432,7 @@ impl Volume {
                 self.replica.missing_blocks.add_gap(version..version + 1, changed);
                 footprint_bytes.0.inspect(|&bytes| self.expect_size(bytes.min(most)));
             }
+            (Record::Rewind { .. }, Outcome::Applied) => self.undo_since(version - 1, garbage),
             (Record::Zero { .. }, _) => {}
             _ => self.follow_snapshots(),
         }

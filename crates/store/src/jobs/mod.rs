@@ -327,6 +327,12 @@ impl Jobs {
         self.unreadable.forget(volume);
     }
 
+    /// The volume has been rewound.
+    pub fn forget_undone(&mut self, id: VolumeId, volume: &Volume) {
+        self.kept.forget(id);
+        self.unreadable.forget_rows(id, |row| volume.map().get(row).is_none());
+    }
+
     // What can't be read.
 
     pub fn unreadable_extents(
@@ -655,12 +661,13 @@ impl Jobs {
         let ((id, _), Task::Merge(ticket, patch)) = (job.key, &job.task) else {
             unreachable!("it is a merge")
         };
+        let patch = engine.index().volume(id).without_undone(patch);
         if engine.space() != Space::Exhausted {
-            patch::merge(engine, id, &job.pages, &mut self.unreadable, patch);
+            patch::merge(engine, id, &job.pages, &mut self.unreadable, &patch);
             let volume = engine.index().volume(id);
             self.review(volume, &job, &job.rows(volume));
         } else {
-            self.keep(id, patch.clone());
+            self.keep(id, patch.into_owned());
         }
         self.events.push_back(StoreEvent::Merged { ticket: *ticket, volume: id });
     }

@@ -137,7 +137,11 @@ impl Unreadable {
     }
 
     pub fn forget(&mut self, volume: VolumeId) {
-        self.0.retain(|key, _| key.0 != volume);
+        self.forget_rows(volume, |_| true);
+    }
+
+    pub fn forget_rows(&mut self, volume: VolumeId, which: impl Fn(RowId) -> bool) {
+        self.0.retain(|&(id, extent, layer), _| id != volume || !which(RowId::new(layer, extent)));
     }
 
     fn rows(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = (RowId, &Copies)> {

@@ -340,6 +340,7 @@ impl Group {
             Some(
                 &(Record::Offer(Grant { generation, .. })
                 | Record::Withdraw(generation)
+                | Record::Rewind { generation, .. }
                 | Record::Pin(Pin { generation, .. })),
             ) => {
                 cx.note_generation(generation);
