@@ -70,6 +70,19 @@ fn a_parked_write_is_refused_as_soon_as_a_second_replica_is_full() {
 }
 
 #[test]
+fn a_full_target_that_is_cut_off_from_one_follower_hands_over_to_the_other() {
+    tell(|world| {
+        rest(world)?;
+        world.partition(&[TARGET], &[2], FOREVER);
+        fill(world, TARGET)?;
+        world.request(Verb::Write, LEAD, FRESH);
+        drain(world, ms(5000))?;
+        assert_eq!((world.refused_for_space(), world.targets(LEAD)), (0, vec![TARGET, 1]));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_write_waits_beside_one_full_node_for_a_replica_that_is_slow_to_flush() {
     tell(|world| {
         rest(world)?;

@@ -42,19 +42,22 @@ impl Target {
     /// Hands over if our disk is short of room, and the others could commit without it. If it also
     /// lacks data, which it has no room to fetch, then any current follower serves reads better.
     pub(super) fn leave_if_full(&mut self, cx: &mut Context, group: &mut Group) {
-        let has_room = |peer: &Peer| peer.health().space == Space::Ample;
         let is_other_with_room =
             |member: &Member| member.id != group.me && cx.peers.reach(member).is_some_and(has_room);
         if cx.health().space == Space::Ample {
             return;
         }
         let may_leave = !group.repaired || is_quorum(&group.members, is_other_with_room);
-        if may_leave
-            && !self.begin_transfer(cx, group, None, |_, peer| has_room(peer))
-            && !group.repaired
-        {
+        if may_leave && !self.leave_for_room(cx, group) && !group.repaired {
             self.begin_transfer(cx, group, None, |_, _| true);
         }
+    }
+
+    /// Hands over to a follower that has room, if we have none, and says whether it did. That helps even
+    /// while we miss the other follower, since the successor may reach it.
+    pub(super) fn leave_for_room(&mut self, cx: &mut Context, group: &mut Group) -> bool {
+        cx.health().space != Space::Ample
+            && self.begin_transfer(cx, group, None, |_, peer| has_room(peer))
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -133,4 +136,8 @@ impl Target {
             group.wake_by(cx, transfer.until);
         }
     }
+}
+
+fn has_room(peer: &Peer) -> bool {
+    peer.health().space == Space::Ample
 }

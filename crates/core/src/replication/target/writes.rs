@@ -34,10 +34,12 @@ impl Target {
             Some(need) if self.shortage.may_end(cx, group, need) => {
                 self.shortage.note_dropped(cx, group, caller, need)
             }
-            Some(need) => {
-                let refusal = shortage::refusal(cx, group, &self.followers, need);
-                self.ask(cx, group, caller, Question::Refuse(refusal))
-            }
+            Some(need) => match shortage::refusal(cx, group, &self.followers, need) {
+                Refusal::NoSpaceYet if self.leave_for_room(cx, group) => {
+                    self.pending.enqueue(cx.budget_mut(), caller, record)
+                }
+                refusal => self.ask(cx, group, caller, Question::Refuse(refusal)),
+            },
         }
     }
 
