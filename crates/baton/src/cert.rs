@@ -15,7 +15,7 @@ const EXAMPLES: &str = "\
 Examples:
   baton cert list
   baton cert authority | tee ca.pem
-  baton cert metrics-token >/etc/prometheus/baton-token
+  baton cert metrics-token | tee /etc/prometheus/baton-token
   baton cert replace-authority
   baton cert revoke host h7";
 

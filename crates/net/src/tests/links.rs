@@ -13,8 +13,13 @@ use super::*;
 #[test]
 fn a_dead_process_is_reported_as_refusing_and_is_reached_again_when_it_returns() {
     let cluster = Cluster::new();
-    let (mut host, node) = host_and_node(&cluster);
-    let place = Place { address: LOOPBACK, listen: Some(node.address().port()), shard: 0 };
+    // An address of its own, so that no other program takes its port while it is down.
+    let [a, b, ..] = crate::entropy().to_le_bytes();
+    let place = Place { address: [127, 253, a, b].into(), listen: Some(0), shard: 0 };
+    let mut node = cluster.start_at(&cluster.credentials(Role::Node, "n1"), place);
+    let mut host = cluster.start(Role::Host, "h1");
+    connect(&mut host, &mut node);
+    let place = Place { listen: Some(node.address().port()), ..place };
     drop(node);
     run_until([&mut host], |[host]| host.links.len() >= 3);
     assert_eq!(host.links[..3], [Link::Up, Link::Down, Link::Refused]);
