@@ -1,21 +1,22 @@
-# H455: a blocked log drops audit lines
+# H455: a blocked log dropped audit lines
 
 ## Status
 
-Open. It loses no volume's data.
+Fixed. It lost no volume's data.
 
 ## How it showed
 
-A reviewer of the admitted limits found it by reading. While a controller's log stays blocked, a change can succeed and never be logged (X3).
+A reviewer of the admitted limits found it by reading. While a controller's log stayed blocked, a change could succeed and never be logged (X3).
 
 ## Cause
 
-It is the cost of the fix of [H23](H23-log-blocks-a-failover.md). Beyond a backlog of 4 MiB, the queue drops every line. It can't tell an audit line from another. Their number is logged afterwards.
+It was the cost of the fix of [H23](H23-log-blocks-a-failover.md). Beyond a backlog of 4 MiB, the queue dropped every line.
 
 ## Fix
 
-None was tried. A controller could refuse changes while its backlog is full, and keep the audit lines of those that have begun.
+The queue never drops an audit line. Once 4 MiB of those are unwritten, the controller answers changes and joins with 503. Other lines don't count towards that, so noise in a blocked log refuses no call.
+The calls that are running may each add two lines more. Lines that still wait when the process ends are lost with it.
 
 ## Tests
 
-`a_blocked_log_keeps_the_audit_line_of_a_change` is expected to fail. It tests the queue, and makes no call.
+`a_blocked_log_keeps_the_audit_line_of_a_change`, and `a_controller_whose_log_is_blocked_refuses_changes_and_loses_no_audit_line`.

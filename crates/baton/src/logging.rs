@@ -6,10 +6,12 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
+use baton_daemon::audit;
 use clap::ValueEnum;
 use tracing::callsite::Identifier;
-use tracing::{Event, Level, Subscriber};
+use tracing::{Event, Level, Metadata, Subscriber};
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::prelude::*;
 
@@ -51,7 +53,7 @@ impl Logging {
     }
 
     pub fn install(self) {
-        let lines = tracing_subscriber::fmt::layer().with_writer(Queue::start(io::stderr()));
+        let lines = tracing_subscriber::fmt::layer().with_writer(Lines(Queue::start(io::stderr())));
         let lines = match self.log_format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
@@ -73,6 +75,8 @@ struct Queue {
 #[derive(Default)]
 struct Backlog {
     bytes: Vec<u8>,
+    /// The audit lines among those.
+    audited: Vec<audit::Unwritten>,
     /// How many lines have been queued, and written.
     queued: u64,
     written: u64,
@@ -92,6 +96,10 @@ impl Queue {
         queue
     }
 
+    fn line(&self) -> Line<'_> {
+        Line { queue: self, is_audited: false }
+    }
+
     fn lock(&self) -> MutexGuard<'_, Backlog> {
         self.backlog.lock().expect("queueing never panics")
     }
@@ -101,8 +109,10 @@ impl Queue {
             let backlog = self.has_lines.wait_while(self.lock(), |it| it.bytes.is_empty());
             let mut backlog = backlog.expect("queueing never panics");
             let (bytes, queued) = (mem::take(&mut backlog.bytes), backlog.queued);
+            let audited = mem::take(&mut backlog.audited);
             drop(backlog);
             log.write_all(&bytes).ok();
+            drop(audited);
 
             let mut backlog = self.lock();
             backlog.written = queued;
@@ -119,18 +129,39 @@ impl Queue {
     }
 }
 
+struct Lines(Arc<Queue>);
+
 /// Each write is one line.
-impl Write for &Queue {
+struct Line<'a> {
+    queue: &'a Queue,
+    is_audited: bool,
+}
+
+impl<'a> MakeWriter<'a> for Lines {
+    type Writer = Line<'a>;
+
+    fn make_writer(&'a self) -> Line<'a> {
+        self.0.line()
+    }
+
+    fn make_writer_for(&'a self, event: &Metadata) -> Line<'a> {
+        Line { is_audited: event.target() == audit::TARGET, ..self.0.line() }
+    }
+}
+
+impl Write for Line<'_> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let mut backlog = self.lock();
-        if backlog.bytes.len() >= BACKLOG_BYTES_MAX {
+        let mut backlog = self.queue.lock();
+        if self.is_audited {
+            backlog.audited.push(audit::Unwritten::new(line));
+        } else if backlog.bytes.len() >= BACKLOG_BYTES_MAX {
             backlog.dropped += 1;
             return Ok(line.len());
         }
         backlog.bytes.extend(line);
         backlog.queued += 1;
         let number = backlog.queued;
-        self.has_lines.notify_one();
+        self.queue.has_lines.notify_one();
         let began = Instant::now();
         if backlog.second.is_none_or(|it| began - it >= Duration::from_secs(1)) {
             (backlog.second, backlog.waited) = (Some(began), Duration::ZERO);
@@ -139,7 +170,7 @@ impl Write for &Queue {
             return Ok(line.len());
         }
         let is_awaited = |it: &mut Backlog| !it.is_behind && it.written < number;
-        let waited = self.has_written.wait_timeout_while(backlog, WRITE_WAIT, is_awaited);
+        let waited = self.queue.has_written.wait_timeout_while(backlog, WRITE_WAIT, is_awaited);
         let (mut backlog, wait) = waited.expect("queueing never panics");
         backlog.is_behind |= wait.timed_out();
         backlog.waited += began.elapsed();
@@ -197,7 +228,7 @@ mod tests {
     fn a_blocked_log_keeps_a_bounded_backlog_and_goes_on_when_it_is_read() {
         let (mut reader, writer) = io::pipe().unwrap();
         let queue = Queue::start(writer);
-        (0..3 * BACKLOG_BYTES_MAX / 1024).for_each(|_| (&*queue).write_all(&[0; 1024]).unwrap());
+        (0..3 * BACKLOG_BYTES_MAX / 1024).for_each(|_| queue.line().write_all(&[0; 1024]).unwrap());
         let backlog = queue.lock();
         assert!(backlog.bytes.len() <= BACKLOG_BYTES_MAX && backlog.dropped > 0);
         let mut kept = vec![0; backlog.queued as usize * 1024];
@@ -205,20 +236,20 @@ mod tests {
         io::Read::read_exact(&mut reader, &mut kept).unwrap();
     }
 
+    /// H455.
     #[test]
     fn a_blocked_log_keeps_the_audit_line_of_a_change() {
-        baton_known_bug::known_bug!("H455" fails with "the audit line was dropped");
         let (_reader, writer) = io::pipe().unwrap();
         let queue = Queue::start(writer);
         // The writer takes the first, which no pipe holds. The second fills the backlog.
         let noise = vec![0; BACKLOG_BYTES_MAX];
-        (&*queue).write_all(&noise).unwrap();
+        queue.line().write_all(&noise).unwrap();
         while !queue.lock().bytes.is_empty() {
             thread::yield_now();
         }
-        (&*queue).write_all(&noise).unwrap();
+        queue.line().write_all(&noise).unwrap();
         assert_eq!(queue.lock().dropped, 0);
-        let lines = tracing_subscriber::fmt::layer().with_writer(queue.clone());
+        let lines = tracing_subscriber::fmt::layer().with_writer(Lines(queue.clone()));
         tracing::subscriber::with_default(tracing_subscriber::registry().with(lines), || {
             tracing::info!(target: "audit", "a volume was deleted");
         });
@@ -242,7 +273,7 @@ mod tests {
         }
         let writes = Arc::new(Mutex::new(0));
         let queue = Queue::start(Slow(writes.clone()));
-        (0..500).for_each(|_| (&*queue).write_all(b"the members changed\n").unwrap());
+        (0..500).for_each(|_| queue.line().write_all(b"the members changed\n").unwrap());
         let writes = *writes.lock().unwrap();
         assert!(writes < 100, "it has waited for {writes} writes");
     }

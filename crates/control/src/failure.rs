@@ -323,6 +323,11 @@ pub enum Failure {
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
+    #[error(
+        "this controller's log is blocked, so it can't record a change: see to its reader, or call \
+         another controller"
+    )]
+    LogBlocked,
     #[error("the caller has hung up, so nothing was done; try again")]
     HungUp,
     #[error("the {0} {1} has changed since this call began; repeat it if you still mean it")]
@@ -483,7 +488,7 @@ impl Failure {
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             MayBeLeftOut => Code::Unavailable,
-            HungUp | Overtaken(..) | Unconfirmed => Code::Unavailable,
+            HungUp | LogBlocked | Overtaken(..) | Unconfirmed => Code::Unavailable,
             NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) | Rereading(..) => Code::Unavailable,

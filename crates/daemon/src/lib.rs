@@ -1,6 +1,7 @@
 //! What each of Baton's processes needs: a data folder of its own, the cluster's version,
 //! and a port for monitoring.
 
+pub mod audit;
 mod folder;
 mod monitor;
 mod systemd;

@@ -16,7 +16,7 @@ use baton_proto::*;
 use serde_json::{Value, json};
 
 use crate::etcd::{Etcd, cluster_on};
-use crate::harness::{Api, GIB, MIB, Ran, TestCluster, baton, fetch, run, wait_until};
+use crate::harness::{Api, Background, GIB, MIB, Ran, TestCluster, baton, fetch, run, wait_until};
 
 /// Speaks the members' protocol with real credentials, and says whatever it likes.
 struct Intruder {
@@ -479,4 +479,28 @@ fn a_slip_in_a_tokens_line_is_refused_without_showing_the_token() {
         let said = Ran::from(baton("control check --config").arg(&path));
         assert!(said.stderr.contains(complaint) && !said.stderr.contains(token), "{said:?}");
     }
+}
+
+/// H455. Each call is malformed, and is logged with its body all the same.
+#[test]
+fn a_controller_whose_log_is_blocked_refuses_changes_and_loses_no_audit_line() {
+    let cluster = TestCluster::start();
+    cluster.process("c1").kill().unwrap();
+    let (log, writer) = std::io::pipe().unwrap();
+    let mut command = Background::command(&cluster.process("c1").entry().argv.join(" "));
+    let _controller = Background::spawn(command.stderr(writer));
+    let ready = cluster.process("c1").url("/ready");
+    wait_until("it was ready", || fetch(&ready).is_some());
+
+    let body = "x".repeat(60_000);
+    let call = || cluster.api.send("POST", "volumes", &body);
+    let taken = (0..200).take_while(|_| call().status == 400).count();
+    let refusal = call();
+    assert!(refusal.status == 503 && refusal.body.to_string().contains("log is blocked"));
+    assert_eq!(cluster.api.get("volumes").status, 200);
+
+    let lines = std::io::BufRead::lines(std::io::BufReader::new(log)).map(Result::unwrap);
+    let mut ends = lines.filter(|it| it.contains("audit") && it.contains("status=400"));
+    assert!(ends.nth(taken - 1).is_some());
+    wait_until("it took changes again", || call().status == 400);
 }

@@ -111,6 +111,7 @@ impl Gate {
         if request.uri().path() == "/v1/joins" {
             let (request, _) = read_whole(request, JOIN_BYTES_MAX).await?;
             let _turn = self.joins.enter().await?;
+            check_audit_log()?;
             return Ok(next.run(request).await);
         }
         let admin = holder(&self.admin_tokens, request.headers());
@@ -141,6 +142,7 @@ impl Gate {
             let began = Instant::now();
             let _turn = self.changes.enter().await?;
             caller.check()?;
+            check_audit_log()?;
             // It may take effect though this controller does not live to answer it.
             let body = String::from_utf8_lossy(&body);
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, "begun");
@@ -155,6 +157,10 @@ impl Gate {
         });
         change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
+}
+
+fn check_audit_log() -> Result<()> {
+    baton_daemon::audit::has_room().then_some(()).ok_or(Failure::LogBlocked)
 }
 
 /// Who holds the admin token that a call has come with.
