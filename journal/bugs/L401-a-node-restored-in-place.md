@@ -35,3 +35,9 @@ The roster's note is replaced at each change, and a controller's is sealed by it
 
 None for a commit: it is the same store to memory. A rollback to 0.3.0 counts as a reboot, and so does each start in a fresh IPC namespace, as in a container.
 A file that 0.3.0 wrote is believed once, so that the upgrade is no reboot. So a restore in place just before that first start still passes.
+
+## What a tester of the fix found
+
+No way past it. Seven restores were tried on real processes: in place by `cp` and by `tar`, by moving the very file back, of `data` alone, from a copy two runs old, with the next start in a new IPC namespace, and with a crash after that start.
+Each read waited for the absent node, and then gave the write. 0.3.0 lost it in four of them.
+A first version of that trial kept a hard link to the file, which made `cp` replace it, and so 0.3.0 passed too.

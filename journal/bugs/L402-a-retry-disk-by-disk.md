@@ -26,3 +26,7 @@ The migration's row already had `may_have_moved`. It is now set whenever a volum
 ## Cost
 
 An attempt can be aborted though no guest had its devices. That happens if the catalog is rebuilt, or a disk is unplugged, while its disks are still being connected.
+
+## What a tester of the fix found
+
+The dead guest's write no longer lands, on real devices. By reading, no other order of connections gets a used device: the end of the destination's last one always aborts, and any other leaves the mark.

@@ -20,3 +20,7 @@ The records in a frame that a later one attests were guarded by a CRC of 32 bits
 `no_block_passes_for_another_by_chance`, which had been marked as failing, and the store's `long_sums.rs`.
 Those put a block with the same short sum in the log, in a unit and at home, and change a record under a right CRC.
 Each also runs at version 20, and demands that the store is fooled there.
+
+## What a tester of the fix found
+
+Two clusters went from 0.3.0 to version 21 under 650,000 scattered requests, with snapshots, clones, reverts, crashes and emptied nodes. Every sector read right, with each node down in turn. No drive was damaged in those runs.

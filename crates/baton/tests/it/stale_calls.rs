@@ -391,3 +391,27 @@ fn a_call_whose_caller_hangs_up_while_it_waits_for_the_nodes_makes_nothing() {
         assert_eq!(api.get(&format!("{kind}/late")).status, 404, "it is among the {kind}");
     }
 }
+
+/// The limit that L271 and W294 leave: such a call is byte for byte a new one.
+#[test]
+fn a_late_call_without_its_guard_acts_on_whatever_has_the_name() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "connected");
+    for _ in 0..2 {
+        let connection = json!({ "name": "c", "attachment": "other", "host": "h1" });
+        api.post("volumes/connected/connections", connection).ok::<Value>();
+        assert_eq!(api.delete("volumes/connected/connections/c").status, 204);
+        assert_eq!(api.get("attachments/other").status, 404);
+    }
+
+    let seen = api.vm("vm", "h1", &["disk"], GIB);
+    api.begin("first", "vm", "h2");
+    api.step("first", "abort").ok::<Value>();
+    let late = json!({ "id": "late", "attachment": "vm", "to": "h2" });
+    let path = format!("migrations?if_generation={}", seen.generation);
+    let guarded = format!("{path}&if_revision={}", seen.revision.unwrap());
+    assert_changed(api.post(&guarded, late.clone()));
+    assert_eq!(api.post(&path, late).ok::<Value>()["state"], "open");
+    assert_eq!(api.get("attachments/vm").ok::<Attachment>().host, "h1", "it moves no disk");
+}
