@@ -20,3 +20,7 @@ A disk that no manifest lists is imported unchecked, since the format does not r
 ## Tests
 
 `an_ova_is_imported_only_if_its_disk_matches_its_manifest`, with three tools' spellings, CRLF and a byte order mark.
+
+## What a tester of the fix found
+
+Nine damaged archives were refused with exit code 2, and their nine sound twins were imported: each of the three digests, a manifest that comes last or has CRLF, a compressed disk, and a name with brackets. Without the fix, six of the nine were imported.
