@@ -171,6 +171,8 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The 134 promises against a record of 0.2.0](promises-of-0.2.0.md): kept, broken by which bug, or not checked; and [again after the first fixes](promises-at-7bba9298.md), [after the second](promises-at-952269f7.md), and [after the third](promises-at-a09337d3.md).
 - [The checks of release 0.3.0](release-0.3.0.md), and what its fixes cost.
 - [The limits that 0.2.0 admitted](admitted-limits.md): each one fixed, gone, argued or open.
+- [Attacks on the arguments that no fix is possible](attacks-on-limits.md): which stood.
+- [Seeded stories of backups](backup-stories.md), on two real clusters.
 - [Strict judges](strict-judges.md): the simulator excuses only what a proof requires.
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.

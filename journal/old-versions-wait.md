@@ -37,3 +37,7 @@ A node opens its stores at their own version, and then raises it, as a finalisat
 - A hello that admitted only 20 and later even while serving would have kept out a node that returns at 19 on 0.3.0: it judges the answer before it learns from it.
 - `baton up` waited for its controllers to be ready before it started the nodes that they wait for.
 - A waiting member's directory is read-only. Its late save could otherwise have overwritten a roster that the running node had confirmed.
+
+## What a tester found
+
+Three clusters of 0.1.0 and three of 0.2.0 were killed under load, and started on this release, whose members were killed eight times as they took over. Each reached version 20 by itself, and was finalised. Every sector and snapshot read right, with each node down in turn.

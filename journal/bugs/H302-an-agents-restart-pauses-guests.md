@@ -15,3 +15,7 @@ An orderly restart [hands the connections over](../handover.md). After a crash n
 ## Tests
 
 `a_guest_runs_through_restarts_of_its_agents_amid_a_failover_and_a_held_migration`. `a_guest_is_not_paused_by_a_crash_of_its_agent` is expected to fail with Debian 12's libvirt.
+
+## What a tester of the fix found
+
+Clients' connections outlived 390 runs of `baton host restart`, under scattered writes, trims, snapshots and reverts, beside paused, crashed and full nodes. None closed, and every sector read right. Migrations and systemd were not tried.

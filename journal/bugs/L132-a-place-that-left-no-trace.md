@@ -33,3 +33,5 @@ The label is also made with `If-None-Match`. Two first backups with different ke
 What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `an_unmounted_repository_that_has_left_no_snapshot_is_missed_after_an_upgrade_from_19` tests it.
 
 A tester tried ten spellings. One got past: a mount point that is a link, with the repository given by its real path. That is mended.
+
+The check of mount points refused nine spellings of a place, by links, `..`, spaces and subfolders, and `--new-repository` too. It missed a mount point that `fstab` names by a link, which has since been mended.

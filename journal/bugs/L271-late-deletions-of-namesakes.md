@@ -35,3 +35,7 @@ Stale ids of connections and schedules got 409. Mixed releases, a rollback, fina
 ## Versions 18 and 19
 
 What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.
+
+## The limit
+
+A call with no guard [can't be told from a new one](../attacks-on-limits.md), so that is a [limit](../../docs/LIMITS.md#answers). `a_late_call_without_its_guard_acts_on_whatever_has_the_name` shows it.

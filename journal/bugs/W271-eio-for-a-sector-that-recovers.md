@@ -45,3 +45,7 @@ Reads waited 42 s for a follower's failed or hung drive. They ended at its retur
 ## Versions 18 and 19
 
 What was left at those versions has ended, since [no member serves at them](../old-versions-wait.md). `upgrade::waiting::one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back` shows that.
+
+## What a reader of the argument found
+
+It holds for one sector, but not for the open test, in which the drive fails every read. The store probes a drive only by writing. One that also failed to read back its label could be told from a dead sector, and be waited for. See [the attacks](../attacks-on-limits.md).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed in version 21 for an absence of up to 30 s. Open for a longer one. It loses no data.
+Fixed in version 21 for an absence of up to 30 s. A longer one is a [limit](../../docs/LIMITS.md#space). It loses no data.
 
 ## How it showed
 
@@ -35,4 +35,9 @@ A host's writes also land in order, so a held write holds its trims, which alone
 `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away`, the simulator's `parking` stories and, on real processes, `a_write_waits_beside_a_full_node_for_one_that_is_away_and_a_trim_passes_it` fail without the fix.
 `a_write_that_overtakes_a_parked_one_is_caught` plants a bug.
 
-`a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long` is expected to fail.
+`a_write_beside_one_full_node_is_refused_once_another_has_been_away_for_30_s` shows the limit.
+
+## What a tester of the fix found
+
+Beside a full node, the other two were killed by turns for up to 9 s, under 200,000 requests, with snapshots, reverts and restarted agents. None got ENOSPC, and every sector read right. Without the fix, ENOSPC came within a minute.
+The argument about a long absence [stood](../attacks-on-limits.md).

@@ -19,3 +19,7 @@ The same. `import --snapshots` must snapshot its own volume, so it gives its nam
 ## Cost
 
 None beyond L400's.
+
+## What a tester of the fix found
+
+No clone of a half-filled volume in over a hundred [stories](../backup-stories.md), with kills and lost catalogs at each call.

@@ -21,3 +21,7 @@ A disk that no backup has had yet is another matter, since the VM may have gaine
 ## Cost
 
 None.
+
+## What a tester of the fix found
+
+No restore by name lacked a disk in over seventy [stories](../backup-stories.md).

@@ -15,3 +15,7 @@ A quarantined volume that no shard serves is unavailable, in the status and in t
 ## Tests
 
 `a_volume_that_has_only_quarantined_copies_is_unavailable`.
+
+## What a tester of the fix found
+
+With all three nodes written off, health is critical, and the status names the volume and the salvage.

@@ -1,0 +1,42 @@
+# Seeded stories of backups
+
+**Status:** current. The test is [`random_backups`](../crates/baton/tests/it/random_backups/mod.rs).
+
+## Problem
+
+Backups, restores, imports and standbys had had 82 bugs, each found by hand, and no model. Most lay between two commands, or in one that was cut short. The simulator runs neither the command line nor a repository.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A model of the repository and the catalog | It would test a copy of the rules, and those were what kept being wrong. Not built |
+| Real clusters, and kills at random times | A restore of a small disk takes milliseconds, so its windows are seldom hit, and a seed tells a different story on a busy machine. Not built |
+| Real clusters, with the test itself between each command and its controller | Chosen. A command stops before or after a call that changes something, for as long as another step takes |
+| A real wrong clock, by `libfaketime` | It is one more package, and would also expire certificates. The same proxy rewrites the snapshots' dates instead |
+
+## Decision
+
+Two clusters share a repository and one VM's name. A story has 100 steps: writes, growth, replaced disks, namesakes, backups of now and of old or partial snapshots, restores, imports, updates, promotions, pruning and deletions.
+Half of the commands are stopped at some call. Meanwhile another step runs, a member crashes or a catalog is lost, and the command may then be killed or interrupted.
+
+The judge sees only exit codes, ids and bytes. Each new backup is restored at once, and must be a state that the VM had while it was made. Whatever can be booted or cloned must be whole.
+A refusal is a right answer, unless nothing has disturbed the command and the backups are of one line. So refusing everything fails.
+
+A story takes 10 to 50 s in a debug build. On 0.3.0, 24 of the first 36 seeds failed:
+
+| Seeds | What showed |
+| --- | --- |
+| 9 | A backup of a half-filled volume ([L400](bugs/L400-a-backup-of-an-unfinished-restore.md)) |
+| 5 | A clone of one (W450) |
+| 6 | A restore that took a namesake (W451) |
+| 3 | A restore that lacked a disk (W452) |
+| 1 | A backup of a volume that an import still had |
+
+It does not stop a command within its copying, damage the repository, use a bucket or run workers. Other tests do each of those.
+
+## What went wrong
+
+- Stops were first drawn among all calls, most of which only read. One seed in four then failed on 0.3.0.
+- The judge was too strict in four ways, each of which the guide allows. A standby may need the operator's word to follow a VM to another cluster. A backup of a standby's own volume puts the name in doubt.
+  An undone update leaves its disk grown. And a VM that has moved takes its name along, so its successor there is no namesake.
