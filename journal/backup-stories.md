@@ -23,15 +23,18 @@ Half of the commands are stopped at some call. Meanwhile another step runs, a me
 The judge sees only exit codes, ids and bytes. Each new backup is restored at once, and must be a state that the VM had while it was made. Whatever can be booted or cloned must be whole.
 A refusal is a right answer, unless nothing has disturbed the command and the backups are of one line. So refusing everything fails.
 
-A story takes 10 to 50 s in a debug build. On 0.3.0, 24 of the first 36 seeds failed:
+A story takes 10 to 50 s in a debug build. On 0.3.0, 11 of the first 18 seeds fail:
 
-| Seeds | What showed |
+| Seeds | What shows |
 | --- | --- |
-| 9 | A backup of a half-filled volume ([L400](bugs/L400-a-backup-of-an-unfinished-restore.md)) |
-| 5 | A clone of one (W450) |
-| 6 | A restore that took a namesake (W451) |
-| 3 | A restore that lacked a disk (W452) |
-| 1 | A backup of a volume that an import still had |
+| 8 | A backup of a half-filled volume ([L400](bugs/L400-a-backup-of-an-unfinished-restore.md)) |
+| 3, 9, 13 | A clone of one (W450) |
+| 2, 5 | A restore that takes a namesake (W451) |
+| 7, 11, 17 | A restore that lacks a disk (W452) |
+| 10 | A slow clock puts an old snapshot's backup last |
+| 14 | A backup of a standby's own volume outranks the VM's newer one |
+
+The last two were new. After the first fixes it also found that a VM could boot on a standby's blank volume, and [W512](bugs/W512-a-former-vm-takes-its-name-back.md).
 
 It does not stop a command within its copying, damage the repository, use a bucket or run workers. Other tests do each of those.
 

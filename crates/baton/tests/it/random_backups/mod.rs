@@ -11,19 +11,23 @@ mod site;
 mod story;
 
 use std::env;
-use std::ops::Range;
 use std::path::PathBuf;
 
-use crate::harness::BATON;
+use baton_known_bug::known_bug;
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{BATON, MIB, Ran};
+use crate::upgrade::standbys::Pair;
 
 const STEPS: usize = 100;
-/// One test each.
-const SHARES: usize = 4;
+/// One test each. On 0.3.0 they showed W451, W450, W452 and L400.
+const SEEDS: [u64; 4] = [2, 3, 7, 8];
 
-fn seeds() -> Range<u64> {
-    let Ok(given) = env::var("BATON_BACKUP_SEEDS") else { return 0..SHARES as u64 };
+fn seeds() -> Vec<u64> {
+    let Ok(given) = env::var("BATON_BACKUP_SEEDS") else { return SEEDS.into() };
     let (first, end) = given.split_once("..").expect("seeds are given as FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 fn program() -> PathBuf {
@@ -31,7 +35,7 @@ fn program() -> PathBuf {
 }
 
 fn tell(share: usize) {
-    for seed in seeds().skip(share).step_by(SHARES) {
+    for seed in seeds().into_iter().skip(share).step_by(SEEDS.len()) {
         story::Story::new(seed).tell(STEPS);
     }
 }
@@ -54,4 +58,29 @@ fn every_success_gives_the_right_bytes_in_a_third_share_of_stories() {
 #[test]
 fn every_success_gives_the_right_bytes_in_a_fourth_share_of_stories() {
     tell(3);
+}
+
+#[test]
+fn a_restore_by_name_is_not_given_a_former_vm_that_another_cluster_has_restored_by_id() {
+    known_bug!("W512" fails with "it has the former VM's disk");
+    let pair = Pair::new();
+    let on_first = |words: &str| Ran::from(&mut pair.command(&pair.first, words));
+    pair.back_up(1);
+    let former: Value = serde_json::from_str(&on_first("backup list --json").ok()).unwrap();
+    on_first("attachment delete vm").ok();
+    on_first("volume delete disk").ok();
+    let live = pair.first.api.vm("vm", "h1", &["disk"], 16 * MIB).exports;
+    Client::connect(&live["disk"]).unwrap().write(0, &[2; 4096]).unwrap();
+    on_first("backup create vm --host h1").ok();
+
+    pair.run(&format!("backup restore vm {} --host h1", former[0]["id"].as_str().unwrap())).ok();
+    pair.run("attachment create vm --host h1 disk").ok();
+    pair.run("backup create vm --host h1").ok();
+
+    if on_first("backup restore vm --host h1 --prefix new-").code == Some(0) {
+        let new = json!({ "name": "new", "host": "h1", "volumes": ["new-disk"] });
+        let exports = pair.first.api.post("attachments", new).ok::<Value>()["exports"].take();
+        let mut disk = Client::connect(exports["new-disk"].as_str().unwrap()).unwrap();
+        assert!(disk.read(0, 4096).unwrap()[0] == 2, "it has the former VM's disk");
+    }
 }
