@@ -1388,3 +1388,12 @@ Since [L414](bugs/L414-a-stopped-vms-last-writes.md)'s fix a detached VM's job i
 | --- | --- |
 | `a_vm_that_is_often_stopped_is_overdue_all_the_same` | It waits for the job to say `stopped`, where it waited for it to go. It demands the same. |
 | `let_the_job_rest`, for H190 and W210 | It gives the volume to an exempt VM, so that the job still rests with no worker. They demand the same. |
+
+## Bugs that became limits
+
+[The arguments were attacked](attacks-on-limits.md) by the author of these changes, who wrote neither fix.
+
+| Test | What it does now |
+| --- | --- |
+| `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long` (W319) | It was expected to fail. `a_write_beside_one_full_node_is_refused_once_another_has_been_away_for_30_s` has the same faults, and demands no refusal for 29.5 s, and one within 5 s more. |
+| `a_late_beginning_does_nothing_without_a_revision_either` (W294) | It was expected to fail. `a_late_call_without_its_guard_acts_on_whatever_has_the_name` demands the refusal with `if_revision`, and that no disk moves without it. |

@@ -279,8 +279,11 @@ fn write_beside_one_full_node_and_one_that_is_away_for(span: Duration) {
         world.run_for(ms(2000))?;
         world.inflict(Fault::Pause(2), span);
         world.request(Verb::Write, LEAD, 0..3 * EXTENT_SECTORS);
-        world.run_for(span + ms(1000))?;
+        let patience = ms(29_000);
+        world.run_for(span.min(patience) + ms(500))?;
         assert_eq!(world.refused_for_space(), 0, "two replicas had room");
+        world.run_for(ms(5000))?;
+        assert_eq!(world.refused_for_space() > 0, span > patience);
         Ok(())
     });
 }
@@ -291,9 +294,9 @@ fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away() {
     write_beside_one_full_node_and_one_that_is_away_for(ms(8000));
 }
 
+/// The limit that W319 leaves.
 #[test]
-fn a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long() {
-    baton_known_bug::known_bug!("W319" fails with "two replicas had room");
+fn a_write_beside_one_full_node_is_refused_once_another_has_been_away_for_30_s() {
     write_beside_one_full_node_and_one_that_is_away_for(ms(40_000));
 }
 
