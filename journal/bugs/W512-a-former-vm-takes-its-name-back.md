@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no backup, and each still restores by its id. It is of [W451](W451-a-restore-takes-a-namesake.md)'s kind.
+Fixed, and never released. It was of [W451](W451-a-restore-takes-a-namesake.md)'s kind.
 
 ## How it showed
 
@@ -10,12 +10,12 @@ In one of about seventy [stories](../backup-stories.md). A cluster replaces a VM
 
 ## Cause
 
-A restored VM follows all the backups that its name had at the time, so that going back to an older one counts as the newest. Nothing asks whether those were of the VM that was restored.
+A restored VM followed all the backups that its name had at the time, so that going back to an older one counted as the newest. Nothing asked whether those were of the VM that was restored.
 
 ## Fix
 
-Not tried. A restore by id from another cluster could follow only the backups that descend from that one. The two clusters' backups would then be rivals, and a restore by name would be refused.
+A restore by id follows only the backups of its own volumes. The two clusters' backups are then rivals, and a restore by name is refused.
 
 ## Tests
 
-`a_restore_by_name_is_not_given_a_former_vm_that_another_cluster_has_restored_by_id`, which is expected to fail.
+`a_restore_by_name_is_not_given_a_former_vm_that_another_cluster_has_restored_by_id`, which failed before the fix.

@@ -13,7 +13,6 @@ mod story;
 use std::env;
 use std::path::PathBuf;
 
-use baton_known_bug::known_bug;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
@@ -60,9 +59,9 @@ fn every_success_gives_the_right_bytes_in_a_fourth_share_of_stories() {
     tell(3);
 }
 
+/// W512.
 #[test]
 fn a_restore_by_name_is_not_given_a_former_vm_that_another_cluster_has_restored_by_id() {
-    known_bug!("W512" fails with "it has the former VM's disk");
     let pair = Pair::new();
     let on_first = |words: &str| Ran::from(&mut pair.command(&pair.first, words));
     pair.back_up(1);
