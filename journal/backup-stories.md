@@ -34,12 +34,12 @@ A story takes 10 to 50 s in a debug build. On 0.3.0, 11 of the first 18 seeds fa
 | 10 | A slow clock puts an old snapshot's backup last |
 | 14 | A backup of a standby's own volume outranks the VM's newer one |
 
-The last two were new. After the first fixes it also found that a VM could boot on a standby's blank volume, and [W512](bugs/W512-a-former-vm-takes-its-name-back.md).
+The last two were new, and are fixed. After the first fixes it also found that a VM could boot on a standby's blank volume, and [W512](bugs/W512-a-former-vm-takes-its-name-back.md).
 
 It does not stop a command within its copying, damage the repository, use a bucket or run workers. Other tests do each of those.
 
 ## What went wrong
 
 - Stops were first drawn among all calls, most of which only read. One seed in four then failed on 0.3.0.
-- The judge was too strict in four ways, each of which the guide allows. A standby may need the operator's word to follow a VM to another cluster. A backup of a standby's own volume puts the name in doubt.
+- The judge was too strict in four ways, each of which the guide allows. A standby may need the operator's word to follow a VM to another cluster. A backup of a standby's own volume puts the name in doubt, and is now refused.
   An undone update leaves its disk grown. And a VM that has moved takes its name along, so its successor there is no namesake.

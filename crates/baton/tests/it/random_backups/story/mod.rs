@@ -395,10 +395,12 @@ impl Story {
         is_one_line(&states) && !self.is_muddled
     }
 
-    /// Only another cluster's VM excuses the refusal of a backup.
+    /// Only another cluster's VM excuses the refusal of a backup, or a standby that has the name.
     fn is_plain_with(&self, state: &State) -> bool {
         let mut listed = self.listed.iter().map(|it| self.backup(it));
+        let standby = self.sites[state.site].standby();
         listed.all(|it| it.site == state.site || it.born == state.born)
+            && (standby.is_null() || standby["state"] == "promoted")
     }
 
     /// What a command may have filled volumes with.
