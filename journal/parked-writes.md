@@ -33,4 +33,5 @@ The edge of a trim is a write, and is parked like one. The new answer needs vers
 
 - The design named three tests that would need replacing. There were eight, and two judges of the simulator, since each demanded ENOSPC within 10 s beside a full node and an absent one.
 - A full target that was cut off from one follower parked writes, though its two followers had room and reached each other. Before, it had given ENOSPC. Seed 899 of the lasting faults found that. Such a target now hands over to the follower that it reaches, before it parks anything.
+- A dead guest's parked write could land under the next guest ([W530](bugs/W530-a-dead-guests-parked-write.md)). The simulator's guests never leave an agent that runs on.
 - The simulator's history took two overlapping writes of one guest for concurrent, so it could not have seen one overtake a parked write. It now demands their order.

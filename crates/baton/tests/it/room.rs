@@ -422,9 +422,8 @@ fn full_nodes_take_overwrites_without_end_and_catch_up_on_those_that_they_miss()
     }
 }
 
-/// W319.
-#[test]
-fn a_write_waits_beside_a_full_node_for_one_that_is_away_and_a_trim_passes_it() {
+/// n1 is full and n3 is dead. The client has a write of the block at `GIB / 2` parked.
+fn with_a_parked_write() -> (TestCluster, Client) {
     let cluster = TestCluster::adjusted(&shape(3), |cluster| {
         let n1 = cluster.with_role(Role::Node).next().unwrap();
         configure(n1, |config| config.capacity = Some(100 * MIB));
@@ -445,9 +444,30 @@ fn a_write_waits_beside_a_full_node_for_one_that_is_away_and_a_trim_passes_it() 
     disk.send_trim(0, BLOCK as u32).unwrap();
     let (request, answer) = disk.receive().unwrap();
     assert_eq!((request.offset, answer.is_ok()), (0, true));
+    (cluster, disk)
+}
+
+/// W319.
+#[test]
+fn a_write_waits_beside_a_full_node_for_one_that_is_away_and_a_trim_passes_it() {
+    let (cluster, mut disk) = with_a_parked_write();
     cluster.revive("n3");
     disk.receive().unwrap().1.unwrap();
     assert!(disk.read(GIB / 2, BLOCK as u32).unwrap() == [1; BLOCK]);
+}
+
+/// W530.
+#[test]
+fn a_dead_guests_parked_write_does_not_land_under_the_next_guest() {
+    let (cluster, dead) = with_a_parked_write();
+    drop(dead);
+    let uri = &cluster.api.get("attachments/disk").ok::<Attachment>().exports["disk"];
+    let mut next = Client::connect(uri).unwrap();
+    assert!(next.read(GIB / 2, BLOCK as u32).unwrap() == [0; BLOCK]);
+    cluster.revive("n3");
+    // It is answered only after any earlier write to its block, and leaves most of that as it was.
+    next.trim(GIB / 2, 512).unwrap();
+    assert!(next.read(GIB / 2, BLOCK as u32).unwrap() == [0; BLOCK]);
 }
 
 /// H97. A node has room for the image and for the clones' one copy of it, and not for a third.

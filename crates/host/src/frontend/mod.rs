@@ -252,6 +252,10 @@ impl Frontend {
         if !self.requests.unreleased.is_empty() {
             self.cancel_orphans(now, agent);
         }
+        agent.unpark_orphans(|id| {
+            let client = self.requests.pending.get(&id).and_then(|it| self.clients.get(&it.client));
+            client.is_none_or(|it| it.has_hung_up() || it.has_disconnected())
+        });
         for (id, errno) in std::mem::take(&mut self.requests.refused) {
             self.reply(now, id, Err(errno));
         }

@@ -313,7 +313,7 @@ impl Session {
             if sequence < next_sequence {
                 jobs.finish_landed(cx, write.job, write.blocks);
             } else if parks {
-                order.park(cx.now, jobs, write);
+                order.park(cx, jobs, write);
             } else if is_hopeless {
                 jobs.finish_piece(cx, write.job, Err(error));
             } else {

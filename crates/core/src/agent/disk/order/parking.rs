@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_proto::Time;
 
 use super::{Order, Stalled, Write};
+use crate::agent::Context;
 use crate::agent::job::{Job, Jobs};
 use crate::tuning::{AWAY_FOR_GOOD, LASTING};
 
@@ -25,16 +26,17 @@ pub struct Parking {
 
 /// Whether a job that is refused with `NoSpaceYet` may wait any longer.
 pub fn may_park(job: &Job, now: Time) -> bool {
-    job.first_parked_at.is_none_or(|at| now - at < PARKED_MAX)
+    !job.is_orphan && job.first_parked_at.is_none_or(|at| now - at < PARKED_MAX)
 }
 
 impl Order {
     /// As [`retry`](Self::retry), but nothing more of its job is sent for now.
-    pub fn park(&mut self, now: Time, jobs: &mut Jobs, write: Write) {
+    pub fn park(&mut self, cx: &mut Context, jobs: &mut Jobs, write: Write) {
+        cx.has_parked = true;
         let job = &mut jobs[write.job];
         job.is_parked = true;
-        job.first_parked_at.get_or_insert(now);
-        let retry_at = now + RETRY_INTERVAL;
+        job.first_parked_at.get_or_insert(cx.now);
+        let retry_at = cx.now + RETRY_INTERVAL;
         self.parking.get_or_insert(Parking { retry_at, waiting: Stalled::default() });
         self.retry(write);
     }
