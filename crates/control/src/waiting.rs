@@ -14,7 +14,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_api::Problem;
+use baton_api::{CatalogState, Problem};
 use baton_proto::deposit::Deposit;
 use baton_proto::limits::GATEWAY_SILENCE;
 use baton_proto::{Build, Identity, Role, Version};
@@ -207,9 +207,11 @@ impl Waiting {
 
     /// Whether an ordinary call may begin. One that `mends_catalog` need not wait for the finishing.
     pub async fn admit(&self, mends_catalog: bool) -> Result<()> {
+        // The finishing can't begin until an old catalog is rebuilt, which may take other calls.
+        let may_pass = mends_catalog || self.continuity.state() == CatalogState::Old;
         if let Some(holdup) = self.holdup() {
             return Err(Failure::Waiting(holdup));
-        } else if !mends_catalog && !self.await_stage(|it| *it == Stage::Serving).await {
+        } else if !may_pass && !self.await_stage(|it| *it == Stage::Serving).await {
             self.continuity.check()?;
             return Err(Failure::Unconfirmed);
         }

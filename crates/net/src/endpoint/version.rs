@@ -94,3 +94,118 @@ impl Following {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{BootId, Identity, Role};
+
+    use super::*;
+
+    /// One end of a line.
+    enum End {
+        This(Party, Following),
+        /// An earlier release, which serves at every version that it knows, and follows any of them.
+        Earlier {
+            me: Party,
+            newest: Version,
+            at: Version,
+        },
+    }
+
+    impl End {
+        fn party(&self) -> Party {
+            let (Self::This(me, _) | Self::Earlier { me, .. }) = self;
+            *me
+        }
+
+        fn spoken(&self) -> Version {
+            match self {
+                Self::This(_, following) => following.spoken(),
+                Self::Earlier { at, .. } => *at,
+            }
+        }
+
+        fn hello(&self) -> Hello {
+            let (oldest, newest) = match self {
+                Self::This(me, following) => (following.oldest_admitted(*me), Version::NEWEST),
+                Self::Earlier { newest, .. } => (Version::OLDEST, *newest),
+            };
+            Hello { oldest, newest, shard: 0, to: None, boot: BootId(1), serial: 1 }
+        }
+
+        fn admits(&self, other: &Self) -> bool {
+            let (hello, theirs) = (other.hello(), other.spoken());
+            match self {
+                Self::This(me, following) => following.admits(*me, other.party(), &hello, theirs),
+                Self::Earlier { newest, at, .. } => {
+                    theirs <= *newest && (hello.oldest..=hello.newest).contains(at)
+                }
+            }
+        }
+
+        fn hear(&mut self, from: Party, theirs: Version) {
+            match self {
+                Self::This(me, following) => following.hear(*me, from, theirs, true).unwrap(),
+                Self::Earlier { .. } if matches!(from, Party::Host(_)) => {}
+                Self::Earlier { at, .. } => *at = theirs.max(*at),
+            }
+        }
+    }
+
+    /// Every end that a cluster at this version can have. An empty member begins at `if_empty`.
+    fn ends(cluster: Version, name: &str, if_empty: Version) -> Vec<End> {
+        let up_to = |last: Version| (Version::OLDEST.0..=last.0).map(Version);
+        let mut ends = Vec::new();
+        for role in [Role::Control, Role::Node, Role::Host] {
+            let me = Identity::new(role, name).party(0);
+            let this = |at| End::This(me, Following::new(ClusterVersion::new(at, Vec::new())));
+            ends.extend(up_to(cluster).chain([if_empty]).map(this));
+            for newest in up_to(Version(Version::NEWEST.0 - 1)) {
+                ends.extend(up_to(cluster.min(newest)).map(|at| End::Earlier { me, newest, at }));
+            }
+        }
+        ends
+    }
+
+    /// Has every two ends meet, and returns the first rule that this breaks.
+    fn broken_rule(if_empty: Version) -> Option<&'static str> {
+        for cluster in (Version::OLDEST.0..=Version::NEWEST.0).map(Version) {
+            let count = ends(cluster, "a", if_empty).len();
+            for (first, second) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {
+                let mut a = ends(cluster, "a", if_empty).swap_remove(first);
+                let mut b = ends(cluster, "b", if_empty).swap_remove(second);
+                let (is_linked, said) = (a.admits(&b) && b.admits(&a), [a.spoken(), b.spoken()]);
+                if is_linked {
+                    a.hear(b.party(), said[1]);
+                    b.hear(a.party(), said[0]);
+                }
+                let is_control = |end: &End| matches!(end.party(), Party::Control(_));
+                let is_ours = matches!(a, End::This(..));
+                let meets_a_waiting_controller = is_control(&b) && matches!(b, End::This(..));
+                let leads = is_ours && is_control(&a) && said[0] == cluster && cluster.is_served();
+                if b.spoken() > cluster.max(said[1]) {
+                    return Some("a member has been taken past the cluster's version");
+                } else if is_ours
+                    && is_linked
+                    && !(a.spoken().is_served() || is_control(&a) || meets_a_waiting_controller)
+                {
+                    return Some("a member that waits has a line to one that serves below it");
+                } else if leads && b.hello().newest >= cluster && b.spoken() < cluster {
+                    return Some("a member that knows the cluster's version has not followed");
+                }
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn no_two_members_take_each_other_past_the_clusters_version_and_each_can_follow_it() {
+        assert_eq!(broken_rule(Version::NONE), None);
+    }
+
+    #[test]
+    fn an_empty_member_that_began_at_a_served_version_would_be_caught() {
+        let broken = broken_rule(Version::OLDEST_SERVED);
+        assert_eq!(broken, Some("a member has been taken past the cluster's version"));
+    }
+}

@@ -223,18 +223,16 @@ fn a_dead_node_is_passed_over_and_follows_on_any_build_that_knows_the_version() 
 
 #[test]
 fn a_host_that_is_off_is_waited_for_a_while_and_follows_when_it_returns() {
-    let pair = Pair::at_version_19();
-    let cluster = &pair.second;
-    let uri = &cluster.api.vm("own", "h2", &["own"], GIB).exports["own"];
-    write(uri, 1);
-    pair.stop_and_install();
-    let began = Instant::now();
-    cluster.processes().iter().filter(|it| it.name() != "h2").for_each(|it| it.start().unwrap());
-    wait_until_it_says(cluster.process("c1"), "an older build may still dial from host h2");
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let (site, uri) = site_at(19, folder.path(), &etcd);
+    let (cluster, began) = (&site.cluster, Instant::now());
+    site.kill_all();
+    site.start_on(NEW, &all_but("h1"));
+    wait_until_it_says(cluster.process("c1"), "an older build may still dial from host h1");
     cluster.process("c1").wait_ready(PATIENCE).unwrap();
     assert!(began.elapsed() >= Duration::from_secs(10));
-    cluster.revive("h2");
-    assert_eq!(first_byte(uri), 1);
+    cluster.revive("h1");
+    assert_eq!(first_byte(&uri), 1);
 }
 
 #[test]
