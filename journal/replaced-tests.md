@@ -1397,3 +1397,13 @@ Since [L414](bugs/L414-a-stopped-vms-last-writes.md)'s fix a detached VM's job i
 | --- | --- |
 | `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long` (W319) | It was expected to fail. `a_write_beside_one_full_node_is_refused_once_another_has_been_away_for_30_s` has the same faults, and demands no refusal for 29.5 s, and one within 5 s more. |
 | `a_late_beginning_does_nothing_without_a_revision_either` (W294) | It was expected to fail. `a_late_call_without_its_guard_acts_on_whatever_has_the_name` demands the refusal with `if_revision`, and that no disk moves without it. |
+## Stories that loose blocks changed
+
+Each relied on scattered blocks under a snapshot [taking a unit each](loose-blocks.md).
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_store_that_snapshots_have_filled_has_room_again…` | It runs unchanged at version 20. `so_has_one_that_their_loose_blocks_have_filled` tells it at 21, with eight blocks of each unit in place of one. | Not yet reviewed. |
+| `blocks_in_the_cold_log_stay_with_their_snapshots…` | It runs unchanged at version 20. `so_do_loose_blocks_in_the_cold_log` tells it at 21, over a quarter of the blocks, since a loose block goes to the cold log only when it is overwritten. | Not yet reviewed. |
+| `a_rebuild_counts_the_units_of_sparse_volumes…` | Each volume still takes 24 MiB, and the demands are the same. Half are sparse and have no snapshot, and half have 12 MiB of loose blocks over one. | Not yet reviewed. |
+| `trim_sectors_of`, in the simulator's `full_followers` | Its first pass is as it was. If fewer than eight trims have been refused by then, it makes up to four more, in other blocks. | Not yet reviewed. |

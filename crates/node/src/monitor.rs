@@ -189,6 +189,8 @@ const GAUGES: &[Metric] = &[
     ("flawed_extents", "Extents yet to be fetched", |r| r.incomplete_extents as f64),
     ("sinking_layers", "Deleted snapshots whose space is yet to be freed", |r| r.store.merging_layers as f64),
     ("pending_blocks", "Blocks in the logs that have yet to be written home", |r| r.store.pending_blocks as f64),
+    ("loose_blocks", "Blocks that take 4 KiB each, and not a unit of 64 KiB", |r| r.store.loose_blocks as f64),
+    ("map_rows", "Rows of volumes' maps in memory, one for each MiB in each layer", |r| r.store.rows as f64),
     ("used_bytes", "Live data", |r| r.used_bytes as f64),
     ("reserved_bytes", "Room promised to rebuilds, moves and fills", |r| r.reserved_bytes as f64),
     ("capacity_bytes", "Room for live data", |r| r.capacity_bytes as f64),

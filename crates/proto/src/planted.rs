@@ -43,6 +43,8 @@ pub enum Bug {
     HomeBeforeSettled,
     HomesNotFlushed,
     FreedBeforeSettled,
+    NewHomeDropsCells,
+    MergeLeaksCells,
     DeletionNotLogged,
     DeletionNotWitnessed,
     RebuildSkipsUnapplied,

@@ -56,6 +56,8 @@ impl Version {
     pub const FLUSHED_MARKS: Self = Self(21);
     /// A shard can be asked to read its copy through.
     pub const REREADS: Self = Self(21);
+    /// A store keeps the scattered blocks of snapshots and clones in cells of 4 KiB.
+    pub const LOOSE_BLOCKS: Self = Self(21);
 }
 
 thread_local! {

@@ -444,6 +444,13 @@ impl Node {
         Ok(())
     }
 
+    /// Checks its stores' account of room against a count from scratch.
+    pub fn recount(&self) -> Verdict {
+        let count = ShardStore::recount(self.shards.iter().map(|shard| &shard.store().inner));
+        require!(GuestsRoom, count.is_ok(), "on {}: {count:?}", self.id);
+        Ok(())
+    }
+
     // The drives.
 
     pub fn drives(&self) -> impl Iterator<Item = RefMut<'_, Device>> {

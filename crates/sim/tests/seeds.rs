@@ -114,6 +114,16 @@ fn space_that_is_reused_before_the_log_has_settled_is_caught() {
 }
 
 #[test]
+fn a_new_home_that_drops_its_units_cells_is_caught() {
+    assert_caught(Bug::NewHomeDropsCells, Promise::Agreement);
+}
+
+#[test]
+fn a_merge_that_leaks_cells_is_caught() {
+    assert_caught(Bug::MergeLeaksCells, Promise::GuestsRoom);
+}
+
+#[test]
 fn a_yield_that_outlives_the_sources_next_write_is_caught() {
     assert_caught(Bug::YieldOutlivesWrite, Promise::NoStaleGuest);
 }

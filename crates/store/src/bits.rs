@@ -80,6 +80,11 @@ impl Bits {
         Self(std::array::from_fn(|word| spread(u64::from(groups >> (4 * word) & 0xf))))
     }
 
+    /// All of each group that it has any of.
+    pub fn whole_groups(&self) -> Self {
+        Self::of_groups((0..16).map(|group| u16::from(self.has_any_of_group(group)) << group).sum())
+    }
+
     /// How many of the sixteen such groups it has any of.
     pub fn groups(&self) -> u64 {
         (0..16).filter(|&group| self.has_any_of_group(group)).count() as u64

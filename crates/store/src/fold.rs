@@ -12,7 +12,7 @@ use baton_proto::{Index, Time, VolumeId};
 use crate::bits::Bits;
 use crate::drive::{Buffer, Queue};
 use crate::engine::{EXTENT_COST, Engine, METADATA_COST};
-use crate::index::{Change, ExtentRef, Page, PagePointer, Place, Slot, unit_of};
+use crate::index::{Change, ExtentRef, Garbage, Page, PagePointer, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::ExtentKey;
@@ -70,6 +70,11 @@ struct Draft {
 impl Fold {
     pub fn request(&mut self, key: ExtentKey) {
         self.requested.push(key);
+    }
+
+    /// The places that it has taken for pages, and has yet to record.
+    pub fn unrecorded(&self) -> impl Iterator<Item = Garbage> {
+        self.drafts.iter().filter(|it| !it.is_lost).map(|it| Garbage::Page(it.pointer))
     }
 
     pub fn takes_requests(&self) -> bool {
@@ -274,7 +279,7 @@ impl Draft {
                 engine.record(Change::Page { key: self.key, page: self.pointer, version, folded });
                 jobs.cache(engine, self.pointer, self.page);
             }
-            None => engine.free_page(self.pointer),
+            None => engine.free(Garbage::Page(self.pointer)),
         }
         is_durable
     }

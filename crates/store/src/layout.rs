@@ -1,7 +1,7 @@
 //! Addresses on the drives, and the fixed blocks at the start of each.
 //!
 //! A drive is divided into slabs. A slab holds either one segment of a shard's log, or units. A
-//! unit holds either sixteen neighbouring blocks of a volume, or sixteen pages.
+//! unit holds either sixteen neighbouring blocks of a volume, or sixteen cells: for pages, or for loose blocks.
 
 use std::num::NonZeroU8;
 
@@ -82,6 +82,24 @@ pub struct Unit {
 impl Unit {
     pub fn start(self) -> Location {
         Location { drive: self.drive, block: u64::from(self.number) * UNIT_BLOCKS }
+    }
+}
+
+/// One block of a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cell {
+    pub unit: Unit,
+    pub within: u8,
+}
+
+impl Cell {
+    /// That of an extent's block, in its unit's home.
+    pub fn in_home(unit: Unit, block: u8) -> Self {
+        Self { unit, within: block % UNIT_BLOCKS as u8 }
+    }
+
+    pub fn location(self) -> Location {
+        self.unit.start().plus(self.within.into())
     }
 }
 

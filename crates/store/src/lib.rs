@@ -11,6 +11,9 @@
 //!  versions and checksums ──▶ log, and deltas in memory ── fold ──▶ a page for each extent
 //! ```
 //!
+//! Under a snapshot or over a base, a unit's first twelve blocks are *loose* instead: each has a 4 KiB
+//! *cell*, in a unit that it shares with any others.
+//!
 //! Every call becomes a `Change`, which goes both to the log and to the index in memory. A restart
 //! loads the index from the latest checkpoint, and gives it the same changes again. Nothing else is
 //! kept on the drives: what is free is whatever no shard's index points to.
@@ -29,8 +32,9 @@
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
 //! | `heir` | What a clone lacks because the base that it shares does. |
-//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `layer_merge`, `prezero`, `probe` | The background tasks. |
+//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `layer_merge`, `promotion`, `compaction`, `prezero`, `probe` | The background tasks. |
 //! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
+//! | `recount` | For tests: a check of the account of room. |
 
 mod bits;
 mod checkpoint;
@@ -48,6 +52,8 @@ mod layout;
 mod log;
 mod prezero;
 mod probe;
+mod promotion;
+mod recount;
 mod recovery;
 mod rotation;
 #[cfg(test)]

@@ -107,7 +107,7 @@ struct Replay<'a, D> {
     salt: u64,
     index: Index,
     /// The changes that lie among the image's pieces, until that is whole.
-    deferred: Option<Vec<(Change, Address)>>,
+    deferred: Option<Vec<(Change, Version, Address)>>,
     earlier_slabs: Vec<(Address, Slab)>,
     /// A restart may give a segment's number out again, so the latest slab for it holds.
     cold_slabs: BTreeMap<Address, Slab>,
@@ -479,14 +479,8 @@ impl<D: Device> Replayed<D> {
             }
         };
         for (key, extent) in index.extents(Default::default()) {
-            extent
-                .row
-                .homes
-                .into_iter()
-                .flatten()
-                .chain(extent.row.page.map(|page| page.unit))
-                .for_each(&mut add_unit);
-            extent.row.page.into_iter().for_each(|page| references.add_page(page));
+            extent.units().for_each(&mut add_unit);
+            references.add_row(key, extent);
             extent.deltas().for_each(|(_, slot)| add_place(references, key, slot.place));
         }
         for (id, volume) in index.volumes() {
@@ -562,7 +556,8 @@ impl<D: Device> Sink for Replay<'_, D> {
 
     fn take(&mut self, record: &[u8], position: Position, address: Address) {
         self.version = record.first().map_or(self.version, |it| self.version.max(Version(*it)));
-        let Ok((_, Ok(change))) = Version::unstamp(record, |it| postcard::from_bytes(it)) else {
+        let Ok((format, Ok(change))) = Version::unstamp(record, |it| postcard::from_bytes(it))
+        else {
             return self.is_malformed = true;
         };
         if let Change::Notes(_) = change {
@@ -577,13 +572,13 @@ impl<D: Device> Sink for Replay<'_, D> {
                 self.cold_slabs.extend(slabs.extract_if(.., |(from, _)| *from >= COLD_START));
                 self.earlier_slabs = slabs;
                 self.image_size = ImageSize::new(self.index.image_blocks(), self.image_bytes);
-                for (change, address) in self.deferred.take().into_iter().flatten() {
-                    self.index.make(change, address, &mut Vec::new());
+                for (change, format, address) in self.deferred.take().into_iter().flatten() {
+                    self.index.make(change, format, address, &mut Vec::new());
                 }
             }
             (Change::Image(piece), Some(_)) => self.index.load(piece),
-            (change, Some(deferred)) => deferred.push((change, address)),
-            (change, None) => drop(self.index.make(change, address, &mut Vec::new())),
+            (change, Some(deferred)) => deferred.push((change, format, address)),
+            (change, None) => drop(self.index.make(change, format, address, &mut Vec::new())),
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
 use crate::index::Change;
-use crate::jobs::{Jobs, Permit, Route, Task};
+use crate::jobs::{Jobs, Permit, Places, Route, Task};
 use crate::layout::{ExtentKey, RowId, Unit, blocks, bytes};
 
 const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -225,16 +225,16 @@ impl Scrub {
                 return Some(self.drain_at);
             };
             self.drain_cursor = (key.0, key.1.next());
-            let must_move = |unit: &Unit| !engine.lease().is_active(unit.drive);
-            let homes: Vec<_> = extent.row.homes.into_iter().flatten().filter(must_move).collect();
-            if extent.row.page.is_some_and(|page| must_move(&{ page.unit })) {
+            let must_move = |unit: Unit| !engine.lease().is_active(unit.drive);
+            let places = Places::of(extent, must_move);
+            if extent.row.page.is_some_and(|page| must_move(page.unit)) {
                 fold.request(key);
             }
-            if !homes.is_empty() {
+            if !places.is_empty() {
                 jobs.start(
                     engine,
                     key,
-                    Task::Vacate(self.draining.clone(), homes, Route::ByCommit),
+                    Task::Vacate(self.draining.clone(), places, Route::ByCommit),
                 );
             }
         }

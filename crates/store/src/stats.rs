@@ -27,6 +27,14 @@ pub struct Stats {
     pub relogged_blocks: u64,
     /// Copied, in order to free a deleted snapshot's space.
     pub merged_blocks: u64,
+    /// Loose blocks that were given cells, that left those for their units' homes, and that were moved to
+    /// other cells so that a unit could be freed.
+    pub loosened_blocks: u64,
+    pub promoted_blocks: u64,
+    pub compacted_cells: u64,
+    /// Not counts, but how many blocks are loose, and how many rows the index has.
+    pub loose_blocks: u64,
+    pub rows: u64,
     /// Not a count, but how many deleted snapshots have yet to give up all of their space.
     pub merging_layers: u64,
     /// Not a count, but how much of the log is in memory once that has its full length.

@@ -30,6 +30,7 @@ use crate::layer_merge::LayerMerger;
 use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
 use crate::prezero::Prezero;
 use crate::probe::Probes;
+use crate::promotion::Promotion;
 use crate::rotation::Rotation;
 use crate::scrub::Scrub;
 use crate::writeback::WriteBack;
@@ -52,6 +53,7 @@ pub struct ShardStore<Q: Queue> {
     jobs: Jobs,
     write_back: WriteBack,
     fold: Fold,
+    promotion: Promotion,
     compaction: Compaction,
     checkpointer: Checkpointer,
     rotation: Rotation,
@@ -91,6 +93,7 @@ impl<Q: Queue> ShardStore<Q> {
             jobs: Jobs::default(),
             write_back: WriteBack::default(),
             fold: Fold::default(),
+            promotion: Promotion::default(),
             compaction: Compaction::default(),
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
             rotation: Rotation::new(&mut engine),
@@ -124,6 +127,15 @@ impl<Q: Queue> ShardStore<Q> {
             rows.filter(|row| !self.jobs.does_merge_need_repair(volume, (id, *row))).count()
         };
         self.engine.index().volumes().map(count).sum()
+    }
+
+    /// For tests: checks the account of room of all of a node's stores against a count from scratch.
+    pub fn recount<'a>(stores: impl IntoIterator<Item = &'a Self>) -> Result<(), String>
+    where
+        Q: 'a,
+    {
+        let shards = stores.into_iter().map(|it| (&it.engine, &it.fold, &it.compaction));
+        crate::recount::check(&Vec::from_iter(shards))
     }
 
     pub fn queue(&self) -> &Q {
@@ -221,6 +233,7 @@ impl<Q: Queue> ShardStore<Q> {
             layer_merger.step(now, engine, jobs),
             fold.step(now, engine, jobs),
             write_back.step(now, engine, jobs),
+            self.promotion.step(now, engine, jobs),
             self.compaction.step(now, engine, jobs),
             probes.step(now, engine),
             checkpointer.step(
@@ -274,7 +287,7 @@ impl<Q: Queue> ShardStore<Q> {
         let merging = self.jobs.merges() * outlook.shards * EXTENT_UNITS as u64;
         let taken = outlook.charged_units + merging + units;
         let may_copy = taken + outlook.headroom_units < outlook.capacity_units;
-        let lacks_a_copy = |it| self.volume(it).lacks_a_copy_of(extent);
+        let lacks_a_copy = |it| self.volume(it).lacks_a_copy_of(extent, self.version());
         outlook.space == Space::Ample
             && (may_copy || !self.keepers(volume, extent).any(lacks_a_copy))
     }
@@ -533,8 +546,8 @@ impl<Q: Queue> Reads for ShardStore<Q> {
         to: &Snapshot,
         from: Extent,
     ) -> (i64, Option<Extent>) {
-        let (units, next) = self.volume(volume).growth_by_revert(to.index, from);
-        (units * UNIT_BYTES as i64, next)
+        let (blocks, next) = self.volume(volume).growth_by_revert(to.index, from, self.version());
+        (blocks * BLOCK_BYTES as i64, next)
     }
 }
 
@@ -775,9 +788,9 @@ impl<Q: Queue> Room for ShardStore<Q> {
 
     fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64 {
         let end = of.map_or(Index::MAX, |snapshot| snapshot.index + 1);
-        self.volume(volume)
-            .growth_by_clone(end, self.base_of(volume))
-            .min(self.footprint_bytes(volume))
+        // A base has no loose blocks.
+        let most = self.footprint_bytes(volume) + self.volume(volume).saved_bytes();
+        self.volume(volume).growth_by_clone(end, self.base_of(volume)).min(most)
     }
 
     fn expect_size(&mut self, volume: VolumeId, bytes: u64) {
@@ -797,13 +810,13 @@ impl<Q: Queue> Room for ShardStore<Q> {
     }
 
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool {
-        let (volume, extent) = (self.volume(volume), blocks.extent());
-        within(blocks, extent).all(|block| volume.has_unit_for(extent, block, Index::MAX))
+        self.volume(volume).is_overwrite(blocks, self.version())
     }
 
     fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool {
         // Sparse blocks from under many snapshots take more than one extent would.
-        let units = self.volume(volume).growth_by_patch(patch, self.base_of(volume));
+        let units =
+            self.volume(volume).growth_by_patch(patch, self.base_of(volume), self.version());
         let excess = units.saturating_sub(EXTENT_UNITS as u64);
         units == 0
             || self.has_room_beyond(volume, patch.want.extent, excess)
@@ -816,7 +829,7 @@ impl<Q: Queue> Room for ShardStore<Q> {
         patch.blocks.retain(|it| {
             want.damaged.contains(&it.block)
                 && it.content != Content::Damaged
-                && !volume.needs_unit_for(want.extent, it, base)
+                && !volume.needs_room_for(want.extent, it, base)
         });
         Some(patch).filter(|it| !it.blocks.is_empty())
     }

@@ -8,6 +8,8 @@
 //! Until that record is settled, a restart finds the blocks in the log, which hides a torn home.
 //! There is one batch at a time, so two versions of a block are never on their way home together.
 //!
+//! A loose block's home is its cell. New cells lie side by side, so they cost few operations.
+//!
 //! Scattered survivors cost the drive an operation each, all over its space. So while the cold log has
 //! room they go there instead, in long writes, and most are overwritten before they move again. The
 //! cold log's oldest segment is emptied in the same way as the log's.
@@ -24,12 +26,13 @@ use baton_proto::planted::Bug;
 use baton_proto::{Position, Time};
 use bytes::Bytes;
 
+use crate::bits::Bits;
 use crate::drive::{Buffer, DEVICE_BYTES_MAX, Device, Queue};
 use crate::engine::{BLOCK_COST, EXTENT_COST, Engine, scan_cost};
 use crate::index::{Change, Logged, Place, Slot, unit_of};
 use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose, WriteBatch, run_length};
-use crate::jobs::{Jobs, Permit, Route, Task};
-use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, blocks, bytes};
+use crate::jobs::{Jobs, Permit, Places, Route, Task};
+use crate::layout::{Address, COLD_START, Cell, ExtentKey, Location, UNIT_BLOCKS, blocks, bytes};
 use crate::space::ADMISSION_SLABS;
 use crate::sums::SumKey;
 
@@ -115,7 +118,9 @@ struct Survivor {
     slot: Slot,
     address: Address,
     /// `None` if it is ahead of the applied entry, or there is no room.
-    home: Option<Unit>,
+    home: Option<Cell>,
+    /// It is loose, and has just been given that.
+    has_new_cell: bool,
     /// Its place in the cold log, if it goes there and not home.
     cold: Option<Address>,
     /// Once it has been read, if it is intact.
@@ -202,7 +207,7 @@ impl WriteBack {
     fn may_adopt<Q: Queue>(&self, now: Time, engine: &Engine<Q>) -> bool {
         // First writes are seldom overwritten. They go home more cheaply now, from the cache.
         let tally = engine.index().tally();
-        let is_mostly_new = tally.owed_units * UNIT_BLOCKS > tally.logged / 2;
+        let is_mostly_new = tally.units_to_take() * UNIT_BLOCKS > tally.logged / 2;
         engine.live_segments() > engine.log_limits().target
             && self.may_go_cold(now, engine)
             && !is_mostly_new
@@ -378,12 +383,16 @@ impl WriteBack {
             engine.put_unit(key, intact, false, None);
         }
         // A home that takes no writes may have a bad sector.
-        let failed = survivors
-            .iter()
-            .find(|it| it.data.is_some() && !it.is_written && it.cold.is_none())
-            .and_then(|it| it.home);
-        if let Some(home) = failed.filter(|_| self.checks.lent() < VACATES_MAX) {
-            jobs.start(engine, key, Task::Vacate(self.checks.clone(), vec![home], Route::ByCommit));
+        let failed =
+            survivors.iter().filter(|it| it.data.is_some() && !it.is_written && it.cold.is_none());
+        let failed = Vec::from_iter(failed.filter_map(|it| Some(it.home?.unit)));
+        if let Some(extent) = engine.index().extent(key).filter(|_| !failed.is_empty())
+            && self.checks.lent() < VACATES_MAX
+        {
+            let mut places = Places::of(extent, |unit| failed.contains(&unit));
+            places.loose = places.loose & !extent.at_home();
+            failed.into_iter().for_each(|unit| engine.cells_mut().close(unit));
+            jobs.start(engine, key, Task::Vacate(self.checks.clone(), places, Route::ByCommit));
         }
     }
 }
@@ -604,7 +613,7 @@ impl Survivor {
 
     /// Rises with where it goes: homes by their drives and blocks, and after those the cold log.
     fn rank(&self) -> u64 {
-        let home = self.home.map(|it| it.start().plus(u64::from(self.block) % UNIT_BLOCKS));
+        let home = self.home.map(Cell::location);
         let home = home.map(|it| u64::from(it.drive.get()) * blocks(DEVICE_BYTES_MAX) + it.block);
         self.cold.or(home).unwrap_or(0)
     }
@@ -618,8 +627,8 @@ impl Survivor {
         if let Some(address) = self.cold {
             return engine.locate(address);
         }
-        let home = engine.index().extent(self.key)?.row.homes[unit_of(self.block)];
-        Some(home.filter(|_| home == self.home)?.start().plus(u64::from(self.block) % UNIT_BLOCKS))
+        let home = engine.index().extent(self.key)?.cell(self.block);
+        Some(home.filter(|_| home == self.home)?.location())
     }
 
     fn is_current<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
@@ -630,7 +639,7 @@ impl Survivor {
     }
 }
 
-/// Adds an extent's blocks in these addresses, and records a home for each unit that lacks one.
+/// Adds an extent's blocks in these addresses, and records the homes and cells that they are owed.
 /// Returns how many deltas it has looked through.
 fn find_survivors<Q: Queue>(
     key: ExtentKey,
@@ -642,23 +651,50 @@ fn find_survivors<Q: Queue>(
     let (applied, extent) = (volume.applied(), volume.map().extent(key.1));
     let (here, deltas) =
         (Vec::from_iter(extent.deltas_in(addresses.clone())), extent.delta_count());
-    let mut homes = extent.row.homes;
     let may_go_home = here.iter().filter(|(_, slot, _)| slot.version <= applied);
-    let mut homeless: Vec<_> =
-        may_go_home.map(|(block, ..)| unit_of(*block)).filter(|at| homes[*at].is_none()).collect();
+    let homeless = may_go_home.map(|(block, ..)| *block).filter(|it| extent.cell(*it).is_none());
+    let homeless: Bits = homeless.collect();
+    let mut home_of = Vec::from_iter(here.iter().map(|(block, ..)| extent.cell(*block)));
+    let loose = homeless & extent.loose.blocks();
+    if !homeless.is_empty() {
+        give_homes(key, homeless & !loose, engine);
+        give_cells(key, loose, engine);
+        let extent = engine.index().volume(key.0).map().extent(key.1);
+        home_of = Vec::from_iter(here.iter().map(|(block, ..)| extent.cell(*block)));
+    }
+    survivors.extend(here.into_iter().zip(home_of).map(|((block, slot, address), home)| {
+        Survivor {
+            key,
+            block,
+            slot,
+            address,
+            home: home.filter(|_| slot.version <= applied),
+            has_new_cell: loose.contains(block),
+            cold: None,
+            data: None,
+            is_written: false,
+        }
+    }));
+    deltas
+}
+
+fn give_homes<Q: Queue>(key: ExtentKey, blocks: Bits, engine: &mut Engine<Q>) {
+    let mut homeless = Vec::from_iter(blocks.iter().map(unit_of));
     homeless.dedup();
     if !homeless.is_empty() {
         let units = engine.take_units(key, homeless.len());
-        let given: Vec<_> =
-            homeless.into_iter().zip(units).map(|(at, unit)| (at, Some(unit))).collect();
-        given.iter().for_each(|(at, home)| homes[*at] = *home);
-        engine.record(Change::Put { key, homes: given, slots: Vec::new() });
+        let homes = homeless.into_iter().zip(units).map(|(at, unit)| (at, Some(unit))).collect();
+        engine.record(Change::Put { key, homes, slots: Vec::new() });
+        engine.look_for_promotion(key);
     }
-    survivors.extend(here.into_iter().map(|(block, slot, address)| {
-        let home = homes[unit_of(block)].filter(|_| slot.version <= applied);
-        Survivor { key, block, slot, address, home, cold: None, data: None, is_written: false }
-    }));
-    deltas
+}
+
+fn give_cells<Q: Queue>(key: ExtentKey, blocks: Bits, engine: &mut Engine<Q>) {
+    let cells = Vec::from_iter(blocks.iter().map_while(|it| Some((it, Some(engine.take_cell()?)))));
+    if !cells.is_empty() {
+        engine.stats_mut().loosened_blocks += cells.len() as u64;
+        engine.record(Change::Cells { key, cells });
+    }
 }
 
 /// Finds places in the cold log for those of an extent's survivors that are scattered: all but whole
@@ -668,7 +704,7 @@ fn send_cold<Q: Queue>(survivors: &mut [Survivor], engine: &mut Engine<Q>) {
     if extent.delta_count() < HOT_BLOCKS || extent.deltas_in(0..COLD_START).count() < HOT_BLOCKS {
         let units = survivors.chunk_by_mut(Survivor::shares_unit);
         let scattered = units.filter(|unit| unit.len() < UNIT_BLOCKS as usize).flatten();
-        for survivor in scattered.filter(|it| it.home.is_some()) {
+        for survivor in scattered.filter(|it| it.home.is_some() && !it.has_new_cell) {
             survivor.cold = engine.take_cold_address(survivor.key);
         }
     }

@@ -124,13 +124,14 @@ fn a_removal_stops_short_of_the_guests_room_and_ends_once_volumes_are_trimmed() 
 #[test]
 fn a_rebuild_counts_the_units_of_sparse_volumes_and_of_their_snapshots() {
     let mut tenants = Tenants::new(|api, name, disk| {
-        let mut scatter = || {
-            let write = |at| disk.write(at, &[1; BLOCK]).unwrap();
-            (0..Tenants::EACH / 2).step_by(UNIT as usize).for_each(write)
-        };
-        scatter();
-        api.snapshot(name, &[name]);
-        scatter();
+        // Half of the volumes have a unit for each block, and the others loose blocks over a snapshot.
+        let has_snapshot = name.ends_with(['1', '3', '5', '7', '9']);
+        if has_snapshot {
+            fill(disk, 0, Tenants::EACH / 2);
+            api.snapshot(name, &[name]);
+        }
+        let data = vec![1; if has_snapshot { UNIT as usize / 2 } else { BLOCK }];
+        (0..Tenants::EACH).step_by(UNIT as usize).for_each(|at| disk.write(at, &data).unwrap());
     });
     tenants.cluster.process("n1").kill().unwrap();
     tenants.see_n1_go();

@@ -74,6 +74,7 @@ impl World {
         self.demand_repair()?;
         self.demand(REPAIR, "a drive is not drained", Self::are_drains_over)?;
         self.check_nothing_reserved()?;
+        self.node_pids().try_for_each(|it| self.node(it).recount())?;
         self.sweep_deleted()?;
         self.sweep()?;
         self.judge_bases()?;

@@ -134,8 +134,9 @@ fn write_all_of(world: &mut World, volume: VolumeId) -> Verdict {
 }
 
 /// Each trim begins and ends within a block, in a unit of its own. If one may be `parked`, that is the last.
+/// Loose edges take less room, so it goes over the units up to five times, in other blocks.
 fn trim_sectors_of(world: &mut World, volume: VolumeId, parked: Duration) -> Verdict {
-    for first in (1..EXTENTS * EXTENT_SECTORS).step_by(128) {
+    for first in (0..5).flat_map(|pass| (1 + 24 * pass..EXTENTS * EXTENT_SECTORS).step_by(128)) {
         if world.refused_for_space() < 8 {
             world.request(Verb::Trim, volume, first..first + 16);
             if parked.is_zero() {

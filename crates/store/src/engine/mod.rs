@@ -3,11 +3,11 @@
 
 mod budget;
 mod limits;
-mod page_space;
 mod pinned;
 mod reservations;
+mod shared_units;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -23,11 +23,11 @@ use self::budget::Budget;
 pub use self::budget::{BLOCK_COST, EXTENT_COST, METADATA_COST, Pressure, scan_cost};
 use self::limits::emergency_slabs;
 pub use self::limits::{ImageSize, LogLimits};
-use self::page_space::PageSpace;
 use self::pinned::Pinned;
 use self::reservations::Reservations;
-use crate::drive::Queue;
-use crate::index::{ALL_VERSIONS, Logged, RowMerge, View, unit_of, whole_units, within};
+pub use self::shared_units::SharedUnits;
+use crate::drive::{Device, Queue};
+use crate::index::{ALL_VERSIONS, ExtentRef, Logged, RowMerge, View, unit_of, whole_units, within};
 use crate::index::{
     Change, Garbage, Image, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot,
 };
@@ -35,7 +35,7 @@ use crate::io::{Finished, Io};
 use crate::layout::{
     Address, BOTTOM, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
-use crate::layout::{COLD_START, EXTENT_UNITS, Geometry, blocks, bytes};
+use crate::layout::{COLD_START, Cell, EXTENT_UNITS, Geometry, blocks};
 use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
 use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
 use crate::sums::{Sum, SumKey};
@@ -45,7 +45,7 @@ use crate::{Config, Stats};
 pub const CHECKPOINT_SPACING: u64 = 4;
 /// Garbage waits this long for a commit to settle it, before one is made for the purpose.
 const GARBAGE_PATIENCE: Duration = Duration::from_secs(1);
-/// How many units are freed for what it costs to look through an extent.
+/// How many units or cells are freed for what it costs to look through an extent.
 const UNITS_PER_COST: usize = 8;
 
 pub struct Engine<Q: Queue> {
@@ -58,12 +58,16 @@ pub struct Engine<Q: Queue> {
     budget: Budget,
     is_calm: bool,
     image_size: ImageSize,
-    /// What the pool was last told: the slabs promised to the log, and the homes owed.
+    /// What the pool was last told: the slabs promised to the log, and the units owed.
     told: (u64, u64),
     io: Io<Q>,
     lease: Lease<Q::Device>,
     reservations: Reservations,
-    pages: PageSpace,
+    pages: SharedUnits,
+    /// Those of loose blocks.
+    cells: SharedUnits,
+    /// The rows that may have blocks to [promote](crate::promotion).
+    promotions: BTreeSet<ExtentKey>,
     /// The extents that have had blocks in each segment. Write-back takes them from here.
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
     /// Each with the position of the change that let it go.
@@ -99,14 +103,18 @@ pub enum Source {
 /// What an index points to, outside its rows' homes. Recovery finds it by a pass over the index.
 #[derive(Default)]
 pub struct References {
-    pages: PageSpace,
+    pages: SharedUnits,
+    cells: SharedUnits,
+    promotions: BTreeSet<ExtentKey>,
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
     pub image_size: ImageSize,
 }
 
 impl References {
-    pub fn add_page(&mut self, page: PagePointer) {
-        self.pages.claim(page);
+    pub fn add_row(&mut self, key: ExtentKey, extent: ExtentRef) {
+        extent.row.page.into_iter().for_each(|page| _ = self.pages.claim(page.cell()));
+        extent.loose.cells().for_each(|cell| _ = self.cells.claim(cell));
+        self.promotions.extend((!extent.stranded().is_empty()).then_some(key));
     }
 
     pub fn add_referrer(&mut self, segment: u64, key: ExtentKey) {
@@ -128,7 +136,7 @@ impl<Q: Queue> Engine<Q> {
         lease: Lease<Q::Device>,
         references: References,
     ) -> Self {
-        let (References { pages, referrers, image_size }, io) = (references, Io::new(queue));
+        let References { pages, cells, promotions, referrers, image_size } = references;
         let (garbage, garbage_since, stuck_segments, changed, stats, record) = Default::default();
         let mut engine = Self {
             config,
@@ -140,10 +148,12 @@ impl<Q: Queue> Engine<Q> {
             is_calm: false,
             image_size,
             told: (0, 0),
-            io,
+            io: Io::new(queue),
             lease,
             reservations: Reservations::default(),
             pages,
+            cells,
+            promotions,
             referrers,
             garbage,
             garbage_since,
@@ -207,6 +217,8 @@ impl<Q: Queue> Engine<Q> {
             detours: self.log.detours(),
             merging_layers: self.index.tally().merging_layers,
             pending_blocks: self.index.tally().logged,
+            loose_blocks: self.index.tally().loose_blocks,
+            rows: self.index.tally().rows,
             cache_bytes: self.cache_bytes(),
             ..self.stats
         }
@@ -291,6 +303,7 @@ impl<Q: Queue> Engine<Q> {
         let places = self.index.volume(key.0).map().extent(key.1).deltas().map(|(_, it)| it.place);
         note_places(&mut self.referrers, self.lease.geometry(), (key.0, below), places);
         self.record(Change::MergeDown { key, how });
+        self.look_for_promotion((key.0, below));
     }
 
     /// Puts blocks that lie in one unit in the log, or in a fresh home if they fill it and `may_go_home`.
@@ -367,6 +380,9 @@ impl<Q: Queue> Engine<Q> {
         {
             *volume = to;
         }
+        let rows = (from, RowId::default())..=(from, RowId(u64::MAX));
+        let renamed = Vec::from_iter(self.promotions.range(rows).map(|key| (to, key.1)));
+        self.promotions.extend(renamed);
     }
 
     /// Brings the index in line with the pool's drives. `loss` has what else is known to be gone.
@@ -407,16 +423,18 @@ impl<Q: Queue> Engine<Q> {
     // Finding data.
 
     pub fn source(&self, view: &View, block: u8, place: Place) -> Source {
-        let offset = u64::from(block) % UNIT_BLOCKS;
         let found = match place {
             Place::Log(address) => (self.log.unwritten_block(address).map(Source::Memory))
                 .or_else(|| self.locate(address).map(Source::Drive)),
-            Place::Home => view.home(block).map(|unit| match self.log.unwritten_unit(unit) {
-                Some(data) => {
-                    Source::Memory(data.slice(bytes(offset) as usize..bytes(offset + 1) as usize))
-                }
-                None => Source::Drive(unit.start().plus(offset)),
-            }),
+            Place::Home => {
+                view.extent.cell(block).map(|cell| match self.log.unwritten_unit(cell.unit) {
+                    Some(data) => {
+                        let start = usize::from(cell.within) * BLOCK_BYTES;
+                        Source::Memory(data.slice(start..start + BLOCK_BYTES))
+                    }
+                    None => Source::Drive(cell.location()),
+                })
+            }
             Place::Zeros | Place::Damaged => None,
         };
         found.unwrap_or(Source::Nowhere)
@@ -590,39 +608,67 @@ impl<Q: Queue> Engine<Q> {
     /// A place for a page, on the same drive as its extent's data if there is room there.
     pub fn take_page(&mut self, key: ExtentKey, sum: Sum) -> Option<PagePointer> {
         let near = self.drive_of(key);
-        let usable = self
-            .lease
-            .drives()
-            .iter()
-            .filter(|it| !it.is_draining && !self.lease.is_suspect(it.number));
-        let usable: Vec<_> = usable
-            .map(|drive| drive.number)
-            .filter(|it| near.is_none_or(|near| near == *it))
-            .collect();
-        let found = usable.into_iter().find_map(|drive| self.pages.take(drive));
-        let (unit, within) = found.or_else(|| {
-            // Room beyond the capacity is only borrowed, and an extent's first page would keep it.
-            if self.lease.is_at_capacity() && self.index.extent(key)?.row.page.is_none() {
-                return None;
-            }
-            // The pool may choose another drive, where some unit of ours has room already.
-            let unit = self.lease.take_units(1, near, true).pop()?;
-            self.pages.take(unit.drive).inspect(|_| self.lease.free_units([unit])).or_else(|| {
-                self.pages.claim(PagePointer { unit, within: 0, sum });
-                Some((unit, 0))
-            })
-        })?;
+        let Cell { unit, within } =
+            take_free_cell(&mut self.pages, &self.lease, near).or_else(|| {
+                // Room beyond the capacity is only borrowed, and an extent's first page would keep it.
+                if self.lease.is_at_capacity() && self.index.extent(key)?.row.page.is_none() {
+                    return None;
+                }
+                take_new_cell(&mut self.pages, &mut self.lease, near)
+            })?;
         Some(PagePointer { unit, within, sum })
     }
 
-    /// For a page that was never recorded.
-    pub fn free_page(&mut self, page: PagePointer) {
-        self.garbage.push_back((Position(0), Freed::Index(Garbage::Page(page))));
+    /// For a loose block in the log.
+    pub fn take_cell(&mut self) -> Option<Cell> {
+        take_free_cell(&mut self.cells, &self.lease, None)
+            .or_else(|| take_new_cell(&mut self.cells, &mut self.lease, None))
     }
 
-    /// For a unit that was never recorded.
-    pub fn free_unit(&mut self, unit: Unit) {
-        self.garbage.push_back((Position(0), Freed::Index(Garbage::Unit(unit))));
+    /// For a loose block whose cell's unit is to be emptied. That takes a new unit only to free a slab.
+    pub fn take_cell_for(&mut self, old: Cell) -> Option<Cell> {
+        take_free_cell(&mut self.cells, &self.lease, None).or_else(|| {
+            let unit = self.lease.take_unit_for(old.unit)?;
+            Some(self.cells.claim(Cell { unit, within: 0 }))
+        })
+    }
+
+    pub fn pages(&self) -> &SharedUnits {
+        &self.pages
+    }
+
+    pub fn cells(&self) -> &SharedUnits {
+        &self.cells
+    }
+
+    pub fn cells_mut(&mut self) -> &mut SharedUnits {
+        &mut self.cells
+    }
+
+    /// For a unit, a page or a cell that was never recorded.
+    pub fn free(&mut self, place: Garbage) {
+        self.garbage.push_back((Position(0), Freed::Index(place)));
+    }
+
+    /// What has been let go, and has yet to be freed.
+    pub fn garbage(&self) -> impl Iterator<Item = &Garbage> {
+        self.garbage
+            .iter()
+            .filter_map(|(_, it)| if let Freed::Index(it) = it { Some(it) } else { None })
+    }
+
+    /// To be called once a row may have got a home beside loose blocks.
+    pub fn look_for_promotion(&mut self, key: ExtentKey) {
+        let stranded = self.index.extent(key).filter(|it| !it.stranded().is_empty());
+        self.promotions.extend(stranded.map(|_| key));
+    }
+
+    pub fn next_promotion(&self, from: ExtentKey) -> Option<ExtentKey> {
+        self.promotions.range(from..).next().copied()
+    }
+
+    pub fn end_promotion(&mut self, key: ExtentKey) {
+        self.promotions.remove(&key);
     }
 
     /// For a slab that was never recorded.
@@ -910,7 +956,7 @@ impl<Q: Queue> Engine<Q> {
 
     /// Whether nothing has happened since the last [upkeep](Self::keep_up) but overwrites, with room to spare.
     pub fn is_calm(&self) -> bool {
-        self.is_calm && !self.log.awaits_root() && self.index.tally().owed_units <= self.told.1
+        self.is_calm && !self.log.awaits_root() && self.index.tally().units_to_take() <= self.told.1
     }
 
     /// Brings the pool, the root and the limits up to date. Returns when it wants to again.
@@ -946,7 +992,8 @@ impl<Q: Queue> Engine<Q> {
         data: Data,
     ) -> Option<Outcome> {
         self.record.clear();
-        encode(&change, self.lease.version(), &mut self.record);
+        let format = self.lease.version();
+        encode(&change, format, &mut self.record);
         let payload_blocks = blocks(data.payloads.iter().map(|payload| payload.len() as u64).sum());
         self.stats.direct_blocks += data.direct.len() as u64 * UNIT_BLOCKS;
         let address = self.log.push(&self.record, data);
@@ -960,11 +1007,11 @@ impl<Q: Queue> Engine<Q> {
             self.changed = self.log.last();
         }
         let mut garbage = Vec::new();
-        let outcome = self.index.make(change, address, &mut garbage);
+        let outcome = self.index.make(change, format, address, &mut garbage);
         self.garbage.extend(garbage.into_iter().map(|it| (self.log.last(), Freed::Index(it))));
         let slab_units = self.lease.geometry().slab_units();
         if self.log.promised_slabs() > self.told.0
-            || self.index.tally().owed_units >= self.told.1 + slab_units
+            || self.index.tally().units_to_take() >= self.told.1 + slab_units
         {
             self.tell();
         }
@@ -987,9 +1034,9 @@ impl<Q: Queue> Engine<Q> {
     /// on a full node, which has no room for a second home while the first is being freed.
     fn take_direct_units(&mut self, key: ExtentKey, units: Range<usize>) -> Vec<Unit> {
         let has_home = |at: usize| {
-            let home = self.index.extent(key).and_then(|it| it.row.homes[at]);
-            home.is_some_and(|it| {
-                self.lease.is_active(it.drive) && !self.lease.is_suspect(it.drive)
+            self.index.extent(key).is_some_and(|extent| {
+                extent.row.homes[at].is_some_and(|it| is_usable(&self.lease, it.drive))
+                    || extent.loose.blocks().group(at) == u16::MAX
             })
         };
         let stays_in_place =
@@ -1047,6 +1094,7 @@ impl<Q: Queue> Engine<Q> {
         let view = self.index.volume(id).view(row, None);
         let blocks = within(whole, extent).zip(data.chunks(BLOCK_BYTES));
         let blocks = blocks.map(|(block, bytes)| (block, view.slot(block), data.slice_ref(bytes)));
+        let blocks = blocks.filter(|(block, ..)| view.extent.loose.get(*block).is_none());
         let blocks: Vec<_> = blocks.filter(|(_, slot, _)| slot.place == Place::Home).collect();
         self.stats.relogged_blocks += blocks.len() as u64;
         self.put_unit((id, row), blocks, false, Some(at));
@@ -1060,6 +1108,7 @@ impl<Q: Queue> Engine<Q> {
 
         // What is lost is not ours to free: its number may be another drive's by now.
         self.pages.forget(&loss);
+        self.cells.forget(&loss);
         for (position, freed) in std::mem::take(&mut self.garbage) {
             let Freed::Index(garbage) = freed else {
                 self.garbage.push_back((position, freed));
@@ -1087,9 +1136,9 @@ impl<Q: Queue> Engine<Q> {
     /// Returns when it wants another turn.
     pub fn collect_garbage(&mut self, now: Time) -> Option<Time> {
         let (mut units, slab_blocks) = (Vec::new(), self.lease.geometry().slab_blocks);
-        let mut wake_at = Some(now);
+        let (mut wake_at, mut cells) = (Some(now), 0);
         for _ in 0..self.garbage.len() {
-            let paid = units.len() / UNITS_PER_COST;
+            let paid = (units.len() + cells) / UNITS_PER_COST;
             let Some((position, freed)) = self.garbage.pop_front_if(|(at, _)| {
                 *at <= self.log.settled() || Bug::FreedBeforeSettled.is_planted()
             }) else {
@@ -1115,14 +1164,21 @@ impl<Q: Queue> Engine<Q> {
                                 units.push(unit)
                             }
                             Garbage::Page(page) if !self.io.is_busy(page.location(), 1) => {
-                                units.extend(self.pages.free(page))
+                                units.extend(self.pages.free(page.cell()))
+                            }
+                            Garbage::Cell(cell) if !self.io.is_busy(cell.location(), 1) => {
+                                cells += 1;
+                                units.extend(self.cells.free(cell))
                             }
                             part => keep(Freed::Index(part)),
                         }
                     }
                 }
             }
-            if !self.budget.spend((units.len() / UNITS_PER_COST - paid) as u64 * EXTENT_COST) {
+            if !self
+                .budget
+                .spend(((units.len() + cells) / UNITS_PER_COST - paid) as u64 * EXTENT_COST)
+            {
                 break;
             }
         }
@@ -1153,12 +1209,39 @@ pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Deman
     // From the start of one checkpoint to the end of the next, with room for the estimate to be low.
     let replayed = (CHECKPOINT_SPACING + 4) * image_blocks / geometry.slab_blocks;
     Demand {
-        owed_units: index.tally().owed_units,
-        buried_rows: index.tally().buried_rows,
+        owed_units: index.tally().units_to_take(),
+        charged_rows: index.tally().buried_rows.max(index.tally().data_rows),
         log_floor_slabs: LOG_FLOOR_SLABS + replayed,
         emergency_slabs: emergency_slabs(image_blocks, geometry),
         ..Demand::default()
     }
+}
+
+/// Whether new data should go to this drive.
+fn is_usable<D: Device>(lease: &Lease<D>, drive: DriveNumber) -> bool {
+    lease.is_active(drive) && !lease.is_suspect(drive)
+}
+
+/// A free cell in one of these units, on the drive `near` if that is given.
+fn take_free_cell<D: Device>(
+    shared: &mut SharedUnits,
+    lease: &Lease<D>,
+    near: Option<DriveNumber>,
+) -> Option<Cell> {
+    let drives = lease.drives().iter().map(|drive| drive.number);
+    let mut drives = drives.filter(|it| is_usable(lease, *it) && near.is_none_or(|at| at == *it));
+    drives.find_map(|drive| shared.take(drive))
+}
+
+/// A cell in a new unit. But the pool may choose another drive, where one of these has room already.
+fn take_new_cell<D: Device>(
+    shared: &mut SharedUnits,
+    lease: &mut Lease<D>,
+    near: Option<DriveNumber>,
+) -> Option<Cell> {
+    let unit = lease.take_units(1, near, true).pop()?;
+    let found = shared.take(unit.drive).inspect(|_| lease.free_units([unit]));
+    Some(found.unwrap_or_else(|| shared.claim(Cell { unit, within: 0 })))
 }
 
 fn encode(change: &Change, version: Version, record: &mut Vec<u8>) {

@@ -12,7 +12,7 @@ use super::map::StoredChunk;
 use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;
-use crate::layout::{Address, DriveId, DriveNumber, ExtentKey, RowId, Slab, Unit};
+use crate::layout::{Address, Cell, DriveId, DriveNumber, ExtentKey, RowId, Slab, Unit};
 use crate::sums::UpperHalves;
 
 /// Some changes have a payload: blocks that follow their frame's header.
@@ -122,6 +122,11 @@ pub enum Change {
         base: VolumeId,
         extent: Extent,
     },
+    /// From version 21. These loose blocks have new cells, or are owed them again.
+    Cells {
+        key: ExtentKey,
+        cells: Vec<(u8, Option<Cell>)>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -129,6 +134,7 @@ pub enum RowMerge {
     /// It takes the place of the row below, of which it hides all.
     Whole,
     /// The row below takes these of its homes and slots. It has been given the other blocks already.
+    /// A loose block stays loose, and keeps its cell.
     Parts { homes: Vec<usize>, slots: Vec<(u8, Slot)> },
 }
 

@@ -1,7 +1,7 @@
 //! One volume's map: where each block is, and which version it has.
 //!
-//! Memory holds a *row* for each extent that was ever written, with its units and the place of its
-//! page. A block that has changed since that page was written has a [delta](super::delta), which
+//! Memory holds a *row* for each extent that was ever written, with its units, its loose blocks and the
+//! place of its page. A block that has changed since that page was written has a [delta](super::delta), which
 //! overrides it. So no change ever needs a page to be read.
 //!
 //! Packed rows and deltas lie in flat arrays, one pair for each *chunk* of sixteen extents. Chunks are
@@ -13,16 +13,18 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range, SubAssign};
 use std::sync::Arc;
 
-use baton_proto::{Extent, Index, prefetch};
+use baton_proto::{Extent, Index, Since, prefetch};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::delta::{Delta, GUESS_ERROR, Place, Slot, guess, search};
+use super::loose::{LOOSE_BLOCKS_MAX, Loose, LooseList};
 use super::row::{CHUNK_EXTENTS, Row, Rows};
 use super::runs::{self, Run};
 use super::stacks::Stacks;
+use super::volume::unit_of;
 use crate::bits::Bits;
-use crate::layout::{Address, BOTTOM, EXTENT_UNITS, Layer, RowId};
+use crate::layout::{Address, BOTTOM, Cell, EXTENT_UNITS, Layer, RowId, UNIT_BLOCKS, Unit};
 
 /// An extent that has only been trimmed gets a page once it has this many deltas. Until then they take
 /// less room than that would, even in all of the checkpoints for which a log keeps room.
@@ -33,6 +35,8 @@ const ROW_IMAGE_BYTES: u64 = 64;
 const BLANK_ROW_IMAGE_BYTES: u64 = 8;
 /// and this much more unless the two hold the same blocks.
 const HELD_IMAGE_BYTES: u64 = 32;
+/// About what each loose block adds.
+const LOOSE_IMAGE_BYTES: u64 = 9;
 
 #[derive(Clone, Default)]
 pub struct Chunk {
@@ -58,6 +62,8 @@ pub struct StoredChunk {
     #[serde(with = "runs")]
     deltas: Vec<Delta>,
     counts: [u16; CHUNK_EXTENTS as usize],
+    /// Each with its extent's place in the chunk and its number there, in order.
+    loose: Since<21, Vec<(u8, u8, Option<Cell>)>>,
 }
 
 /// The size of some part of the index.
@@ -69,10 +75,17 @@ pub struct Tally {
     pub buried_rows: u64,
     /// Those that have a page, and no data.
     pub blank_pages: u64,
+    /// Those that have data.
+    pub data_rows: u64,
     pub data_blocks: u64,
-    /// The units that those lie in, and how many of them have no home yet.
+    /// The units that those lie in, and how many of them need a home and have none yet.
     pub data_units: u64,
     pub owed_units: u64,
+    /// The blocks that are loose, and how many of them have no cell yet.
+    pub loose_blocks: u64,
+    pub owed_cells: u64,
+    /// See [`room_blocks`].
+    pub room_blocks: u64,
     /// The room that its gaps will take as they are closed.
     pub reserved_bytes: u64,
     /// One for each block that has a delta.
@@ -101,18 +114,27 @@ pub struct ExtentRef<'a> {
     pub row: Row,
     /// The blocks that it hides in the layers below.
     pub held: Bits,
+    pub loose: Loose<'a>,
     deltas: &'a [Delta],
 }
 
 pub struct ExtentMut<'a> {
     pub row: &'a mut Row,
     pub held: &'a mut Bits,
+    pub loose: &'a mut LooseList,
     deltas: &'a mut Vec<Delta>,
     /// Where its own begin among those, and how many there are.
     start: usize,
     count: &'a mut u16,
     /// The whole map's, in which it counts the deltas that come and go.
     tally: &'a mut Tally,
+}
+
+impl Tally {
+    /// The most units that write-back has yet to take, for homes and for cells.
+    pub fn units_to_take(&self) -> u64 {
+        self.owed_units + self.owed_cells.div_ceil(UNIT_BLOCKS)
+    }
 }
 
 impl Map {
@@ -130,7 +152,8 @@ impl Map {
     /// An extent that was never written has an empty row.
     pub fn extent(&self, row: RowId) -> ExtentRef<'_> {
         let held = if row.layer() == BOTTOM { Bits::ALL } else { Bits::NONE };
-        self.get(row).unwrap_or_else(|| ExtentRef { row: Row::default(), held, deltas: &[] })
+        let (blank, loose) = Default::default();
+        self.get(row).unwrap_or(ExtentRef { row: blank, held, loose, deltas: &[] })
     }
 
     pub fn get(&self, row: RowId) -> Option<ExtentRef<'_>> {
@@ -231,22 +254,24 @@ impl Map {
         let new = || Arc::new(Chunk { is_bottom, ..Chunk::default() });
         let chunk = Arc::make_mut(self.chunks.entry(first).or_insert_with(new));
         let (before, start) = (chunk.rows.get(within), chunk.span(within).start);
-        let blank = || (Row::default(), if is_bottom { Bits::ALL } else { Bits::NONE });
-        let (row, held) = &mut before.unwrap_or_else(blank);
+        let blank = if is_bottom { Bits::ALL } else { Bits::NONE };
+        let (row, held, loose) = &mut before.unwrap_or((Row::default(), blank, Loose::default()));
+        let loose = &mut loose.to_list();
         let (deltas, count) = (&mut chunk.deltas, &mut chunk.counts[within as usize]);
         let tally = &mut self.tally;
         tally.pageless_trims -= pageless_trims(row, &deltas[start..][..usize::from(*count)]);
-        let result = change(&mut ExtentMut { row, held, deltas, start, count, tally });
+        let result = change(&mut ExtentMut { row, held, loose, deltas, start, count, tally });
         tally.pageless_trims += pageless_trims(row, &deltas[start..][..usize::from(*count)]);
         if is_bottom {
             *held = Bits::ALL;
         }
         // An overwrite changes only deltas.
-        if before.as_ref().is_none_or(|it| it.0 != *row || it.1 != *held) {
-            before.inspect(|(old, _)| self.tally -= tally_of(old));
-            self.tally += tally_of(row);
+        if before.as_ref().is_none_or(|it| it.0 != *row || it.1 != *held || it.2 != loose.as_ref())
+        {
+            before.inspect(|(row, _, loose)| self.tally -= tally_of(row, *loose));
+            self.tally += tally_of(row, loose.as_ref());
             self.tally.image_bytes -= chunk.row_image_bytes(within..within + 2);
-            chunk.rows.set(within, row, held);
+            chunk.rows.set(within, row, held, loose.as_ref());
             self.tally.image_bytes += chunk.row_image_bytes(within..within + 2);
             if !is_bottom {
                 self.stacks.set(id, *held, row.data);
@@ -256,10 +281,11 @@ impl Map {
     }
 
     /// Takes out a row that is above the bottom layer.
-    pub fn remove(&mut self, row: RowId) -> Option<Row> {
+    pub fn remove(&mut self, row: RowId) -> Option<(Row, LooseList)> {
         let (first, within) = split(row);
         let chunk = Arc::make_mut(self.chunks.get_mut(&first)?);
-        let (removed, tally) = chunk.extent(within).map(|it| (it.row, it.tally()))?;
+        let (removed, tally) =
+            chunk.extent(within).map(|it| ((it.row, it.loose.to_list()), it.tally()))?;
         self.tally -= tally;
         self.tally.image_bytes -= chunk.row_image_bytes(within..within + 2);
         chunk.remove(within);
@@ -298,6 +324,13 @@ impl Map {
         (rows, chunks.into_values().collect())
     }
 
+    /// The tally as a restart would find it.
+    pub fn recount(&self) -> Tally {
+        let mut map = Self::default();
+        self.chunks.iter().for_each(|(number, chunk)| map.add_chunk(*number, chunk.clone()));
+        map.tally
+    }
+
     pub fn into_chunks(self) -> impl Iterator<Item = (RowId, Arc<Chunk>)> {
         self.chunks.into_iter()
     }
@@ -309,17 +342,37 @@ fn split(row: RowId) -> (RowId, Extent) {
     (RowId::new(row.layer(), row.extent() - within), within)
 }
 
-/// Without its deltas, and without its image, which depends on its neighbour.
-fn tally_of(row: &Row) -> Tally {
-    let is_owed = |unit: &usize| row.homes[*unit].is_none() && row.data.has_any_of_group(*unit);
+/// Without its deltas, and without that part of its image which depends on its neighbour.
+fn tally_of(row: &Row, loose: Loose) -> Tally {
+    let loose_blocks = loose.blocks();
+    let (homed, data_units) = (row.data & !loose_blocks, row.data.groups());
+    let is_owed = |unit: &usize| row.homes[*unit].is_none() && homed.has_any_of_group(*unit);
     Tally {
         rows: 1,
         blank_pages: row.has_blank_page().into(),
+        data_rows: (data_units > 0).into(),
         data_blocks: row.data.len(),
-        data_units: row.data.groups(),
+        data_units,
         owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
+        loose_blocks: loose_blocks.len(),
+        owed_cells: loose.iter().filter(|(_, cell)| cell.is_none()).count() as u64,
+        room_blocks: match loose.is_empty() {
+            true => data_units * UNIT_BLOCKS,
+            false => room_blocks(row.data, homed),
+        },
+        image_bytes: LOOSE_IMAGE_BYTES * loose_blocks.len(),
         ..Tally::default()
     }
+}
+
+/// The room that a row with this data takes, if the `homed` blocks are not loose. A merge can leave a unit
+/// with more than twelve loose blocks. Those count as the home that another replica would give them.
+pub fn room_blocks(data: Bits, homed: Bits) -> u64 {
+    let room = |unit| match data.group(unit).count_ones() {
+        count @ 1..=LOOSE_BLOCKS_MAX if !homed.has_any_of_group(unit) => count.into(),
+        count => UNIT_BLOCKS * u64::from(count > 0),
+    };
+    (0..EXTENT_UNITS).map(room).sum()
 }
 
 fn pageless_trims(row: &Row, deltas: &[Delta]) -> u64 {
@@ -339,8 +392,8 @@ fn highest(version: Index, deltas: &[Delta]) -> Index {
 }
 
 impl Chunk {
-    pub fn rows(&self) -> impl Iterator<Item = Row> {
-        self.extents().map(|(_, extent)| extent.row)
+    pub fn rows(&self) -> impl Iterator<Item = ExtentRef<'_>> {
+        self.extents().map(|(_, extent)| extent)
     }
 
     fn extents(&self) -> impl Iterator<Item = (Extent, ExtentRef<'_>)> {
@@ -348,13 +401,13 @@ impl Chunk {
     }
 
     fn extent(&self, within: Extent) -> Option<ExtentRef<'_>> {
-        let (row, held) = self.rows.get(within)?;
-        Some(ExtentRef { row, held, deltas: self.deltas.get(self.span(within))? })
+        let (row, held, loose) = self.rows.get(within)?;
+        Some(ExtentRef { row, held, loose, deltas: self.deltas.get(self.span(within))? })
     }
 
     /// What these extents' rows take in a checkpoint. Each depends on itself and on the one before.
     fn row_image_bytes(&self, extents: Range<Extent>) -> u64 {
-        let held = |within| self.rows.get(within).map(|(_, held)| held);
+        let held = |within| self.rows.get(within).map(|(_, held, _)| held);
         let bytes = |within: Extent| {
             let is_blank = self.rows.is_blank(within)?;
             Some(match within.checked_sub(1).filter(|_| is_blank).and_then(held) {
@@ -384,22 +437,30 @@ impl From<Chunk> for StoredChunk {
     fn from(Chunk { rows: packed, is_bottom, deltas, counts }: Chunk) -> Self {
         let present: u16 = packed.present().map(|within| 1 << within).sum();
         let (mut rows, mut held) = (Vec::with_capacity(present.count_ones() as usize), Vec::new());
-        for (row, blocks) in (0..CHUNK_EXTENTS).filter_map(|within| packed.get(within)) {
+        let mut loose = Vec::new();
+        for within in 0..CHUNK_EXTENTS {
+            let Some((row, blocks, own)) = packed.get(within) else { continue };
             rows.push(row);
+            loose.extend(own.iter().map(|(block, cell)| (within as u8, block, cell)));
             held.extend((!is_bottom).then_some(blocks));
         }
         let (deltas, counts) = rewrite(&deltas, counts, |own, to| {
             to.extend(own.iter().flat_map(Delta::slots).map(|(block, it)| Delta::new(block, it)));
         });
-        Self { present, rows, held, deltas, counts }
+        Self { present, rows, held, deltas, counts, loose: Since(loose) }
     }
 }
 
 impl From<StoredChunk> for Chunk {
-    fn from(StoredChunk { present, rows, held, deltas, counts }: StoredChunk) -> Self {
+    fn from(StoredChunk { present, rows, held, deltas, counts, loose }: StoredChunk) -> Self {
         let is_bottom = held.is_empty();
         let mut rows = rows.into_iter().zip(held.into_iter().chain(std::iter::repeat(Bits::ALL)));
-        let rows = Rows::from_fn(|within| (present >> within & 1 == 1).then(|| rows.next())?);
+        let mut loose = loose.0.into_iter().peekable();
+        let rows = Rows::from_fn(|within| {
+            let (row, held) = (present >> within & 1 == 1).then(|| rows.next())??;
+            let own = std::iter::from_fn(|| loose.next_if(|it| Extent::from(it.0) == within));
+            Some((row, held, own.map(|(_, block, cell)| (block, cell)).collect()))
+        });
         let (deltas, counts) = rewrite(&deltas, counts, |own, to| to.extend(Delta::joined(own)));
         Self { rows, is_bottom, deltas, counts }
     }
@@ -458,7 +519,30 @@ impl<'a> ExtentRef<'a> {
         highest(self.row.version, self.deltas)
     }
 
-    /// The blocks whose data is at home.
+    /// Where a block rests while it is not in the log: its own cell if it is loose, or else its home's.
+    pub fn cell(self, block: u8) -> Option<Cell> {
+        let in_home = || Some(Cell::in_home(self.row.homes[unit_of(block)]?, block));
+        self.loose.get(block).unwrap_or_else(in_home)
+    }
+
+    /// The blocks of data that are not loose.
+    pub fn homed(self) -> Bits {
+        self.row.data & !self.loose.blocks()
+    }
+
+    /// The blocks that keep their cells, though their units have homes.
+    pub fn stranded(self) -> Bits {
+        let placed = self.loose.placed().map(|(block, _)| block);
+        placed.filter(|block| self.row.homes[unit_of(*block)].is_some()).collect()
+    }
+
+    /// Each that it points into, some of them more than once.
+    pub fn units(self) -> impl Iterator<Item = Unit> + 'a {
+        let cells = self.loose.cells().chain(self.row.page.map(|page| page.cell()));
+        self.row.homes.into_iter().flatten().chain(cells.map(|cell| cell.unit))
+    }
+
+    /// The blocks whose data is at rest, in a home or in a cell.
     pub fn at_home(self) -> Bits {
         let logged = self.deltas().filter(|(_, slot)| matches!(slot.place, Place::Log(_)));
         self.row.data & !logged.map(|(block, _)| block).collect::<Bits>()
@@ -466,7 +550,7 @@ impl<'a> ExtentRef<'a> {
 
     fn tally(self) -> Tally {
         let pageless_trims = pageless_trims(&self.row, self.deltas);
-        let mut tally = Tally { pageless_trims, ..tally_of(&self.row) };
+        let mut tally = Tally { pageless_trims, ..tally_of(&self.row, self.loose) };
         self.deltas.iter().for_each(|delta| tally += tally_of_delta(delta));
         tally
     }
@@ -474,7 +558,8 @@ impl<'a> ExtentRef<'a> {
 
 impl ExtentMut<'_> {
     pub fn as_ref(&self) -> ExtentRef<'_> {
-        ExtentRef { row: *self.row, held: *self.held, deltas: &self.deltas[self.span()] }
+        let (loose, deltas) = (self.loose.as_ref(), &self.deltas[self.span()]);
+        ExtentRef { row: *self.row, held: *self.held, loose, deltas }
     }
 
     fn span(&self) -> Range<usize> {
@@ -547,6 +632,10 @@ impl AddAssign for Tally {
         self.data_blocks += more.data_blocks;
         self.data_units += more.data_units;
         self.owed_units += more.owed_units;
+        self.data_rows += more.data_rows;
+        self.loose_blocks += more.loose_blocks;
+        self.owed_cells += more.owed_cells;
+        self.room_blocks += more.room_blocks;
         self.reserved_bytes += more.reserved_bytes;
         self.deltas += more.deltas;
         self.logged += more.logged;
@@ -565,6 +654,10 @@ impl SubAssign for Tally {
         self.data_blocks -= less.data_blocks;
         self.data_units -= less.data_units;
         self.owed_units -= less.owed_units;
+        self.data_rows -= less.data_rows;
+        self.loose_blocks -= less.loose_blocks;
+        self.owed_cells -= less.owed_cells;
+        self.room_blocks -= less.room_blocks;
         self.reserved_bytes -= less.reserved_bytes;
         self.deltas -= less.deltas;
         self.logged -= less.logged;

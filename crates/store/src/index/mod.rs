@@ -5,6 +5,7 @@ mod bases;
 mod change;
 mod delta;
 mod layers;
+mod loose;
 mod map;
 mod missing_blocks;
 mod packing;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 pub use bases::is_base;
 use baton_core::store::DELETED_TOMBSTONE;
 use baton_proto::planted::Bug;
-use baton_proto::{Base, Outcome, ReplicaId, VolumeId, prefetch};
+use baton_proto::{Base, Outcome, ReplicaId, Version, VolumeId, prefetch};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, RowMerge};
 pub use delta::{Place, Slot};
@@ -135,15 +136,19 @@ impl Index {
         })
     }
 
-    /// `address` is that of the change's payload. Only applying an entry has an outcome.
+    /// `format` is the version that the change is recorded in, and `address` that of its payload. Only
+    /// applying an entry has an outcome.
     pub fn make(
         &mut self,
         change: Change,
+        format: Version,
         address: Address,
         garbage: &mut Vec<Garbage>,
     ) -> Option<Outcome> {
         match change {
-            Change::Apply { volume } => return self.edit(volume, |it| it.apply(garbage))?,
+            Change::Apply { volume } => {
+                return self.edit(volume, |it| it.apply(format, garbage))?;
+            }
             Change::Notes(notes) => self.notes = notes,
             Change::Vote { volume, vote } => self.edit(volume, |it| it.set_vote(vote))?,
             Change::Install { volume, vote, state, changed } if self.get(volume).is_none() => {
@@ -184,7 +189,10 @@ impl Index {
                     }
                     _ => (block, slot),
                 });
-                self.edit(volume, |it| it.put(extent, homes, slots, garbage))?;
+                self.edit(volume, |it| it.put(extent, homes, slots, it.layout(format), garbage))?;
+            }
+            Change::Cells { key: (volume, row), cells } => {
+                self.edit(volume, |it| it.set_cells(row, cells, garbage))?;
             }
             Change::DamagedInLog { key: (volume, row), blocks } => {
                 self.edit(volume, |it| it.mark_damaged(row, blocks, garbage))?;

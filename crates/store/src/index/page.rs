@@ -5,7 +5,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Location, Unit};
+use crate::layout::{Cell, Location, Unit};
 use crate::sums::{Sum, SumKey};
 
 const SLOT_BYTES: usize = 16;
@@ -21,8 +21,12 @@ pub struct PagePointer {
 }
 
 impl PagePointer {
+    pub fn cell(self) -> Cell {
+        Cell { unit: self.unit, within: self.within }
+    }
+
     pub fn location(self) -> Location {
-        self.unit.start().plus(self.within.into())
+        self.cell().location()
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use baton_proto::{Extent, Index};
 use serde::{Deserialize, Serialize};
 
+use super::loose::{Loose, LooseList};
 use super::packing::{Packer, Unpacker, splice};
 use super::page::PagePointer;
 use super::runs::Run;
@@ -22,7 +23,7 @@ pub struct Row {
     pub page: Option<PagePointer>,
     /// The blocks that are not zeros, deltas included.
     pub data: Bits,
-    /// A unit that has data but no home yet is owed one.
+    /// A unit is owed one if it has data that is not [loose](super::loose), but no home yet.
     pub homes: [Option<Unit>; EXTENT_UNITS],
 }
 
@@ -35,7 +36,8 @@ struct StoredRow {
     contents: Option<(Bits, [i64; EXTENT_UNITS])>,
 }
 
-/// The rows of one chunk, each with the blocks that it holds. They are [packed](super::packing): a full
+/// The rows of one chunk, each with the blocks that it holds and those that are loose. They are
+/// [packed](super::packing), with 7 bytes for each loose block. A full
 /// extent takes 39 bytes if its units lie in order and 114 if none does, and a single block takes 43.
 #[derive(Clone, Debug, Default)]
 pub struct Rows {
@@ -60,7 +62,7 @@ impl Rows {
         (0..CHUNK_EXTENTS).filter(|within| !self.span(*within).is_empty())
     }
 
-    pub fn get(&self, within: Extent) -> Option<(Row, Bits)> {
+    pub fn get(&self, within: Extent) -> Option<(Row, Bits, Loose<'_>)> {
         let mut from = self.unpacker(within)?;
         let version = Index::from_ne_bytes(from.take());
         let page = from.take_unit().map(|unit| {
@@ -68,7 +70,7 @@ impl Rows {
             PagePointer { unit, within, sum }
         });
         let row = Row { version, page, data: from.take_blocks(), homes: from.take_homes() };
-        Some((row, from.take_blocks()))
+        Some((row, from.take_blocks(), Loose::from_bytes(from.0)))
     }
 
     pub fn prefetch(&self, within: Extent) {
@@ -87,8 +89,11 @@ impl Rows {
         Some(from.take_unit().is_none() && from.take_blocks().is_empty())
     }
 
-    pub fn set(&mut self, within: Extent, row: &Row, held: &Bits) {
-        self.replace(within, pack(row, held).bytes());
+    pub fn set(&mut self, within: Extent, row: &Row, held: &Bits, loose: Loose) {
+        match loose.is_empty() {
+            true => self.replace(within, pack(row, held).bytes()),
+            false => self.replace(within, &[pack(row, held).bytes(), loose.bytes()].concat()),
+        }
     }
 
     pub fn remove(&mut self, within: Extent) {
@@ -113,11 +118,12 @@ impl Rows {
     }
 
     /// `row` is asked for each extent in turn.
-    pub fn from_fn(mut row: impl FnMut(Extent) -> Option<(Row, Bits)>) -> Self {
+    pub fn from_fn(mut row: impl FnMut(Extent) -> Option<(Row, Bits, LooseList)>) -> Self {
         let mut bytes = Vec::with_capacity(CHUNK_EXTENTS as usize * size_of::<Packer>());
         let ends = std::array::from_fn(|within| {
-            if let Some((row, held)) = row(within as Extent) {
+            if let Some((row, held, loose)) = row(within as Extent) {
                 bytes.extend_from_slice(pack(&row, &held).bytes());
+                bytes.extend_from_slice(loose.as_ref().bytes());
             }
             bytes.len() as u16
         });
@@ -176,6 +182,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::layout::Cell;
 
     fn blocks() -> impl Strategy<Value = Bits> {
         let group = prop_oneof![Just(0), Just(u16::MAX), any::<u16>()];
@@ -201,21 +208,28 @@ mod tests {
         })
     }
 
+    fn loose() -> impl Strategy<Value = LooseList> {
+        let cell = |(unit, within): (Option<Unit>, _)| unit.map(|unit| Cell { unit, within });
+        let block = (any::<u8>(), (unit(), 0..16u8).prop_map(cell));
+        prop::collection::vec(block, 0..4).prop_map(LooseList::from_iter)
+    }
+
     proptest! {
         #[test]
         fn rows_come_back_as_they_were_set(
-            steps in prop::collection::vec((0..CHUNK_EXTENTS, prop::option::of((row(), blocks()).boxed())), 0..24),
+            steps in prop::collection::vec((0..CHUNK_EXTENTS, prop::option::of((row(), blocks(), loose()).boxed())), 0..24),
         ) {
-            let (mut rows, mut model) = (Rows::default(), [None; CHUNK_EXTENTS as usize]);
+            let (mut rows, mut model) = (Rows::default(), vec![None; CHUNK_EXTENTS as usize]);
             for (within, new) in steps {
                 match &new {
-                    Some((row, held)) => rows.set(within, row, held),
+                    Some((row, held, loose)) => rows.set(within, row, held, loose.as_ref()),
                     None => rows.remove(within),
                 }
                 model[within as usize] = new;
             }
-            for rows in [rows, Rows::from_fn(|within| model[within as usize])] {
-                prop_assert_eq!(std::array::from_fn(|at| rows.get(at as Extent)), model);
+            for rows in [rows, Rows::from_fn(|within| model[within as usize].clone())] {
+                let get = |at| rows.get(at).map(|(row, held, loose)| (row, held, loose.to_list()));
+                prop_assert_eq!(&Vec::from_iter((0..CHUNK_EXTENTS).map(get)), &model);
             }
         }
     }

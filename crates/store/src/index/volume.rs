@@ -6,6 +6,7 @@
 //! taken or dropped between the applied entry and such a block, so its layer is known.
 
 mod inheritance;
+mod places;
 mod rewind;
 mod room;
 
@@ -18,12 +19,13 @@ use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::Gaps;
 use baton_proto::planted::Bug;
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, Snapshot, SnapshotId};
-use baton_proto::{Since, State, union};
+use baton_proto::{Since, State, Version, union};
 use bytes::Bytes;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{BASE_GAP, Inheritance};
+use self::places::{Layout, fill, let_go_of_needless};
 pub use self::room::FOOTPRINT_BYTES_MAX;
 use super::change::RowMerge;
 use super::delta::{Place, Slot};
@@ -32,7 +34,7 @@ use super::map::{Chunk, ExtentMut, ExtentRef, Map, Tally};
 use super::missing_blocks::MissingBlocks;
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
-use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
+use crate::layout::{Address, BOTTOM, Cell, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
 use crate::sums::{Sum, SumKey, UpperHalves};
 
 pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
@@ -75,7 +77,7 @@ pub struct Logged {
     pub units: Vec<Unit>,
     /// Of its other blocks.
     pub address: Address,
-    /// How many homes those will need.
+    /// The most homes that those will need.
     pub owed_units: u64,
     pub upper_sums: Since<21, UpperHalves>,
     #[serde(skip)]
@@ -83,9 +85,12 @@ pub struct Logged {
 }
 
 /// Space that the index has stopped pointing to.
+#[derive(Clone)]
 pub enum Garbage {
     Unit(Unit),
     Page(PagePointer),
+    /// That of a loose block.
+    Cell(Cell),
     /// All that its rows point to.
     Chunk(Arc<Chunk>),
 }
@@ -366,12 +371,15 @@ impl Volume {
     pub fn append(&mut self, mut logged: Logged, garbage: &mut Vec<Garbage>) -> Option<()> {
         self.truncate(self.offset(logged.entry.stamp.index)?, garbage);
         if let Some(blocks) = logged.blocks() {
-            let homes = &self.map.extent(self.row_for(blocks.extent(), Index::MAX)).row.homes;
+            let top = self.map.extent(self.row_for(blocks.extent(), Index::MAX));
+            let first = u64::from(blocks.extent()) * EXTENT_BLOCKS;
+            let not_loose = Bits::of_range(&blocks.range(), first) & !top.loose.blocks();
             let units =
                 unit_of(blocks.first as u8)..=unit_of((blocks.first + (blocks.count - 1)) as u8);
             let direct = if logged.units.is_empty() { 0..0 } else { whole_units(blocks) };
             logged.owed_units = units
-                .filter(|unit| homes[*unit].is_none() && !direct.contains(unit))
+                .filter(|unit| top.row.homes[*unit].is_none() && !direct.contains(unit))
+                .filter(|unit| not_loose.has_any_of_group(*unit))
                 .count() as u64;
         }
         self.entries += logged.tally();
@@ -405,7 +413,7 @@ impl Volume {
     }
 
     /// `None` if there is no entry to apply.
-    pub fn apply(&mut self, garbage: &mut Vec<Garbage>) -> Option<Outcome> {
+    pub fn apply(&mut self, format: Version, garbage: &mut Vec<Garbage>) -> Option<Outcome> {
         let logged = self.replica.unapplied.pop_front()?;
         self.entries -= logged.tally();
         let (version, outcome) =
@@ -418,7 +426,11 @@ impl Volume {
                     .places()
                     .zip(logged.sums())
                     .map(|((block, place), sum)| (block, Slot { version, place, sum }));
-                self.put(self.row_for(blocks.extent(), version), homes, slots, garbage);
+                // With nothing below it, a unit will mostly be filled, and its blocks would only move twice.
+                let row = self.row_for(blocks.extent(), version);
+                let layout =
+                    if row.layer() == BOTTOM { Layout::Homes } else { self.layout(format) };
+                self.put(row, homes, slots, layout, garbage);
             }
             (Record::Zero { blocks, .. }, Outcome::Applied) => self.zero(*blocks, version, garbage),
             (Record::Write { .. }, _) => {
@@ -440,29 +452,6 @@ impl Volume {
     }
 
     // Changing its map.
-
-    /// Replaces some of an extent's homes, and then some of its slots.
-    pub fn put(
-        &mut self,
-        row: RowId,
-        homes: impl IntoIterator<Item = (usize, Option<Unit>)>,
-        slots: impl IntoIterator<Item = (u8, Slot)>,
-        garbage: &mut Vec<Garbage>,
-    ) {
-        self.edit(row, garbage, |extent, damaged, garbage| {
-            for (at, home) in homes {
-                garbage.extend(
-                    std::mem::replace(&mut extent.row.homes[at % EXTENT_UNITS], home)
-                        .map(Garbage::Unit),
-                );
-            }
-            for (block, slot) in slots {
-                if extent.put(block, slot) {
-                    damaged.set(block, slot.place == Place::Damaged);
-                }
-            }
-        });
-    }
 
     /// Their slots stay as they are.
     pub fn mark_damaged(&mut self, row: RowId, blocks: Bits, garbage: &mut Vec<Garbage>) {
@@ -496,7 +485,8 @@ impl Volume {
                     *extent.held = Bits::ALL;
                 });
             } else {
-                self.put(row, None, changed.iter().map(|it| (it, Slot::zeros(version))), garbage);
+                let slots = changed.iter().map(|it| (it, Slot::zeros(version)));
+                self.put(row, None, slots, Layout::Homes, garbage);
             }
         }
     }
@@ -544,19 +534,32 @@ impl Volume {
     ) -> Option<()> {
         let (below, upper) = (self.row_below(row)?, self.map.get(row)?);
         let (held, deltas) = (upper.held, upper.deltas().collect::<Vec<_>>());
-        let (mut upper, damage) = (self.map.remove(row)?, self.replica.missing_blocks.damaged(row));
+        let (mut upper, mut loose) = self.map.remove(row)?;
+        let damage = self.replica.missing_blocks.damaged(row);
         self.replica.missing_blocks.set_damaged(row, Bits::NONE);
         match how {
             RowMerge::Whole => self.edit(below, garbage, |extent, damaged, _| {
                 extent.drop_deltas(Bits::ALL);
                 std::mem::swap(extent.row, &mut upper);
+                std::mem::swap(extent.loose, &mut loose);
                 deltas.into_iter().for_each(|(block, slot)| _ = extent.put(block, slot));
                 (*extent.held, *damaged) = (held, damage);
             }),
             RowMerge::Parts { homes, slots } => {
-                let homes = homes.into_iter().map(|at| (at, upper.homes[at % EXTENT_UNITS].take()));
-                self.put(below, homes, slots, garbage);
+                self.edit(below, garbage, |extent, damaged, garbage| {
+                    let homes =
+                        homes.into_iter().map(|at| (at, upper.homes[at % EXTENT_UNITS].take()));
+                    let taken = fill(extent, homes, slots, damaged, garbage);
+                    garbage.extend(extent.loose.remove(taken).map(Garbage::Cell));
+                    for (block, cell) in loose.as_ref().iter().filter(|it| taken.contains(it.0)) {
+                        extent.loose.insert(block, cell);
+                    }
+                    loose.remove(taken).for_each(drop);
+                })
             }
+        }
+        if !Bug::MergeLeaksCells.is_planted() {
+            garbage.extend(loose.as_ref().cells().map(Garbage::Cell));
         }
         garbage.extend(upper.homes.into_iter().flatten().map(Garbage::Unit));
         garbage.extend(upper.page.map(Garbage::Page));
@@ -572,8 +575,7 @@ impl Volume {
             .0
             .or(Some(self.held_bytes()).filter(|_| !self.replica.missing_blocks.has_any_gap()));
         let is_hit = |(_, extent): &(RowId, ExtentRef)| {
-            extent.row.homes.iter().flatten().any(|unit| loss.has_unit(*unit))
-                || extent.row.page.is_some_and(|page| loss.has_unit(page.unit))
+            extent.units().any(|unit| loss.has_unit(unit))
                 || extent.deltas().any(|(_, slot)| loss.has_place(slot.place))
         };
         for extent in self
@@ -587,10 +589,13 @@ impl Volume {
                 self.drop_page(extent, false, garbage);
             }
             self.edit(extent, garbage, |extent, damaged, _| {
-                let is_gone = |block: &u8| {
-                    extent.row.homes[unit_of(*block)].is_some_and(|it| loss.has_unit(it))
-                };
-                *damaged = *damaged | extent.as_ref().at_home().iter().filter(is_gone).collect();
+                let before = extent.as_ref();
+                let is_gone = |it: &u8| before.cell(*it).is_some_and(|it| loss.has_unit(it.unit));
+                let gone: Bits = before.row.data.iter().filter(is_gone).collect();
+                *damaged = *damaged | (before.at_home() & gone);
+                for block in (before.loose.blocks() & gone).iter() {
+                    extent.loose.insert(block, None);
+                }
                 for home in &mut extent.row.homes {
                     home.take_if(|unit| loss.has_unit(*unit));
                 }
@@ -628,7 +633,7 @@ impl Volume {
         garbage.extend(self.map.into_chunks().map(|(_, chunk)| Garbage::Chunk(chunk)));
     }
 
-    /// Every change to an extent goes through here, so a unit is let go as soon as it is all zeros.
+    /// Every change to an extent goes through here, so a home or a cell is let go as soon as it is needless.
     fn edit(
         &mut self,
         row: RowId,
@@ -638,11 +643,7 @@ impl Volume {
         let mut damaged = self.replica.missing_blocks.damaged(row);
         let data = self.map.edit(row, |extent| {
             change(extent, &mut damaged, garbage);
-            for (at, home) in extent.row.homes.iter_mut().enumerate() {
-                garbage.extend(
-                    home.take_if(|_| !extent.row.data.has_any_of_group(at)).map(Garbage::Unit),
-                );
-            }
+            let_go_of_needless(extent, garbage);
             extent.row.data
         });
         self.replica.missing_blocks.set_damaged(row, damaged & data);
@@ -774,16 +775,20 @@ impl Logged {
 }
 
 impl Garbage {
-    /// The same, with a chunk taken apart into its units and pages.
+    /// The same, with a chunk taken apart into its units, pages and cells.
     pub fn into_parts(self) -> impl Iterator<Item = Self> {
         let Self::Chunk(chunk) = self else { return Some(self).into_iter().chain(Vec::new()) };
-        let units = chunk.rows().flat_map(|row| row.homes).flatten().map(Self::Unit);
-        let pages = chunk.rows().filter_map(|row| row.page).map(Self::Page);
-        None.into_iter().chain(units.chain(pages).collect::<Vec<_>>())
+        None.into_iter().chain(Vec::from_iter(chunk.rows().flat_map(Self::of_row)))
+    }
+
+    /// All that a row points to.
+    pub fn of_row(ExtentRef { row, loose, .. }: ExtentRef) -> impl Iterator<Item = Self> {
+        let units = row.homes.into_iter().flatten().map(Self::Unit);
+        units.chain(row.page.map(Self::Page)).chain(loose.cells().map(Self::Cell))
     }
 
     pub fn is_hit_by(&self, loss: &Loss) -> bool {
-        matches!(*self, Self::Unit(unit) | Self::Page(PagePointer { unit, .. }) if loss.has_unit(unit))
+        matches!(*self, Self::Unit(unit) | Self::Page(PagePointer { unit, .. }) | Self::Cell(Cell { unit, .. }) if loss.has_unit(unit))
     }
 }
 
@@ -829,16 +834,12 @@ impl View<'_> {
 
     /// Whether the block is marked as damaged, but is still where it was, and may yet read right.
     pub fn may_read_right(&self, block: u8) -> bool {
-        let has_place = self.in_log(block).is_some() || self.home(block).is_some();
+        let has_place = self.in_log(block).is_some() || self.extent.cell(block).is_some();
         self.damaged.contains(block) && self.slot(block).sum != Sum::NONE && has_place
     }
 
     pub fn slots(&self) -> impl Iterator<Item = (u8, Slot)> {
         (0..=u8::MAX).map(|block| (block, self.slot(block)))
-    }
-
-    pub fn home(&self, block: u8) -> Option<Unit> {
-        self.extent.row.homes[unit_of(block)]
     }
 }
 

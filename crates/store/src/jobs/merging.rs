@@ -1,7 +1,8 @@
 //! Merging one row into the row below it.
 //!
 //! Most blocks stay where they are, and only change rows. Data is copied only where both rows have
-//! blocks at home in the same unit: the upper row's then go through the log to the lower's home.
+//! blocks at home in the same unit: the upper row's then go through the log to the lower's home. Loose
+//! blocks that meet no such home keep their cells, however many they are. So a merge never takes more room.
 
 use baton_proto::planted::Bug;
 use bytes::Bytes;
@@ -25,8 +26,8 @@ pub fn goes_whole(volume: &Volume, row: RowId) -> bool {
 
 /// The blocks that must be copied.
 pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
-    let upper = volume.map().extent(row);
-    let left = volume.map().extent(below).at_home() & !upper.held;
+    let (upper, lower) = (volume.map().extent(row), volume.map().extent(below));
+    let left = lower.at_home() & lower.homed() & !upper.held;
     upper.at_home().iter().filter(|block| left.has_any_of_group(unit_of(*block))).collect()
 }
 
@@ -64,7 +65,7 @@ pub fn merge_down<Q: Queue>(
     }
     let damaged = volume.replica().missing_blocks.damaged(row);
     let marked: Vec<_> = damaged.iter().filter_map(|it| Some((it, view.in_log(it)?))).collect();
-    let staying = view.extent.at_home() & !copied;
+    let staying = view.extent.at_home() & view.extent.homed() & !copied;
     let homes = (0..EXTENT_UNITS).filter(|unit| staying.has_any_of_group(*unit)).collect();
 
     // No snapshot lies between the two rows, so a crash may leave any of these copies below.

@@ -19,6 +19,7 @@ mod pages;
 mod patch;
 mod prefetch;
 mod unreadable;
+mod vacating;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -39,15 +40,14 @@ use self::kept::{Kept, Overlay};
 use self::pages::Pages;
 use self::prefetch::Prefetch;
 use self::unreadable::Unreadable;
+pub use self::vacating::{Places, Route};
 use crate::bits::Bits;
 use crate::compaction::Lifted;
 use crate::drive::Queue;
 use crate::engine::{Engine, Source};
-use crate::index::{
-    ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, is_base, unit_of, within,
-};
+use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, is_base, within};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, Location, RowId, Unit, header};
+use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, Location, RowId, header};
 use crate::space::DriveLabel;
 use crate::sums::{Sum, SumKey};
 
@@ -70,24 +70,16 @@ pub enum Task {
     Check(Permit, Bits),
     /// The second half of that, if some of them have short sums: it gives those long ones.
     Lengthen(Permit),
-    /// Moves the blocks out of these homes, and lets the homes go.
-    Vacate(Permit, Vec<Unit>, Route),
+    /// Moves the blocks out of these places, and lets the places go.
+    Vacate(Permit, Places, Route),
     /// The second half of that, once the blocks have been read.
-    Rewrite(Permit, Vec<Unit>, Route),
+    Rewrite(Permit, Places, Route),
     /// Gives the row's blocks to the row below.
     MergeDown(Permit),
     /// The second half of that, once those that must be copied have been read.
     MergedDown(Permit),
     /// Ends in [`Jobs::take_loaded`].
     Load(Permit),
-}
-
-/// How the blocks of a home that is vacated reach their next one.
-#[derive(Clone, Copy)]
-pub enum Route {
-    ByCommit,
-    /// By way of [`Jobs::take_lifted`].
-    Direct,
 }
 
 /// Each clone counts as one job under way until it is dropped.
@@ -538,8 +530,7 @@ impl Jobs {
                 return true;
             }
         }
-        let stored = volume.map().extent(row).row;
-        let mut units = stored.homes.into_iter().flatten().chain(stored.page.map(|it| it.unit));
+        let mut units = volume.map().extent(row).units();
         patch::is_page_overwritten(volume, row)
             || volume.replica().unverified.contains(row.0)
             || (engine.index().needless(key) == Bits::ALL
@@ -617,16 +608,8 @@ impl Jobs {
                 }
             }
             Task::Lengthen(_) => {}
-            Task::Rewrite(_, homes, route) => {
-                for (at, blocks) in movable(engine, key, page.as_ref(), &homes, job.blocks) {
-                    match route {
-                        Route::Direct => self.lifted.extend(Lifted::new(engine, key, at, &blocks)),
-                        Route::ByCommit if engine.takes_data() => {
-                            engine.put_unit(key, blocks, true, Some(at))
-                        }
-                        Route::ByCommit => {}
-                    }
-                }
+            Task::Rewrite(_, places, route) => {
+                self.rewrite(engine, key, page.as_ref(), (places, route), &job.blocks)
             }
             Task::MergedDown(_) => self.merge_down(engine, key, page.as_ref(), &job.blocks),
             _ => self.choose(engine, job),
@@ -747,11 +730,7 @@ impl Jobs {
                 chosen
             }
             Task::Check(_, blocks) => vec![(row, *blocks & volume.map().extent(row).row.data)],
-            Task::Vacate(_, homes, _) => {
-                let view = job.pages.view(volume, row);
-                let is_there = |it: &u8| view.home(*it).is_some_and(|home| homes.contains(&home));
-                vec![(row, view.extent.at_home().iter().filter(is_there).collect())]
-            }
+            Task::Vacate(_, places, _) => vec![(row, places.blocks(volume.map().extent(row)))],
             Task::MergeDown(_) => match merging::destination(volume, row) {
                 Some(below) => vec![(row, merging::copied(volume, row, below))],
                 None => return,
@@ -967,8 +946,8 @@ impl Jobs {
                     self.resume(engine, Job { task: Task::Lengthen(permit), ..job })
                 }
             }
-            Task::Vacate(permit, homes, route) => {
-                self.resume(engine, Job { task: Task::Rewrite(permit, homes, route), ..job })
+            Task::Vacate(permit, places, route) => {
+                self.resume(engine, Job { task: Task::Rewrite(permit, places, route), ..job })
             }
             Task::MergeDown(permit) => {
                 self.resume(engine, Job { task: Task::MergedDown(permit), ..job })
@@ -1153,43 +1132,6 @@ impl Block {
 
 fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {
     engine.takes_data() || engine.space() == Space::Exhausted
-}
-
-/// A unit of an extent, with the blocks that are in its home.
-type ReadUnit = (usize, Vec<(u8, Slot, Bytes)>);
-
-/// Those of the homes whose blocks have all been read, and have not changed since. A damaged
-/// block may be the last copy, and yet read right. So it keeps its home until it does, or is replaced.
-fn movable<Q: Queue>(
-    engine: &Engine<Q>,
-    key: ExtentKey,
-    page: Option<&Page>,
-    homes: &[Unit],
-    read: Vec<Block>,
-) -> Vec<ReadUnit> {
-    let view = engine.index().volume(key.0).view(key.1, page);
-    let chosen = view
-        .extent
-        .row
-        .homes
-        .iter()
-        .enumerate()
-        .filter(|(_, home)| home.is_some_and(|it| homes.contains(&it)));
-    let needless = engine.index().needless(key);
-    let is_needed = |&(block, slot): &(u8, Slot)| match slot.place {
-        Place::Damaged => {
-            view.may_read_right(block) && view.in_log(block).is_none() && !needless.contains(block)
-        }
-        place => place == Place::Home,
-    };
-    let moves = chosen.filter_map(|(at, _)| {
-        let needed = view.slots().filter(|(block, _)| unit_of(*block) == at).filter(is_needed);
-        let with_data = |(block, slot)| {
-            Some((block, slot, read.iter().find(|it| it.number == block)?.data.clone()?))
-        };
-        Some((at, needed.map(with_data).collect::<Option<Vec<_>>>()?))
-    });
-    moves.collect()
 }
 
 fn join(mut blocks: Vec<Block>) -> Payload {

@@ -97,7 +97,7 @@ pub fn uncover<Q: Queue>(engine: &mut Engine<Q>, key @ (id, row): ExtentKey, pag
         let (version, sum) = page.slot(block);
         let is_there = extent.delta(block)?.version == version
             && sum != Sum::NONE
-            && extent.row.homes[unit_of(block)].is_some();
+            && extent.cell(block).is_some();
         is_there.then_some((block, Slot { version, place: Place::Home, sum }))
     });
     let slots: Vec<_> = found.collect();

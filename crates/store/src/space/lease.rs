@@ -375,6 +375,13 @@ impl<D: Device> Lease<D> {
         })
     }
 
+    /// How many units the pool has handed out on this drive, unless that has left it.
+    pub fn used_units(&self, id: DriveId) -> Option<u64> {
+        let ledger = self.ledger.lock();
+        let drive = ledger.drives().find(|it| it.label.id == id && !it.has_failed)?;
+        Some(drive.allocator.used_units())
+    }
+
     /// Those of them whose slabs are being emptied.
     pub fn units_to_move(&self, units: impl Iterator<Item = Unit>) -> Vec<Unit> {
         let ledger = self.ledger.lock();

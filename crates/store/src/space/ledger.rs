@@ -5,8 +5,8 @@
 //!                               88%        92%     94%          └ the logs' floors ┘
 //! ```
 //!
-//! Data counts a whole unit for each block that is still in a log and has no home yet, so that
-//! write-back never meets a full drive. The logs share whatever the data leaves.
+//! Data counts a whole unit for each block that is still in a log and has no home yet, or a cell if it is
+//! loose, so that write-back never meets a full drive. The logs share whatever the data leaves.
 //!
 //! Only a commit frees space, and a commit needs a whole slab. So the last free slabs are rationed:
 //!
@@ -124,12 +124,12 @@ struct Stock {
 /// What a shard needs beyond what it holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Demand {
-    /// Homes for the blocks in its log that have none.
+    /// For the blocks in its log that have no homes or cells yet.
     pub owed_units: u64,
     /// What its copies have yet to take. Guests may still take it first.
     pub reserved_bytes: u64,
-    /// The rows that snapshots have added to its index.
-    pub buried_rows: u64,
+    /// The rows that snapshots have added to its index, or those with data if they are more.
+    pub charged_rows: u64,
     pub log_floor_slabs: u64,
     /// What an emergency checkpoint would take, at most.
     pub emergency_slabs: u64,
@@ -520,10 +520,10 @@ impl<D: Device> Ledger<D> {
         self.capacity_without(None)
     }
 
-    /// What counts towards fullness. A snapshot's row takes memory even if its data has been trimmed,
-    /// so a node may have no more of those than it has units.
+    /// What counts towards fullness. A row takes memory even if it has one loose block, or if its data has
+    /// been trimmed. So a node may have no more of those than it has units.
     pub fn charged_units(&self) -> u64 {
-        self.data_units().max(self.sum(|it| it.demand.buried_rows))
+        self.data_units().max(self.sum(|it| it.demand.charged_rows))
     }
 
     /// How much sooner the node is full because its indexes have raised its logs' floors.

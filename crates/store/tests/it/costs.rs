@@ -3,6 +3,8 @@
 //! Every block written is zeros, and the drive keeps only what is not. So a store of gigabytes takes
 //! little memory, and still checks every block and page that it reads.
 
+mod loose;
+
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
@@ -13,7 +15,7 @@ use std::time::Duration;
 use baton_core::store::prelude::*;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::peer::Space;
-use baton_proto::{Blocks, Payload, Record, VolumeId};
+use baton_proto::{Blocks, Outcome, Payload, Record, VolumeId};
 use baton_store::drive::{Device, Lockstep, Operation, Provisioning};
 use baton_store::{Config, Stats};
 use rand::{RngExt, SeedableRng};
@@ -70,6 +72,7 @@ impl Device for CountingDisk {
 struct Trial {
     rig: Rig<Lockstep<CountingDisk>>,
     data_blocks: u64,
+    writes: u64,
     zeros: Payload,
     random: Pcg64,
 }
@@ -94,7 +97,7 @@ impl Trial {
         let data_blocks =
             size_bytes / BLOCK_BYTES as u64 * percent_full / 100 / EXTENT_BLOCKS * EXTENT_BLOCKS;
         let zeros = Payload::new(vec![0; IO_BLOCKS_MAX as usize * BLOCK_BYTES].into());
-        Self { rig, data_blocks, zeros, random: Pcg64::seed_from_u64(1) }
+        Self { rig, data_blocks, writes: 0, zeros, random: Pcg64::seed_from_u64(1) }
     }
 
     fn fill(&mut self) {
@@ -162,13 +165,14 @@ impl Trial {
         let (index, blocks) =
             (self.rig.next_index(VOLUME), Blocks { first: first as u32, count: count as u32 });
         let write = Record::Write {
-            writer: writer(index),
+            writer: writer(4 + self.writes),
             blocks,
             payload: Payload { data, sums },
             is_edge: false,
         };
         self.rig.store.append(VOLUME, entry(index, write));
-        self.rig.store.apply(VOLUME);
+        assert_eq!(self.rig.store.apply(VOLUME), Outcome::Applied);
+        self.writes += 1;
     }
 
     fn commit(&mut self) {

@@ -72,6 +72,25 @@ fn so_are_the_blocks_and_pages_of_many_layers() {
 }
 
 #[test]
+fn so_are_a_loose_block_and_its_page() {
+    let mut rig = with_pages();
+    let snapshot = rig.next_index(VOLUME);
+    rig.store.append(VOLUME, entry(snapshot, Record::Snapshot(Take { id: SnapshotId(1), cut: 0 })));
+    rig.store.apply(VOLUME);
+    for unit in 0..16 {
+        let (writer, payload) = (writer(snapshot + u64::from(unit)), payload(500, 8));
+        let blocks = Blocks { first: 16 * unit, count: 8 };
+        let write = Record::Write { writer, blocks, payload, is_edge: false };
+        rig.store.append(VOLUME, entry(rig.next_index(VOLUME), write));
+        rig.store.apply(VOLUME);
+    }
+    rig.rest(8);
+    rig.flush();
+    assert_eq!(rig.store.stats().loose_blocks, 128);
+    assert_eq!(read_in_one_trip(rig, Blocks { first: 37, count: 1 }), (payload(505, 1), 2));
+}
+
+#[test]
 fn a_write_home_that_the_drive_lost_is_found_out() {
     let (mut rig, one) = (with_pages(), Blocks { first: SECOND_EXTENT.first, count: 1 });
     let home = rig.drive().find(&block(3000))[0];

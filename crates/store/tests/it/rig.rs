@@ -129,6 +129,7 @@ impl Rig {
 
     /// Kills the process, does something to each drive, and opens the store again.
     pub fn restart(self, mut meanwhile: impl FnMut(&mut Drive)) -> Result<Self, OpenError> {
+        self.recount();
         drop((self.store, self.others));
         for disk in &self.disks {
             meanwhile(&mut disk.drive());
@@ -190,6 +191,11 @@ impl<Q: Queue> Rig<Q> {
             while store.poll_event(self.now).is_some() {}
             store.submit(self.now);
         }
+    }
+
+    #[track_caller]
+    pub fn recount(&self) {
+        ShardStore::recount(self.others.values().chain([&self.store])).unwrap();
     }
 
     pub fn select(&mut self, shard: usize) -> &mut Self {

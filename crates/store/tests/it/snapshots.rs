@@ -1,5 +1,7 @@
 //! Snapshots against a model that keeps every write, and what they cost.
 
+mod loose;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use baton_core::store::prelude::*;
 use baton_core::store::{StoreEvent, Vote};
 use baton_proto::peer::{Content, Space, Want};
 use baton_proto::{Blocks, Generation, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
-use baton_proto::{DiskId, NodeId, RackId, ShardId, State, Take, VolumeId, Writer};
+use baton_proto::{DiskId, NodeId, RackId, ShardId, State, Take, Version, VolumeId, Writer};
 use baton_store::Config;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -294,6 +296,7 @@ proptest! {
                 Action::Crash => volume = volume.crash(),
                 Action::Drain(begins) => _ = volume.rig.pool.set_draining("0", begins),
                 Action::Check => {
+                    volume.rig.recount();
                     volume.check_counts();
                     volume.check_own();
                 }
@@ -320,6 +323,7 @@ proptest! {
         for rig in [&mut volume.rig, &mut follower] {
             let stats = rig.store.stats();
             assert_eq!(stats.damaged_blocks + stats.damaged_pages, 0);
+            rig.recount();
             rig.store.remove(VOLUME, ReplicaId(1));
             rig.wait_for("all units to be freed", |rig| (rig.store.usage().used_bytes == 0).then_some(()));
         }
@@ -328,10 +332,22 @@ proptest! {
 
 #[test]
 fn blocks_in_the_cold_log_stay_with_their_snapshots_and_merge_down_with_their_rows() {
-    let config = Config { cold_log_bytes: 1 << 30, ..Config::tiny() };
+    scatter_between_snapshots(Version(20), 1);
+}
+
+/// Only their overwrites go there.
+#[test]
+fn so_do_loose_blocks_in_the_cold_log() {
+    scatter_between_snapshots(Version::NEWEST, 4);
+}
+
+/// It writes to one block in `spacing`.
+fn scatter_between_snapshots(version_if_new: Version, spacing: u32) {
+    let config = Config { cold_log_bytes: 1 << 30, version_if_new, ..Config::tiny() };
     let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
     volume.write_all(ALL);
-    let mut scattered = (0..).map(|step: u32| Blocks { first: step * 37 % ALL.count, count: 1 });
+    let mut scattered =
+        (0..).map(|step: u32| Blocks { first: step * 37 * spacing % ALL.count, count: 1 });
     let mut kept = Vec::new();
     for round in 0..12 {
         kept.push(volume.take());
@@ -422,7 +438,18 @@ fn a_new_replica_gets_many_versions_of_an_extent_a_frame_at_a_time_and_few_all_a
 
 #[test]
 fn a_store_that_snapshots_have_filled_has_room_again_once_they_are_deleted() {
-    let setup = Setup { capacity_bytes: Some(32 * MIB), ..Setup::default() };
+    fill_by_snapshots_and_delete_them(Version(20), 1);
+}
+
+#[test]
+fn so_has_one_that_their_loose_blocks_have_filled() {
+    fill_by_snapshots_and_delete_them(Version::NEWEST, 8);
+}
+
+/// Between two snapshots it writes `count` blocks of each unit.
+fn fill_by_snapshots_and_delete_them(version_if_new: Version, count: u32) {
+    let config = Config { version_if_new, ..Config::tiny() };
+    let setup = Setup { config, capacity_bytes: Some(32 * MIB), ..Setup::default() };
     let rig = Rig::open_with(vec![MemoryDisk::new(1)], MemoryQueue::default, setup).unwrap();
     let mut volume = Volume::new(rig);
     volume.write_all(ALL);
@@ -434,7 +461,8 @@ fn a_store_that_snapshots_have_filled_has_room_again_once_they_are_deleted() {
         if space(&volume.rig) == Space::Exhausted {
             break;
         }
-        volume.write(Blocks { first: first + volume.snapshots().len() as u32 % 16, count: 1 });
+        volume
+            .write(Blocks { first: first + volume.snapshots().len() as u32 % (17 - count), count });
         volume.rig.flush();
     }
     volume.rig.rest(7);

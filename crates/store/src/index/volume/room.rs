@@ -1,13 +1,15 @@
 //! The room that a volume takes, and what each kind of change would add to that.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use baton_proto::limits::{EXTENT_BLOCKS, EXTENT_BYTES};
 use baton_proto::peer::{Content, Patch, PatchBlock};
-use baton_proto::{Extent, INHERITED, Index};
+use baton_proto::{Blocks, Extent, INHERITED, Index, Version};
 
-use super::{COUNTED_EXTENTS, Volume, unit_of};
-use crate::layout::{EXTENT_UNITS, UNIT_BLOCKS, bytes};
+use super::{COUNTED_EXTENTS, Layout, Volume};
+use crate::bits::Bits;
+use crate::index::map::{ExtentRef, room_blocks};
+use crate::layout::{EXTENT_UNITS, RowId, UNIT_BLOCKS, bytes};
 
 /// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
 pub const FOOTPRINT_BYTES_MAX: u64 = 1 << 50;
@@ -16,8 +18,14 @@ impl Volume {
     /// With what its state says that its base takes, which is the same on all of its replicas.
     pub fn held_bytes(&self) -> u64 {
         let (tally, base) = (self.map.tally(), self.replica.state.base());
-        room_for(tally.data_units, tally.rows)
+        bytes(tally.room_blocks + tally.rows)
             + base.map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX))
+    }
+
+    /// How much more it would hold if none of its blocks were loose.
+    pub fn saved_bytes(&self) -> u64 {
+        let tally = self.map.tally();
+        bytes(tally.data_units * UNIT_BLOCKS - tally.room_blocks)
     }
 
     /// The rows that count as data, so that writes and trims between snapshots can't take all memory.
@@ -54,38 +62,58 @@ impl Volume {
         self.held_bytes() + self.reserved_bytes() + room_for(extents * EXTENT_UNITS as u64, extents)
     }
 
-    /// Whether this version of a block would lie in a unit that has data already.
-    pub fn has_unit_for(&self, extent: Extent, block: u8, version: Index) -> bool {
-        self.map.extent(self.row_for(extent, version)).row.data.has_any_of_group(unit_of(block))
+    /// Whether a write of these blocks would take no more room on any replica. Where blocks may be loose,
+    /// another replica may have cells for a unit that has a home here.
+    pub fn is_overwrite(&self, blocks: Blocks, format: Version) -> bool {
+        let (extent, layout) = (blocks.extent(), self.layout(format));
+        let data = self.map.extent(self.row_for(extent, Index::MAX)).row.data;
+        let with_room = if layout == Layout::Loose { data } else { data.whole_groups() };
+        (Bits::of_range(&blocks.range(), u64::from(extent) * EXTENT_BLOCKS) & !with_room).is_empty()
     }
 
-    /// Whether a patch's block would take a new unit, here or in the base.
-    pub fn needs_unit_for(&self, extent: Extent, it: &PatchBlock, base: Option<&Self>) -> bool {
-        let keeper = base.filter(|_| it.version <= INHERITED).unwrap_or(self);
-        it.content != Content::Zeros && !keeper.has_unit_for(extent, it.block, it.version)
+    /// Whether a patch's block would take more room, here or in the base.
+    pub fn needs_room_for(&self, extent: Extent, it: &PatchBlock, base: Option<&Self>) -> bool {
+        let keeper = self.keeper(it, base);
+        let row = keeper.map.extent(keeper.row_for(extent, it.version));
+        it.content != Content::Zeros && !with_room(row).contains(it.block)
     }
 
-    /// In units, with those of its base.
-    pub fn growth_by_patch(&self, patch: &Patch, base: Option<&Self>) -> u64 {
-        let extent = patch.want.extent;
-        let new = patch.blocks.iter().filter(|it| self.needs_unit_for(extent, it, base));
-        let units = new.map(|it| (self.row_for(extent, it.version), unit_of(it.block)));
-        BTreeSet::from_iter(units).len() as u64
+    /// In units, with those of its base. A unit's cells are freed only after it has taken a home.
+    pub fn growth_by_patch(&self, patch: &Patch, base: Option<&Self>, format: Version) -> u64 {
+        let (extent, mut rows) = (patch.want.extent, BTreeMap::<_, (_, Bits)>::new());
+        for it in patch.blocks.iter().filter(|it| self.needs_room_for(extent, it, base)) {
+            let (row, keeper) = (self.row_for(extent, it.version), self.keeper(it, base));
+            rows.entry(row).or_insert((keeper, Bits::NONE)).1.set(it.block, true);
+        }
+        let growth = |(row, (keeper, new)): (RowId, (&Self, Bits))| {
+            let (data, homed) = (keeper.map.extent(row).row.data, keeper.homed(row, format));
+            let of_unit = |unit: Bits| match room_blocks((data | new) & unit, homed) {
+                UNIT_BLOCKS => UNIT_BLOCKS,
+                _ => (new & unit).len(),
+            };
+            let units = (0..EXTENT_UNITS).filter(|at| new.has_any_of_group(*at));
+            units.map(|at| of_unit(Bits::of_groups(1 << at))).sum::<u64>()
+        };
+        rows.into_iter().map(growth).sum::<u64>().div_ceil(UNIT_BLOCKS)
+    }
+
+    fn keeper<'a>(&'a self, block: &PatchBlock, base: Option<&'a Self>) -> &'a Self {
+        base.filter(|_| block.version <= INHERITED).unwrap_or(self)
     }
 
     /// Whether the extent lacks a copy's worth: a layer from its very start, as after a move or the loss
-    /// of a drive, or more of an origin than it has units for. Otherwise it has only missed writes.
-    pub fn lacks_a_copy_of(&self, extent: Extent) -> bool {
+    /// of a drive, or more of an origin than it has room for. Otherwise it has only missed writes.
+    pub fn lacks_a_copy_of(&self, extent: Extent, format: Version) -> bool {
         let (gaps, replica) = (self.replica.missing_blocks.gaps(extent), &self.replica);
         let lacks = |version| gaps.iter().any(|gap| gap.contains(&version));
         match replica.state.snapshots.origin().filter(|origin| lacks(origin.version)) {
             _ if lacks(1) => true,
-            Some(origin) => self.growth_of_extent(extent, origin.index) > 0,
+            Some(origin) => self.growth_of_extent(extent, origin.index, format) > 0,
             None => replica.layers.spans().any(|span| gaps.iter().any(|it| it.start == span.start)),
         }
     }
 
-    /// Whether a revert to a snapshot that is now deleted would fill the extent with no new unit.
+    /// Whether a revert to a snapshot that is now deleted would fill the extent with no more room.
     pub fn reverts_in_place(&self, extent: Extent) -> bool {
         let snapshots = &self.replica.state.snapshots;
         let revert = snapshots.origin().filter(|origin| origin.source.is_none());
@@ -97,19 +125,24 @@ impl Volume {
         // Without reading its page, a block is known to have been trimmed since only by these.
         let blank = if top.row.page.is_none() { top.row.version } else { 0 };
         let is_later = |block| top.delta(block).map_or(blank, |it| it.version) > version;
-        needed.iter().all(|it| top.row.data.has_any_of_group(unit_of(it)) || is_later(it))
+        (needed & !with_room(top)).iter().all(is_later)
     }
 
-    /// About how many more units it would take once it was reverted to a snapshot. It goes over the
+    /// About how many more blocks it would take once it was reverted to a snapshot. It goes over the
     /// extents as [`held_alone`](Self::held_alone) does.
-    pub fn growth_by_revert(&self, snapshot: Index, from: Extent) -> (i64, Option<Extent>) {
+    pub fn growth_by_revert(
+        &self,
+        snapshot: Index,
+        from: Extent,
+        format: Version,
+    ) -> (i64, Option<Extent>) {
         let since = snapshot + 1..Index::MAX;
         let layers = || self.replica.layers.within(since.clone());
         let each = COUNTED_EXTENTS.div_ceil(layers().count().max(1));
         let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(each);
         let next = layers().filter_map(too_far).min();
         let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), since.clone());
-        (extents.into_iter().map(|it| self.growth_of_extent(it, snapshot)).sum(), next)
+        (extents.into_iter().map(|it| self.growth_of_extent(it, snapshot, format)).sum(), next)
     }
 
     /// The bytes that a clone of the versions before `end` would take. A large one's are scaled up from a sample.
@@ -125,13 +158,27 @@ impl Volume {
         sampled * extents.len() / extents.len().div_ceil(step).max(1)
     }
 
-    /// In units, by a revert.
-    fn growth_of_extent(&self, extent: Extent, snapshot: Index) -> i64 {
+    /// The blocks of a row whose units take a home however little data they have.
+    fn homed(&self, row: RowId, format: Version) -> Bits {
+        match self.layout(format) {
+            Layout::Homes => Bits::ALL,
+            Layout::Loose => self.map.extent(row).homed(),
+        }
+    }
+
+    /// In blocks, by a revert.
+    fn growth_of_extent(&self, extent: Extent, snapshot: Index, format: Version) -> i64 {
         let top = self.spans_from(snapshot).last().expect("the last span never ends");
         let copied =
             self.data(extent, 0..snapshot + 1) & self.held(extent, snapshot + 1..Index::MAX);
-        copied.groups() as i64 - self.data(extent, top).groups() as i64
+        let homed = self.homed(self.row_for(extent, Index::MAX), format);
+        room_blocks(copied, homed) as i64 - room_blocks(self.data(extent, top), homed) as i64
     }
+}
+
+/// The blocks that have their room in the row, as loose blocks or in a home.
+fn with_room(extent: ExtentRef) -> Bits {
+    extent.row.data | extent.homed().whole_groups()
 }
 
 /// Each row has a page of one block.

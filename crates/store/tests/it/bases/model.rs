@@ -169,6 +169,7 @@ impl World {
     fn assert_only_the_needed_is_kept(&mut self) {
         for (store, rig) in self.rigs.iter_mut().enumerate() {
             rig.rest(4);
+            rig.recount();
             let is_needed =
                 |at: &u32| self.heirs.values().any(|it| it.store == store && it.needs(*at));
             let kept: u64 = rig.store.bases().map(|(_, bytes)| bytes / MIB).sum();
