@@ -63,6 +63,8 @@ pub struct WriteBack {
     batch: Option<Batch>,
     /// Segments with blocks that could be neither written home nor logged again, and when to retry.
     stuck: BTreeMap<u64, Time>,
+    /// The segment that the log was in at the last step.
+    head: u64,
     rest_until: Time,
     /// The blocks that had been written to the store, and when that last changed.
     activity: (u64, Time),
@@ -139,6 +141,11 @@ impl WriteBack {
         let written = engine.stats_mut().appended_blocks + engine.stats_mut().repaired_blocks;
         if self.activity.0 != written || self.activity.1 == Time(0) {
             (self.activity, self.active_end) = ((written, now), engine.log().end());
+        }
+        // A stuck segment holds no write back, so those that have come free must not pile up.
+        let head = engine.lease().geometry().segment(engine.log().end());
+        if std::mem::replace(&mut self.head, head) != head && !engine.has_spare_slabs(0) {
+            self.stuck.values_mut().for_each(|retry_at| *retry_at = now);
         }
         if let Some(mut batch) = self.batch.take() {
             let has_more = batch.advance(engine);

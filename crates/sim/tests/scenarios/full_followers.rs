@@ -190,7 +190,8 @@ fn trim_sectors_that_a_full_follower_lacks(at_first: impl Fn(&mut World) -> Verd
             write_all_of(world, LEAD)?;
             world.inflict(Fault::Kill(2), FOREVER);
             world.run_for(ms(4000))?;
-            if !parked.is_zero() {
+            // Write-back may make room for one that is parked, before the wait for node 2 is over.
+            while !parked.is_zero() && world.refused_for_space() == 0 {
                 trim_sectors_of(world, LEAD, parked)?;
                 drain(world, parked)?;
             }

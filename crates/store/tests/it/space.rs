@@ -221,6 +221,28 @@ fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
     }
 }
 
+/// H530. Each is applied only once the next is flushed, as on a follower.
+#[test]
+fn a_stream_of_overwrites_leaves_an_exhausted_store_able_to_commit() {
+    let mut filled = Filled::new(MemoryDisk::new(1), Some(16 * MIB));
+    while filled.rig.store.has_room_for(1, RUN_BLOCKS.into()) || filled.space() != Space::Exhausted
+    {
+        filled.write(filled.fills.len());
+    }
+    let mut rig = filled.rig;
+    rig.rest(10);
+    for fill in 0..1000 {
+        rig.wait_until("room in the log", |store| store.takes_writes());
+        let one = Blocks { first: fill % 500, count: 1 };
+        rig.store.append(VOLUME, write_entry(rig.next_index(VOLUME), one, fill.into()));
+        rig.flush();
+        (0..3).for_each(|_| rig.turn(Duration::from_micros(100)));
+        if fill > 0 {
+            rig.store.apply(VOLUME);
+        }
+    }
+}
+
 #[test]
 fn scattered_blocks_and_their_pages_are_not_moved_for_ever() {
     let mut rig = Rig::tiny();
