@@ -1407,4 +1407,5 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | `blocks_in_the_cold_log_stay_with_their_snapshots…` | It runs unchanged at version 20. `so_do_loose_blocks_in_the_cold_log` tells it at 21, over a quarter of the blocks, since a loose block goes to the cold log only when it is overwritten. | Not yet reviewed. |
 | `a_rebuild_counts_the_units_of_sparse_volumes…` | Each volume still takes 24 MiB, and the demands are the same. Half are sparse and have no snapshot, and half have 12 MiB of loose blocks over one. | Not yet reviewed. |
 | `trims_of_sectors_that_a_full_follower_lacks…` | With parking, its first part goes on until a trim has been refused, and not only until one has been parked. The limits are the same. | Not yet reviewed. |
+| `check_counts`, in the store's `snapshots` | It no longer compares a snapshot's space with the model's blocks, since that is now room ([W460](bugs/W460-nothing-shows-who-fills-a-node.md)). `check_deletion` deletes half of each run's last snapshots one by one, and compares what each frees with what it was said to hold. | Not yet reviewed. |
 | `trim_sectors_of`, in the simulator's `full_followers` | Its first pass is as it was. If fewer than eight trims have been refused by then, it makes up to four more, in other blocks. | Not yet reviewed. |

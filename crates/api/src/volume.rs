@@ -46,7 +46,12 @@ pub struct Volume {
     /// A growth has been accepted, and is completed as soon as the volume has a majority.
     #[serde(default)]
     pub growing_to_bytes: Option<u64>,
+    /// Its blocks that are not zeros, with those that only its snapshots have.
     pub used_bytes: u64,
+    /// The room that each replica takes of its node: with its snapshots, its map and what a copy under
+    /// way will add, but without the image that a clone shares.
+    #[serde(default)]
+    pub occupied_bytes: u64,
     /// At most this much has no good copy on any replica. Unless it is 0, the volume is not healthy.
     #[serde(default)]
     pub unreadable_bytes: u64,

@@ -1,5 +1,6 @@
 //! `baton snapshot`
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use baton_api::{Client, Meant, Snapshot, SnapshotDisk, SnapshotExport};
@@ -56,7 +57,11 @@ enum ClusterVerb {
     },
     /// List every snapshot
     #[command(alias = "ls")]
-    List,
+    List {
+        /// Put first those that hold the most room alone
+        #[arg(long)]
+        by_space: bool,
+    },
     /// Show a snapshot, with the space that it holds alone and its exports
     #[command(alias = "get")]
     Show { name: String },
@@ -104,7 +109,13 @@ impl ClusterVerb {
                 };
                 out.one(api.take_snapshot(&name, &volumes).await?)
             }
-            Self::List => out.list(api.all::<Snapshot>().await?),
+            Self::List { by_space } => {
+                let mut snapshots = api.all::<Snapshot>().await?;
+                if by_space {
+                    snapshots.sort_by_key(|it| Reverse(it.held_bytes()));
+                }
+                out.list(snapshots)
+            }
             Self::Show { name } => out.show(&api.snapshot(&name).await?, describe),
             Self::Delete { name } => {
                 match if_found(api.snapshot(&name).await)? {

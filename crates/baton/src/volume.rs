@@ -1,5 +1,7 @@
 //! `baton volume`
 
+use std::cmp::Reverse;
+
 use baton_api::{Client, Copies, CopyFilter, Event, Limits, Replica, Salvage, Volume};
 use baton_api::{Meant, Origin, VolumeChange, VolumeCopy};
 
@@ -56,6 +58,9 @@ enum Verb {
     List {
         /// Only those with this in their own name or their VM's, or on this host
         matching: Option<String>,
+        /// Put first those that occupy the most room
+        #[arg(long)]
+        by_space: bool,
     },
     /// Show a volume as its replicas describe it
     #[command(alias = "get")]
@@ -197,7 +202,13 @@ impl Verb {
                 let meant = Meant { snapshot: Some(api.snapshot(&to).await?.id), ..volume.meant() };
                 out.one(api.meaning(meant).revert(&name, &to).await?)
             }
-            Self::List { matching } => out.list(api.matching::<Volume>(matching).await?),
+            Self::List { matching, by_space } => {
+                let mut volumes = api.matching::<Volume>(matching).await?;
+                if by_space {
+                    volumes.sort_by_key(|it| Reverse(it.occupied_bytes));
+                }
+                out.list(volumes)
+            }
             Self::Show { name } => out.show(&api.volume(&name).await?, describe),
             Self::Delete { name } => {
                 match if_found(api.volume(&name).await)? {
@@ -311,6 +322,7 @@ fn describe(volume: &Volume) -> String {
         ("name", format!("{} (v{}){unfinished}", volume.name, volume.id)),
         ("size", size::show(volume.size_bytes)),
         ("used", if_known(volume, size::show(volume.used_bytes))),
+        ("occupies", if_known(volume, size::show(volume.occupied_bytes))),
         ("health", format!("{health}{reason}")),
         ("cloned from", or_dash(from)),
         ("attachment", or_dash(volume.attachment.as_ref())),
@@ -323,7 +335,8 @@ fn describe(volume: &Volume) -> String {
 }
 
 impl Row for Volume {
-    const HEADER: &[&str] = &["NAME", "SIZE", "USED", "HEALTH", "ATTACHMENT", "OWNER", "TARGET"];
+    const HEADER: &[&str] =
+        &["NAME", "SIZE", "USED", "HEALTH", "ATTACHMENT", "OWNER", "TARGET", "OCCUPIES"];
 
     fn cells(&self) -> Vec<String> {
         vec![
@@ -334,6 +347,7 @@ impl Row for Volume {
             or_dash(self.attachment.as_ref()),
             if_known(self, or_dash(self.owner.as_ref())),
             or_dash(self.target.as_ref()),
+            if_known(self, size::show(self.occupied_bytes)),
         ]
     }
 }

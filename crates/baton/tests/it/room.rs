@@ -137,6 +137,26 @@ fn a_rebuild_counts_the_units_of_sparse_volumes_and_of_their_snapshots() {
     tenants.see_n1_go();
 }
 
+/// W460.
+#[test]
+fn lists_by_space_begin_with_what_occupies_the_most_though_it_has_the_least_data() {
+    let cluster = TestCluster::with(shape(3));
+    let [mut dense, mut sparse] = ["dense", "sparse"].map(|name| disk(&cluster, name, GIB));
+    fill(&mut dense, 0, MIB);
+    (0..4 * MIB).step_by(UNIT as usize).for_each(|at| sparse.write(at, &[1; BLOCK]).unwrap());
+    for (name, disk) in [("dense", &mut dense), ("sparse", &mut sparse)] {
+        cluster.api.snapshot(name, &[name]);
+        disk.trim(0, 4 * MIB as u32).unwrap();
+    }
+    let list = |what| cluster.baton(&format!("{what} list --by-space --json")).ok();
+    let volumes: Vec<Volume> = serde_json::from_str(&list("volume")).unwrap();
+    let volumes = volumes.iter().map(|it| (&*it.name, it.used_bytes, it.occupied_bytes / MIB));
+    assert_eq!(Vec::from_iter(volumes), [("sparse", MIB / 4, 4), ("dense", MIB, 1)]);
+    let snapshots: Vec<baton_api::Snapshot> = serde_json::from_str(&list("snapshot")).unwrap();
+    let held = snapshots.iter().map(|it| (&*it.name, it.held_bytes().unwrap() / MIB));
+    assert_eq!(Vec::from_iter(held), [("sparse", 4), ("dense", 1)]);
+}
+
 #[test]
 fn a_rebuild_under_way_gives_its_room_back_to_a_guest_that_grows() {
     let cluster = TestCluster::with(shape(4));

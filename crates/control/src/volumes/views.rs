@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use baton_api::{self as api, Page, ReplicaState, Search, VolumeHealth};
 use baton_plan::cluster::Stranded;
+use baton_plan::room::footprint_bytes;
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::{Condition, Description, Epoch, HostId, Party};
 use futures_util::future::join_all;
@@ -100,9 +101,11 @@ impl VolumeViews {
             }),
             mib => Some(format!("up to {mib} MiB can't be read: no replica has a good copy")),
         };
+        let shared_bytes = description.state.base().map_or(0, |base| base.bytes);
         api::Volume {
             size_bytes: description.state.size_blocks.min(volume.size_blocks) * BLOCK_BYTES as u64,
             used_bytes: description.used_bytes,
+            occupied_bytes: footprint_bytes(description).saturating_sub(shared_bytes),
             unreadable_bytes,
             owner: owner.map(|grant| roster.host_name(grant.host)),
             generation: owner.map_or(ownership.highest, |grant| grant.generation).0,
@@ -208,6 +211,7 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
         growing_to_bytes: volume.growing_to.map(|blocks| blocks * BLOCK_BYTES as u64),
         used_bytes: 0,
+        occupied_bytes: 0,
         unreadable_bytes: 0,
         owner: None,
         generation: 0,

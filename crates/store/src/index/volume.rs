@@ -338,18 +338,6 @@ impl Volume {
         (origin.version, self.held(extent, since..span.end))
     }
 
-    /// How many blocks of data were written in the span before a snapshot, and replaced in the span
-    /// after it. It looks at the first few extents from this one on, and says where to go on.
-    pub fn held_alone(&self, snapshot: Index, from: Extent) -> (u64, Option<Extent>) {
-        let mut spans = self.spans_from(snapshot);
-        let (before, after) = spans.next().zip(spans.next()).expect("it lies between two spans");
-        let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(COUNTED_EXTENTS);
-        let next = self.replica.layers.within(after.clone()).filter_map(too_far).min();
-        let replaced = |it| (self.data(it, before.clone()) & self.held(it, after.clone())).len();
-        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), after.clone());
-        (extents.into_iter().map(replaced).sum(), next)
-    }
-
     // Changing its log and its state.
 
     pub fn set_vote(&mut self, vote: Vote) {

@@ -106,21 +106,16 @@ impl Volume {
         check(&mut self.rig, &self.writes, true);
     }
 
-    /// Allocation, changes and space are exact.
+    /// Allocation and changes are exact.
     fn check_counts(&self) {
         let (store, snapshots) = (&self.rig.store, self.snapshots());
         let numbers = |runs: Vec<Blocks>| Vec::from_iter(runs.into_iter().flat_map(Blocks::range));
-        let mut bytes_alone = Vec::new();
         for (at, snapshot) in snapshots.iter().enumerate() {
             let before = at.checked_sub(1).map(|it| &snapshots[it]);
             let (blocks, start) = (self.as_of(snapshot.index), before.map_or(0, |it| it.index));
             let data = blocks.iter().filter(|(_, (_, fill))| *fill > 0);
             let allocated = numbers(store.allocated_in(VOLUME, snapshot, ALL));
             assert_eq!(allocated, Vec::from_iter(data.clone().map(|(block, _)| *block)));
-
-            let next = self.as_of(snapshots.get(at + 1).map_or(Index::MAX, |it| it.index));
-            let alone = data.filter(|(block, own)| own.0 > start && next[block] != **own);
-            bytes_alone.push(4096 * alone.count() as u64);
 
             let Some(before) = before else { continue };
             let told = numbers(store.written_between(VOLUME, [before, snapshot], ALL));
@@ -129,7 +124,17 @@ impl Volume {
             }
             assert!(told.iter().all(|block| blocks[block].0 > start));
         }
-        assert_eq!(self.held_alone(), bytes_alone);
+    }
+
+    /// Deletes a snapshot, which must free what it was said to hold. A footprint counts a page for each
+    /// row, and a snapshot only those that have been written.
+    fn check_deletion(&mut self, at: usize) {
+        self.merge_down();
+        let (said, before) = (self.held_alone()[at], self.rig.store.footprint_bytes(VOLUME));
+        self.delete(self.snapshots()[at].id);
+        self.merge_down();
+        let freed = before.saturating_sub(self.rig.store.footprint_bytes(VOLUME));
+        assert!((said..=said + 2 * 4096).contains(&freed), "{said} were to go, and {freed} have");
     }
 
     fn crash(mut self) -> Self {
@@ -315,6 +320,9 @@ proptest! {
         assert!(volume.repair(&mut follower, 1000) < 1000);
         check(&mut follower, &volume.writes, true);
 
+        for left in (1..=volume.snapshots().len()).rev().step_by(2) {
+            volume.check_deletion(seed as usize % left);
+        }
         volume.snapshots().into_iter().for_each(|it| volume.delete(it.id));
         volume.merge_down();
         volume.check_own();
@@ -538,7 +546,7 @@ fn a_large_snapshots_space_is_counted_in_several_steps() {
     volume.trim(Blocks { first: 0, count: 256 * EXTENTS });
     let (_, next) = volume.rig.store.held_alone(VOLUME, &volume.snapshots()[0], 0);
     assert!(next.is_some_and(|next| next < EXTENTS / 2));
-    assert_eq!(volume.held_alone(), [4096 * u64::from(EXTENTS)]);
+    assert_eq!(volume.held_alone(), [(64 << 10) * u64::from(EXTENTS)], "each block has a unit");
 }
 
 /// The peer records the second trim, since it has a gap. This replica doesn't, and then gets two gaps.

@@ -1,6 +1,7 @@
 //! The room that a volume takes, and what each kind of change would add to that.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use baton_proto::limits::{EXTENT_BLOCKS, EXTENT_BYTES};
 use baton_proto::peer::{Content, Patch, PatchBlock};
@@ -126,6 +127,31 @@ impl Volume {
         let blank = if top.row.page.is_none() { top.row.version } else { 0 };
         let is_later = |block| top.delta(block).map_or(blank, |it| it.version) > version;
         (needed & !with_room(top)).iter().all(is_later)
+    }
+
+    /// The room that a snapshot's deletion would free, in blocks. It looks at the first few extents from
+    /// this one on, and says where to go on.
+    pub fn held_alone(&self, snapshot: Index, from: Extent) -> (u64, Option<Extent>) {
+        let mut spans = self.spans_from(snapshot);
+        let (before, after) = spans.next().zip(spans.next()).expect("it lies between two spans");
+        let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(COUNTED_EXTENTS);
+        let next = self.replica.layers.within(after.clone()).filter_map(too_far).min();
+        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), after.clone());
+        let freed = |extent| {
+            let room = |span: &Range<Index>| self.room_once_merged(extent, span.clone());
+            (room(&before) + room(&after)).saturating_sub(room(&(before.start..after.end)))
+        };
+        (extents.into_iter().map(freed).sum(), next)
+    }
+
+    /// The blocks that an extent's rows in these spans would take as one row, with a page if any has one.
+    fn room_once_merged(&self, extent: Extent, versions: Range<Index>) -> u64 {
+        let ([mut data, mut homed, mut hidden], mut has_page) = ([Bits::NONE; 3], false);
+        for (_, it) in self.rows(extent, versions) {
+            (data, homed) = ((it.row.data & !hidden) | data, (it.homed() & !hidden) | homed);
+            (hidden, has_page) = (it.held | hidden, has_page || it.row.page.is_some());
+        }
+        room_blocks(data, homed) + u64::from(has_page)
     }
 
     /// About how many more blocks it would take once it was reverted to a snapshot. It goes over the
