@@ -124,10 +124,15 @@ impl Hosts {
         self.last_writes.forget(volume);
     }
 
-    /// It waits for as long as the host lives.
+    /// It waits for as long as the host lives. An agent's successor has its writes, so that is asked anew.
     async fn await_writes(&self, host: &str, disks: &[Disk]) {
         let host = Party::Host(HostId::named(host));
         self.fleet.await_dialling(|| !self.links.is_up(host)).await;
+        while self.links.await_successor(host).await && self.is_cut_short(host, disks).await {}
+    }
+
+    /// Waits for one process's writes, and says whether it has hung up instead.
+    async fn is_cut_short(&self, host: Party, disks: &[Disk]) -> bool {
         let ask = |&Disk { id: volume, generation, .. }| {
             self.links.command(host, Command::FinishWrites { volume, generation })
         };
@@ -140,8 +145,11 @@ impl Hosts {
             }
         };
         tokio::select! {
-            _ = self.links.while_responsive(host, answers) => {}
-            () = roll_calls => {}
+            answers = self.links.while_responsive(host, answers) => match answers {
+                Some(answers) => answers.iter().any(Option::is_none),
+                None => !self.links.is_up(host),
+            },
+            () = roll_calls => false,
         }
     }
 

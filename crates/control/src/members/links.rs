@@ -131,6 +131,14 @@ impl Links {
         self.switchboard.lock().is_up(member)
     }
 
+    /// Waits while the host's agent may be handing over, and says whether the host is then up.
+    pub async fn await_successor(&self, host: Party) -> bool {
+        while self.switchboard.lock().may_hand_over(host) {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+        self.is_up(host)
+    }
+
     pub fn is_responsive(&self, member: Party) -> bool {
         self.switchboard.lock().is_responsive(now(), member)
     }

@@ -35,6 +35,8 @@ const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(2);
 const ROLL_CALLS_MISSED_MAX: u64 = STALL.as_secs() / ROLL_CALL_INTERVAL.as_secs();
 /// How long the members of a lost gateway have to find another.
 const REDIAL_TIME: Duration = GATEWAY_SILENCE.saturating_mul(2);
+/// How long an agent's successor has to dial. A handover closes the agent's connection, as a crash does.
+const HANDOVER_TIME: Duration = Duration::from_secs(3);
 /// Keeps a list of members well within a frame.
 const LINKED_MAX: usize = 64 * 1024;
 /// How many of the peers' calls a host may leave unanswered before the oldest is forgotten.
@@ -100,6 +102,8 @@ pub struct Switchboard {
     members: HashMap<Party, Member>,
     /// The members that have no route, and until when they are expected back.
     redialling: HashMap<Party, Time>,
+    /// The hosts that have just hung up, and until when a successor may be starting.
+    hung_up: HashMap<Party, Time>,
     peers: HashMap<ControlId, Peer>,
     /// Machines are sent heartbeats until then.
     fit_until: Time,
@@ -141,6 +145,7 @@ impl Switchboard {
             machines: HashMap::new(),
             members: HashMap::new(),
             redialling: HashMap::new(),
+            hung_up: HashMap::new(),
             peers: HashMap::new(),
             fit_until: Time(0),
             next_heartbeat: Time(0),
@@ -157,6 +162,11 @@ impl Switchboard {
     pub fn is_responsive(&self, now: Time, member: Party) -> bool {
         let is_silent = |it: &Member| it.unheard_since.is_some_and(|since| now - since > SILENCE);
         self.members.get(&member).is_some_and(|it| !is_silent(it))
+    }
+
+    /// The host is down, but so lately that its agent may be handing over.
+    pub fn may_hand_over(&self, host: Party) -> bool {
+        self.hung_up.contains_key(&host)
     }
 
     /// The host is up, but its agent has long ignored the roll calls.
@@ -285,7 +295,7 @@ impl Switchboard {
             && let Some(members) = self.machines.remove(&machine)
         {
             self.notices.push(Notice::Disconnected(machine));
-            members.iter().for_each(|&member| self.unlink(member, Route::Direct));
+            members.iter().for_each(|&member| self.unlink(now, member, Route::Direct));
             self.gossip(&Gossip::Unlinked(members.into_iter().collect()));
         }
     }
@@ -334,6 +344,7 @@ impl Switchboard {
         }
         let silent = self.peers.iter().filter(|(_, peer)| now - peer.heard > GATEWAY_SILENCE);
         self.actions.extend(silent.map(|(&peer, _)| Action::Disconnect(Party::Control(peer))));
+        self.hung_up.retain(|_, until| now < *until);
         for (member, _) in self.redialling.extract_if(|_, until| *until <= now) {
             self.members.remove(&member);
             self.notices.push(Notice::Lost(member));
@@ -419,7 +430,7 @@ impl Switchboard {
                     some.into_iter().for_each(|it| self.link(it, Route::Via(id)))
                 }
                 Gossip::Unlinked(some) => {
-                    some.into_iter().for_each(|it| self.unlink(it, Route::Via(id)));
+                    some.into_iter().for_each(|it| self.unlink(now, it, Route::Via(id)));
                 }
                 gossip => {
                     if let Gossip::Report(shard, _) = gossip {
@@ -456,6 +467,7 @@ impl Switchboard {
 
     fn link(&mut self, member: Party, route: Route) {
         self.redialling.remove(&member);
+        self.hung_up.remove(&member);
         self.members.entry(member).or_default();
         self.reroute(member, |routes| {
             routes.retain(|&other| other != route);
@@ -465,8 +477,11 @@ impl Switchboard {
     }
 
     /// The member itself has closed that connection, or has died.
-    fn unlink(&mut self, member: Party, route: Route) {
+    fn unlink(&mut self, now: Time, member: Party, route: Route) {
         if self.reroute(member, |routes| routes.retain(|&other| other != route)) {
+            if let Party::Host(_) = member {
+                self.hung_up.insert(member, now + HANDOVER_TIME);
+            }
             self.members.remove(&member);
             self.notices.push(Notice::Lost(member));
         }

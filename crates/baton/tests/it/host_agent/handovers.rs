@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, thread};
 
-use baton_api::{Migration, socket_of};
+use baton_api::{Attachment, Migration, socket_of};
 use baton_local::{Program, Shape};
 use baton_nbd_client::Client;
 use baton_nbd_client::wire::{Command, REPLY_BYTES, Reply, Request, handshake};
@@ -117,6 +117,33 @@ fn writes_that_wait_for_a_majority_keep_their_order_though_their_client_has_left
     ["n1", "n2"].into_iter().for_each(|node| cluster.process(node).resume().unwrap());
     staying.receive().unwrap().1.unwrap();
     assert!(staying.read(0, 8192).unwrap() == [[1; 4096], [2; 4096]].concat());
+}
+
+/// L450.
+#[test]
+fn a_detach_waits_for_the_writes_that_a_successor_has_taken_over() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    cluster.baton("volume limit disk --iops 1").ok();
+    let (mut leaving, data) = (Client::connect(uri).unwrap(), noise(1, 8 * 4096));
+    for (index, sectors) in data.chunks(512).enumerate() {
+        leaving.send_write(index as u64 * 512, sectors).unwrap();
+    }
+    leaving.send_disconnect().unwrap();
+    drop(leaving);
+    let log = cluster.process("h1").entry().log;
+    thread::scope(|scope| {
+        let restart = scope.spawn(|| cluster.hand_over("h1").ok());
+        // The gap is shorter than the harness's usual pause.
+        while !restart.is_finished() && !fs::read_to_string(&log).unwrap().contains("handing over")
+        {
+            thread::yield_now();
+        }
+        assert!(cluster.api.delete("attachments/vm").status < 300);
+    });
+    cluster.baton("attachment create next --host h2 disk").ok();
+    let uri = &cluster.api.get("attachments/next").ok::<Attachment>().exports["disk"];
+    assert!(Client::connect(uri).unwrap().read(0, data.len() as u32).unwrap() == data);
 }
 
 #[test]
