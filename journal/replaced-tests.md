@@ -1409,3 +1409,9 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | `trims_of_sectors_that_a_full_follower_lacks…` | With parking, its first part goes on until a trim has been refused, and not only until one has been parked. The limits are the same. | Not yet reviewed. |
 | `check_counts`, in the store's `snapshots` | It no longer compares a snapshot's space with the model's blocks, since that is now room ([W460](bugs/W460-nothing-shows-who-fills-a-node.md)). `check_deletion` deletes half of each run's last snapshots one by one, and compares what each frees with what it was said to hold. | Not yet reviewed. |
 | `trim_sectors_of`, in the simulator's `full_followers` | Its first pass is as it was. If fewer than eight trims have been refused by then, it makes up to four more, in other blocks. | Not yet reviewed. |
+
+## A drain that raced a salvage's end
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `what_the_first_release_left…`, `what_the_second_release_left…` | Once, a drain was refused since the salvage still pinned its remnant. By the logs, no controller had led for the 4 s that a release takes. They now wait until `can-stop` agrees, so a pin that is stuck still fails them. | |

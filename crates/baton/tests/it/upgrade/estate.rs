@@ -136,6 +136,10 @@ fn leave_work_half_done_and_upgrade(from: u8) {
         site.assert_builds(SERVED, &MEMBERS.map(|name| (name.into(), Some(NEW))).into());
     });
     estate.assert_whole(2);
+    // That takes a leader of a few seconds, and until then n1 rightly can't be drained.
+    wait_until("the salvage had let go of its remnant", || {
+        cluster.baton("node can-stop n1").code == Some(0)
+    });
     let busy = [("a", "h1"), ("b", "h2")].map(|(vm, host)| api.vm(vm, host, &[vm], GIB));
     let loads = busy.each_ref().map(|vm| Load::start(&vm.exports[&vm.name]));
 
