@@ -402,7 +402,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H446](bugs/H446-a-clone-waits-for-a-dead-node.md),
   [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
   [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md),
-  [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md).
+  [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
+  [H595](bugs/H595-too-many-missed-rewinds.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),

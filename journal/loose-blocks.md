@@ -85,3 +85,20 @@ But a node now holds up to 1.9 times as much live data. So a full one with a wee
   [Compaction](../crates/store/src/compaction.rs) now empties the sparser units once one cell in nine is free, or one in 65 on a full node. Rolling snapshots never set it off, since a day's cells are freed together.
 - **Our first skewed pattern was too mild,** with 80% of the writes to a fifth of the volume. It promoted nothing, and eight looked as good as any number.
 - **A failed write first moved every block of its unit.** That freed the unit, which the pool handed straight back with its bad sector. Now only the failed blocks leave, and the unit takes no more.
+
+## What a tester found
+
+A tester who wrote none of it found no lost, mixed-up or leaked block, on real processes and together with [rewinds](rewinds.md).
+
+Three guests made scattered writes and trims, often 11 to 13 blocks to a unit, between snapshots, deletions, clones and reverts. Ten seeds made 407,000 requests and 547 reverts to the newest snapshot.
+Volumes and snapshots were compared with a model 1,700 times, whole, and with each node down in turn. Deleting everything then left 0 bytes in use.
+The faults were kills of one node or all, pauses, reboots, emptied and old disks, rot, drained and lost drives, removed nodes, and nodes that were nearly full. Two runs began on 0.3.0 and finalised under load with a node away, one of them after a rollback.
+
+| Case | Result |
+| --- | --- |
+| 1.5% of the data overwritten after one snapshot, on nodes that were 80% full | 24.5 MiB took 24 |
+| Two volumes' interleaved cells fill the nodes | ENOSPC came at 92%, and no overwrite was refused. A trim, a revert or a snapshot's deletion let writes go on |
+| On full nodes, a burst of thirteenth blocks | The nodes reached 92.1%, and a neighbour's overwrites went on |
+
+A deleted volume that still has a snapshot frees nothing, though nothing can read its top layer. A rewind before the deletion would free that.
+Not tried: failed writes to a cell, the loss of unflushed data, and several shards on a node.

@@ -40,3 +40,8 @@ So it passes the test, but makes a larger trim worse. Two other cures were too l
 `a_revert_to_a_deleted_snapshot_ends_on_full_nodes_though_it_undoes_a_trim` fails with a revert that copies.
 `a_full_cluster_reverts_to_the_newest_snapshot_and_so_gains_room_though_it_undoes_a_trim` fails without the fix, on real processes.
 The simulator's `rewinds` stories and the store's model of three replicas each catch a planted bug.
+
+## What a tester found
+
+Two volumes' scattered writes filled the nodes to 92%. A revert of one let the other write again within 2 s, also with a node away, or after all had restarted.
+In [runs under faults](../loose-blocks.md#what-a-tester-found), no undone block came back. But a replica that misses over 256 rewinds is set aside, which can stop its volume ([H595](H595-too-many-missed-rewinds.md)).

@@ -19,3 +19,8 @@ A clone's image counts for no volume. `baton capacity` shows what clones save by
 ## Tests
 
 `lists_by_space_begin_with_what_occupies_the_most_though_it_has_the_least_data`, and `check_deletion` in the store's model of snapshots.
+
+## What a tester found
+
+The case and its control pass. The volume with 25 MiB of scattered data shows that it occupies 401.6 MiB, and snapshots whose overwrites took 24 MiB of each node show 24.3.
+The figures were not checked for clones, or under faults.
