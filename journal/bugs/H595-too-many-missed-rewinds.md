@@ -9,7 +9,7 @@ Open. No data is lost.
 ## How it showed
 
 One node was paused or killed. In the next 10 s a volume was snapshotted, written and reverted 300 times, each time to a new snapshot. Then a second node was killed, and the first came back.
-Its copy became a remnant, and a write had no answer in 30 s, though two nodes were up (C10). `status` said only that a replica would catch up by itself.
+Its copy became a remnant, and a write had no answer in 30 s, though two nodes were up (C10). `status` named the remnant and the waiting requests, but called the volume served.
 
 With 240 reverts the write took 0.7 s. Release 0.3.0, whose reverts copy, passed with 300. If no second node fails, the replica is rebuilt and the remnant goes.
 
