@@ -31,3 +31,7 @@ A clone can be used at once, as before, but it counts as `filling` for as long a
 
 `a_new_clone_reads_a_block_that_has_rotted_in_every_shared_copy_but_not_in_its_snapshot`, which had been marked as failing;
 `a_new_clone_finds_the_rot_in_its_base_while_its_snapshot_can_still_mend_that`; and `a_clone_that_joins_during_a_reread_of_its_base_waits_for_another`.
+
+## What a tester found
+
+The case itself was not run again. Beside it, a block that had rotted in two of a base's three copies was found and mended before the third node was revoked, with the snapshot deleted.

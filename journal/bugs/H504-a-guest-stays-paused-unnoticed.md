@@ -22,3 +22,7 @@ Three cases are not named: any before the cluster is finalised at 21; a guest wi
 ## Tests
 
 `every_controller_names_a_guest_that_enospc_has_paused_until_it_is_resumed` and `the_status_names_a_guest_that_a_crash_has_paused_and_one_command_resumes_it`.
+
+## What a tester found
+
+Its case passes, with a real guest that ENOSPC had paused. Nothing further was tried.

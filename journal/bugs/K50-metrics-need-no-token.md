@@ -32,3 +32,7 @@ The port is plain HTTP. Whoever sees a scrape, or runs a member, has the token, 
 ## Tests
 
 `off_loopback_metrics_need_a_token_that_can_do_nothing_else_and_ends_with_its_authority` replaces `metrics_name_no_vm_to_a_caller_with_no_token`, which asked on loopback.
+
+## What a tester found
+
+Off loopback, a node and a controller gave 401 for no token, an empty or shortened one, the API's, and paths such as `/ready/../metrics`. The metrics' token got 401 from the API.

@@ -22,3 +22,7 @@ Noting the nodes' uptimes was rejected. It needs a new message, and shows nothin
 ## Tests
 
 `an_invitation_ages_while_every_controllers_machine_is_off`, and `a_reboot_spares_an_invitation_that_is_used_or_that_another_controller_still_times`.
+
+## What a tester found
+
+With one controller, an unused token outlasted a restart, and was refused after a start under another boot id. Several controllers were not tried.

@@ -24,3 +24,7 @@ A name of which the catalog has no trace in that role gets 404, unless the call 
 ## What went wrong
 
 A controller that had just become ready could be unknown to its peers for a moment, and a test that revoked it failed now and then. A controller now writes its row before it is ready, and that row counts.
+
+## What a tester found
+
+A name in another case, with another digit or in another role got 404, and so did an invited name in a role that it was not invited for.

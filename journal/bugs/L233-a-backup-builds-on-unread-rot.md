@@ -19,3 +19,8 @@ Each backup rereads only a share of what it builds on, and nothing could mend an
 
 `a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed`, which had been marked as failing; the backup crate's `tests/mending.rs`, and the seeded tests in `parity.rs`;
 and `rot_is_mended_and_a_restore_that_accepts_loss_keeps_the_rest`, with real processes.
+
+## What a tester found
+
+In two folders, one of them keyed, 1,163 bits were flipped in packs, pages, parity and manifests, over 106 rounds. Each round ran a backup, a `verify` and two prunings at once. No command failed, each restore was exact, and no parity was left behind.
+With one pack cut short and another given the wrong parity, `restore` and `verify` exited with 2. `--accept-data-loss` gave zeros in just the ranges that it listed, and the next backup was whole. No bucket was tried.

@@ -62,3 +62,8 @@ Three details of the kernel shaped it:
 ## What Baton can't tell
 
 With no word from a hypervisor, a dead guest's write and a good one's are the same bytes on the same connection. `switch` and `finish` must free a good guest's, with or without libvirt. So they are the caller's word that no earlier guest has had these devices unseen. A new migration, or new connections ([L402](L402-a-retry-disk-by-disk.md)), make that true.
+
+## What a tester found
+
+It was only read, and no way was found for a dead guest's write to land without a `switch` or `finish`.
+One lead was not tried: only the agent's memory says which devices a renewal has retired. An agent that restarts meanwhile may take a disconnected device for one that can be served again.

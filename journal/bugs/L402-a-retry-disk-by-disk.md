@@ -30,3 +30,7 @@ An attempt can be aborted though no guest had its devices. That happens if the c
 ## What a tester of the fix found
 
 The dead guest's write no longer lands, on real devices. By reading, no other order of connections gets a used device: the end of the destination's last one always aborts, and any other leaves the mark.
+
+## What a tester found
+
+Its case passes on real devices, in a guest kernel. By reading, no order of calls gives a held device out twice: the end of the destination's last connection aborts the migration, and any other end sets the flag.

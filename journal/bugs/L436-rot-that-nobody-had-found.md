@@ -38,3 +38,8 @@ Each shard that shares a volume with the node reads its copy once, two extents a
 ## What is left
 
 Nothing is read before version 21, for the write-off of a node that can't start, or for a rebuild's `--expel` of a node that is not one of only two voters.
+
+## What a tester found
+
+One block rotted on two nodes, and the third was revoked under load. It was in a volume, a snapshot, a deleted volume's snapshot, a clone's base, a merging layer, a reverted or rewound volume, or a loose block.
+It was mended first each time. With the third node dead, the revocation got 409. With `--accept-data-loss` the read was lost ([H400](H400-a-read-waits-for-an-expelled-node.md)). Write-offs were only read, and not run.

@@ -25,3 +25,7 @@ The store tries a marked block again for whoever needs its data, unless a gap ma
 ## Tests
 
 `a_block_that_was_taken_for_damaged_is_read_as_soon_as_it_reads_right`.
+
+## What a tester found
+
+With a block wrong on all three nodes, the first read after the target's copy read right again succeeded. Nothing further was tried.

@@ -29,3 +29,7 @@ A folder that refuses *more* room is still only full. `status` now names it, eve
 ## Tests
 
 `a_drive_that_answers_its_writes_with_enospc_is_failing`, and `a_file_system_that_refuses_more_room_is_named_and_is_not_failing`.
+
+## What a tester found
+
+On a loop device whose size fell to 0 under load, the drive was given up. Nothing further was tried.

@@ -15,3 +15,7 @@ Both now demand that the placed members themselves are current voters. That is a
 ## Tests
 
 `a_move_that_is_still_copying_is_not_said_to_lack_blocks`. `a_move_and_a_fill_that_wait_for_unreadable_drives…` shows that a move which is stuck is still reported.
+
+## What a tester found
+
+Its case passes: a healthy move was not said to be stuck. Nothing further was tried.

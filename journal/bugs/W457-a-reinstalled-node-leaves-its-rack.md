@@ -27,3 +27,7 @@ A join under a running node's name went on if the check that the node can stop t
 ## Tests
 
 `a_reinstalled_node_keeps_its_rack_and_cores_and_never_falls_back_on_the_systems_disk`.
+
+## What a tester found
+
+A node that was installed afresh kept its rack and cores, also when the controller had restarted in between. It was then left stopped, with a note on its drives.

@@ -21,3 +21,7 @@ To ask the bucket for its settings would need another permission. So it looks at
 ## Tests
 
 `pruning_reports_nothing_as_freed_that_a_bucket_keeps_as_old_versions`, on MinIO.
+
+## What a tester found
+
+Its case passes on a versioned bucket. Nothing further was tried.

@@ -30,3 +30,7 @@ With nodes of two sizes, ten to one, the fullest small node of four layouts gets
 ## Cost
 
 A large node gets more volumes, and so more requests, until its load counts against it. Where all of one rack of three is small, no placement helps. No format has changed.
+
+## What a tester found
+
+Its case passes: the small nodes did not fill first. Nothing further was tried.

@@ -33,3 +33,7 @@ Those in `advice.rs`, and `without_a_good_token_the_page_asks_for_one_and_shows_
 ## Cost
 
 Each status describes up to eight volumes for each absent node.
+
+## What a tester found
+
+With one of three nodes down, `status` said that no other could take its replicas, and promised no rebuild. The live page was not tried.
