@@ -1319,99 +1319,118 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_devices_writes_fail_once_their_guest_has_ended…`, `a_hold_of_version_18_fails_an_ended_guests_write…`, `a_guest_has_ended_only_while_no_domain…` | Their mechanism is gone ([L235](bugs/L235-a-dead-guests-write-that-looks-new.md)). `hypervisor.sh` tells the first one's story on a real device. An end now counts even if another guest has started. | Not yet reviewed. |
-| `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` | It is `a_busy_sources_yield_frees_a_device_only_once…`, which demands that the hold stays. The other tests of devices' writes answer the agent's new question. | Not yet reviewed. |
-| `a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish` | It was marked, and its story is now a limit ([W237](bugs/W237-a-write-dropped-after-finish.md)). Its successor pauses the agent once the call has answered. Its twin also demands the wait of 3 s. | Not yet reviewed. |
+| `a_devices_writes_fail_once_their_guest_has_ended…`, `a_hold_of_version_18_fails_an_ended_guests_write…`, `a_guest_has_ended_only_while_no_domain…` | Their mechanism is gone ([L235](bugs/L235-a-dead-guests-write-that-looks-new.md)). `hypervisor.sh` tells the first one's story on a real device. An end now counts even if another guest has started. | Model-reviewed: as strict for the new mechanism. The story now runs only where a guest kernel with `nbd.ko` is at hand. |
+| `a_dead_guests_write_is_not_applied_though_it_came_after_the_sources_last` | It is `a_busy_sources_yield_frees_a_device_only_once…`, which demands that the hold stays. The other tests of devices' writes answer the agent's new question. | Model-reviewed: stricter. It was expected to fail, and now must pass. |
+| `a_paused_agent_finishes_a_write_whose_client_disconnected_after_finish` | It was marked, and its story is now a limit ([W237](bugs/W237-a-write-dropped-after-finish.md)). Its successor pauses the agent once the call has answered. Its twin also demands the wait of 3 s. | Model-reviewed: **narrower**, as the limit is. The old story was expected to fail, and the twin is stricter. |
+
 ## Seeds that a new format has moved
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well` | Its case of small writes beside packet loss failed in a third of all seeds, at version 20 too. That case now has two tests with the same limits: one on the totals of 24 seeds, and one on each of 30, which is marked as T215. The other cases are as they were. | Not yet reviewed. The unmarked one no longer bounds a single run. |
-| `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep` | It runs all four seeds that H286's file names, and not only 40, which no longer shows the bug now that sums are longer. | Not yet reviewed. |
+| `a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well` | Its case of small writes beside packet loss failed in a third of all seeds, at version 20 too. That case now has two tests with the same limits: one on the totals of 24 seeds, and one on each of 30, which is marked as T215. The other cases are as they were. | Model-reviewed: it was **weaker**, since one bad run could hide in the totals. The reviewer asked that each seed also do 95% of the writes, and wait under 60 ms. With that, the count is judged more strictly than before, and the longest wait less so, by T215. |
+| `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep` | It runs all four seeds that H286's file names, and not only 40, which no longer shows the bug now that sums are longer. | Model-reviewed: as strict. It is expected to fail, and passes only when all four seeds do. |
 
 ## Needless ENOSPC
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `writes_that_overfill_both_followers…all_nodes_reboot`, `writes_that_overfill_one_follower…the_target_restarts` | Their stories are unchanged, and pass since W397's fix. The marks of H215 and H216 have moved to new tests, whose fault comes 10 ms after a follower fills. | Not yet reviewed. |
-| `a_full_node_sheds_just_enough…`, `a_full_node_whose_volumes_are_degraded…` | Their spare node is mostly full, since an empty one now takes more (W461). They demand the same moves. | Not yet reviewed. |
-| `one_full_disk_gives_a_clear_error…` (two), `a_disk_that_fills_while_another_node_stays_away…`, `writes_that_overfill…` with a dead follower, `trims_of_sectors_that_a_full_follower_lacks…`, `a_write_is_answered_though_a_full_node_writes_off…` | Each is told unchanged at version 20. At 21 it allows 30 s more for a [parked write](parked-writes.md). The `parking` stories demand that other requests pass meanwhile. | Not yet reviewed. |
-| `a_target_is_replaced_after…` a full follower's trims (T100) | Unchanged at version 20. At 21 its set-up ends at the first trim that is parked, since none is refused. | Not yet reviewed. |
-| The simulator's judges of P4, `judge_waits` and `demand_progress_without` | Writes and trims of a volume whose every working majority has a full node get 30 s more. Reads get none. | Not yet reviewed. |
-| `a_revert_to_a_deleted_snapshot_ends…undoes_a_trim` | It reverts as a controller now does, by a [rewind](rewinds.md), and also with a replica that has missed a write. Its three siblings are told both ways. | Not yet reviewed. |
-| The simulator's judge of catch-ups | A list of changed extents may omit a write that a rewind has undone. Half of the swarm's reverts try a rewind first. | Not yet reviewed. |
-| `a_full_cluster_refuses_a_snapshot…`, `a_standby_whose_update_has_filled…` | Each takes a later snapshot, so that the revert from which it demands 507 still copies. | Not yet reviewed. |
-| The simulator's history | It also demands that one agent's overlapping writes land in the order in which they came. | Not yet reviewed. |
+| `writes_that_overfill_both_followers…all_nodes_reboot`, `writes_that_overfill_one_follower…the_target_restarts` | Their stories are unchanged, and pass since W397's fix. The marks of H215 and H216 have moved to new tests, whose fault comes 10 ms after a follower fills. | Model-reviewed: stricter. Two stories that were expected to fail must now pass. |
+| `a_full_node_sheds_just_enough…`, `a_full_node_whose_volumes_are_degraded…` | Their spare node is mostly full, since an empty one now takes more (W461). They demand the same moves. | Model-reviewed: the same demands, on another cluster. The empty spare is left to W461's test. |
+| `one_full_disk_gives_a_clear_error…` (two), `a_disk_that_fills_while_another_node_stays_away…`, `writes_that_overfill…` with a dead follower, `trims_of_sectors_that_a_full_follower_lacks…`, `a_write_is_answered_though_a_full_node_writes_off…` | Each is told unchanged at version 20. At 21 it allows 30 s more for a [parked write](parked-writes.md). The `parking` stories demand that other requests pass meanwhile. | Model-reviewed: as strict at version 20. At 21 it is **looser** by 30 s, as the promise now is. |
+| `a_target_is_replaced_after…` a full follower's trims (T100) | Unchanged at version 20. At 21 its set-up ends at the first trim that is parked, since none is refused. | Model-reviewed: as strict at version 20. At 21 the follower has had fewer trims, so that telling is easier. |
+| The simulator's judges of P4, `judge_waits` and `demand_progress_without` | Writes and trims of a volume whose every working majority has a full node get 30 s more. Reads get none. | Model-reviewed: **looser** for writes, as the promise now is. It also excused trims of whole blocks, which the promise does not. The reviewer asked that those be excused only behind an earlier change that overlaps them. |
+| `a_revert_to_a_deleted_snapshot_ends…undoes_a_trim` | It reverts as a controller now does, by a [rewind](rewinds.md), and also with a replica that has missed a write. Its three siblings are told both ways. | Model-reviewed: stricter for a rewind. But the revert that copies, which was expected to fail, had lost its test. The reviewer asked for it back. |
+| The simulator's judge of catch-ups | A list of changed extents may omit a write that a rewind has undone. Half of the swarm's reverts try a rewind first. | Model-reviewed: as strict without a rewind. With one it takes the replica's own word for what is undone, and the judge of reads still checks the data. |
+| `a_full_cluster_refuses_a_snapshot…`, `a_standby_whose_update_has_filled…` | Each takes a later snapshot, so that the revert from which it demands 507 still copies. | Model-reviewed: as strict. Only the set-up grew. |
+| The simulator's history | It also demands that one agent's overlapping writes land in the order in which they came. | Model-reviewed: stricter. |
+
 ## Revocations of made-up names, and the metrics' token
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| Seven that revoke a name which was never a member's, in `catalog`, `half_done`, `keys`, `rebuilds`, `roster`, `up` and `hostile/grants` | They say `in_advance`, which that needs since K70's fix. They demand the same. | |
-| `metrics_name_no_vm_to_a_caller_with_no_token` | It asked on loopback, which stays open. `off_loopback_metrics_need_a_token…` asks every port and route from another machine. | |
+| Seven that revoke a name which was never a member's, in `catalog`, `half_done`, `keys`, `rebuilds`, `roster`, `up` and `hostile/grants` | They say `in_advance`, which that needs since K70's fix. They demand the same. | Model-reviewed: as strict. |
+| `metrics_name_no_vm_to_a_caller_with_no_token` | It asked on loopback, which stays open. `off_loopback_metrics_need_a_token…` asks every port and route from another machine. | Model-reviewed: stricter off loopback, where it was expected to fail. Loopback is no longer claimed. |
 
 ## Versions 18 and 19 are no longer served
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `every_member_rolls_forward_and_back_under_load…` from 0.1.0 | Deleted: no such roll exists. The roll from the last release is the same test, and `upgrade::waiting` has the new way. | |
-| `upgrade::finalising_…`, `a_node_that_has_missed_its_labels…`, `upgrade::fetches` | They start from 0.3.0, and not 0.1.0. One no longer copies a node's ballast to its 1 MiB disk. | |
-| `Site::assert_refuses` | It compares a drive's first file by its bytes, and not its time, which 0.3.0 changes by opening it. | |
-| `upgrade::estate` | From 0.1.0 and from 0.2.0. All are killed while a clone fills, and start on this build. The roll under load then goes to 0.3.0 and back. | |
-| `upgrade::{deletions, histories, holds, members}` | The old release does all that a mixed cluster did, and the upgrade is one stop. Two on rebuilds through a rolled-back controller are replaced by `an_emptied_node_host_or_catalog…`. | |
-| `upgrade::standbys`, on rebuilds before finalising | 0.2.0 makes the old catalog, and the nodes' deposits are removed before it is restored. L140's test demands that no call is answered meanwhile. | |
-| `upgrade::room`, `members::…may_not_stop…`, `before_finalising_a_job_follows…`, `a_standbys_record_names_its_cluster_only_once_finalised`, and the rig's and simulator's tests at 18 or 19 | Deleted: they tested serving at those versions. | |
-| `without_a_controller_a_node_runs…`, `a_taken_port_and_another_cluster…` | They label the folder first, since an empty node now waits. | |
+| `every_member_rolls_forward_and_back_under_load…` from 0.1.0 | Deleted: no such roll exists. The roll from the last release is the same test, and `upgrade::waiting` has the new way. | Model-reviewed: as strict for the roll that is left. |
+| `upgrade::finalising_…`, `a_node_that_has_missed_its_labels…`, `upgrade::fetches` | They start from 0.3.0, and not 0.1.0. One no longer copies a node's ballast to its 1 MiB disk. | Model-reviewed: as strict. |
+| `Site::assert_refuses` | It compares a drive's first file by its bytes, and not its time, which 0.3.0 changes by opening it. | Model-reviewed: as strict. A change of that file's bytes still shows. |
+| `upgrade::estate` | From 0.1.0 and from 0.2.0. All are killed while a clone fills, and start on this build. The roll under load then goes to 0.3.0 and back. | Model-reviewed: as strict, from one more release. The rollback to 0.1.0 has gone with that promise. |
+| `upgrade::{deletions, histories, holds, members}` | The old release does all that a mixed cluster did, and the upgrade is one stop. Two on rebuilds through a rolled-back controller are replaced by `an_emptied_node_host_or_catalog…`. | Model-reviewed: the same demands on the data. **Narrower**: no test now deletes, or replaces a host's key, while controllers of 0.3.0 and of this build are mixed. |
+| `upgrade::standbys`, on rebuilds before finalising | 0.2.0 makes the old catalog, and the nodes' deposits are removed before it is restored. L140's test demands that no call is answered meanwhile. | Model-reviewed: as strict, but for L140's test, which was **weaker**. It asked once, just after each start, where the old one held for 3 s. The reviewer asked for those 3 s. |
+| `upgrade::room`, `members::…may_not_stop…`, `before_finalising_a_job_follows…`, `a_standbys_record_names_its_cluster_only_once_finalised`, and the rig's and simulator's tests at 18 or 19 | Deleted: they tested serving at those versions. | Model-reviewed: nothing that is still served has lost its test. `racks.rs` has both stories of `can-stop`. |
+| `without_a_controller_a_node_runs…`, `a_taken_port_and_another_cluster…` | They label the folder first, since an empty node now waits. | Model-reviewed: as strict for a node that has run before. |
+
 ## The order of backups
 
-These tested rules that [descent](order-of-backups.md) has replaced. None has been reviewed yet.
+These tested rules that [descent](order-of-backups.md) has replaced.
 
-| Test | What it does now |
-| --- | --- |
-| `a_standby_goes_on_from_a_backup_that_was_dated_in_the_future` | It forged the date in the standby's record, which now disagrees with the volumes' label, and is refused. `a_standby_with_no_hold_stays_as_of_a_deleted_backup_from_the_future…` makes a real such backup, deletes it and its hold, and demands the same. |
-| `backups_are_listed_and_pruned_as_they_were_made…` | The same dates, with one volume and with seven. No marker is written now, so `a_marker_of_the_third_release…` checks when an old one goes. |
-| The four tests of a name that is in doubt | Two tests, with the same sequences. The doubt begins with the other cluster's first backup, and a failover ends it only with descent. |
-| `a_pruned_backups_cluster_is_told_by_the_later_backups_alone` | Nothing is inferred from later backups any more. `a_standby_takes_only_what_is_known_to_be_from_its_cluster` demands a refusal in both of its cases. |
-| The three tests of late backups, for L290 and L291 | One test, which demands the whole order, the newest and what pruning keeps, in each of their cases. |
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_standby_goes_on_from_a_backup_that_was_dated_in_the_future` | It forged the date in the standby's record, which now disagrees with the volumes' label, and is refused. `a_standby_with_no_hold_stays_as_of_a_deleted_backup_from_the_future…` makes a real such backup, deletes it and its hold, and demands the same. | Model-reviewed: as strict, with a real backup for the forged one. |
+| `backups_are_listed_and_pruned_as_they_were_made…` | The same dates, with one volume and with seven. No marker is written now, so `a_marker_of_the_third_release…` checks when an old one goes. | Model-reviewed: as strict with one volume. With seven it demands that nothing is pruned. |
+| The four tests of a name that is in doubt | Two tests, with the same sequences. The doubt begins with the other cluster's first backup, and a failover ends it only with descent. | Model-reviewed: stricter. The old sequences are all in doubt, and two of them sooner. |
+| `a_pruned_backups_cluster_is_told_by_the_later_backups_alone` | Nothing is inferred from later backups any more. `a_standby_takes_only_what_is_known_to_be_from_its_cluster` demands a refusal in both of its cases. | Model-reviewed: stricter on wrong backups. It now refuses a case that the old one let through. |
+| The three tests of late backups, for L290 and L291 | One test, which demands the whole order, the newest and what pruning keeps, in each of their cases. | Model-reviewed: as strict. |
 
 ## Damage that parity now mends
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `Folder::spoil` in the backup crate's `tests/damage.rs`; `a_manifest_that_cannot_be_read…`; `of_two_backups_of_one_snapshot…` | Each does the same damage, and takes that object's parity away too. They demand the same. | Not yet reviewed. |
-| `any_object_without_parity_that_is_changed…` | It strips all parity first, and demands the same. `tests/mending.rs` has the cases with parity. | Not yet reviewed. |
-| `a_vms_backups_in_a_folder_hold_only_changes…` | A backup of one changed block may send 12 KiB, where it was 8, since its parity counts. `S3::objects` leaves parity out. | Not yet reviewed. |
+| `Folder::spoil` in the backup crate's `tests/damage.rs`; `a_manifest_that_cannot_be_read…`; `of_two_backups_of_one_snapshot…` | Each does the same damage, and takes that object's parity away too. They demand the same. | Model-reviewed: as strict, for objects without parity. |
+| `any_object_without_parity_that_is_changed…` | It strips all parity first, and demands the same. `tests/mending.rs` has the cases with parity. | Model-reviewed: as strict. |
+| `a_vms_backups_in_a_folder_hold_only_changes…` | A backup of one changed block may send 12 KiB, where it was 8, since its parity counts. `S3::objects` leaves parity out. | Model-reviewed: looser by the parity's one block, and still far below a resent MiB. |
+
 ## A stopped VM's last backup
 
-Since [L414](bugs/L414-a-stopped-vms-last-writes.md)'s fix a detached VM's job is listed until that backup is made. Neither change has been reviewed yet.
+Since [L414](bugs/L414-a-stopped-vms-last-writes.md)'s fix a detached VM's job is listed until that backup is made.
 
-| Test | What it does now |
-| --- | --- |
-| `a_vm_that_is_often_stopped_is_overdue_all_the_same` | It waits for the job to say `stopped`, where it waited for it to go. It demands the same. |
-| `let_the_job_rest`, for H190 and W210 | It gives the volume to an exempt VM, so that the job still rests with no worker. They demand the same. |
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_vm_that_is_often_stopped_is_overdue_all_the_same` | It waits for the job to say `stopped`, where it waited for it to go. It demands the same. | Model-reviewed: as strict. |
+| `let_the_job_rest`, for H190 and W210 | It gives the volume to an exempt VM, so that the job still rests with no worker. They demand the same. | Model-reviewed: as strict. |
 
 ## Bugs that became limits
 
 [The arguments were attacked](attacks-on-limits.md) by the author of these changes, who wrote neither fix.
 
-| Test | What it does now |
-| --- | --- |
-| `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long` (W319) | It was expected to fail. `a_write_beside_one_full_node_is_refused_once_another_has_been_away_for_30_s` has the same faults, and demands no refusal for 29.5 s, and one within 5 s more. |
-| `a_late_beginning_does_nothing_without_a_revision_either` (W294) | It was expected to fail. `a_late_call_without_its_guard_acts_on_whatever_has_the_name` demands the refusal with `if_revision`, and that no disk moves without it. |
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_write_beside_one_full_node_waits_for_a_replica_with_room_that_is_away_for_long` (W319) | It was expected to fail. `a_write_beside_one_full_node_is_refused_once_another_has_been_away_for_30_s` has the same faults, and demands no refusal for 29.5 s, and one within 5 s more. | Model-reviewed: it pins the limit from both sides. The old demand has been given up. |
+| `a_late_beginning_does_nothing_without_a_revision_either` (W294) | It was expected to fail. `a_late_call_without_its_guard_acts_on_whatever_has_the_name` demands the refusal with `if_revision`, and that no disk moves without it. | Model-reviewed: the old demand has been given up, as the limit says. |
+
 ## Stories that loose blocks changed
 
 Each relied on scattered blocks under a snapshot [taking a unit each](loose-blocks.md).
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_store_that_snapshots_have_filled_has_room_again…` | It runs unchanged at version 20. `so_has_one_that_their_loose_blocks_have_filled` tells it at 21, with eight blocks of each unit in place of one. | Not yet reviewed. |
-| `blocks_in_the_cold_log_stay_with_their_snapshots…` | It runs unchanged at version 20. `so_do_loose_blocks_in_the_cold_log` tells it at 21, over a quarter of the blocks, since a loose block goes to the cold log only when it is overwritten. | Not yet reviewed. |
-| `a_rebuild_counts_the_units_of_sparse_volumes…` | Each volume still takes 24 MiB, and the demands are the same. Half are sparse and have no snapshot, and half have 12 MiB of loose blocks over one. | Not yet reviewed. |
-| `trims_of_sectors_that_a_full_follower_lacks…` | With parking, its first part goes on until a trim has been refused, and not only until one has been parked. The limits are the same. | Not yet reviewed. |
-| `check_counts`, in the store's `snapshots` | It no longer compares a snapshot's space with the model's blocks, since that is now room ([W460](bugs/W460-nothing-shows-who-fills-a-node.md)). `check_deletion` deletes half of each run's last snapshots one by one, and compares what each frees with what it was said to hold. | Not yet reviewed. |
-| `trim_sectors_of`, in the simulator's `full_followers` | Its first pass is as it was. If fewer than eight trims have been refused by then, it makes up to four more, in other blocks. | Not yet reviewed. |
+| `a_store_that_snapshots_have_filled_has_room_again…` | It runs unchanged at version 20. `so_has_one_that_their_loose_blocks_have_filled` tells it at 21, with eight blocks of each unit in place of one. | Model-reviewed: as strict. |
+| `blocks_in_the_cold_log_stay_with_their_snapshots…` | It runs unchanged at version 20. `so_do_loose_blocks_in_the_cold_log` tells it at 21, over a quarter of the blocks, since a loose block goes to the cold log only when it is overwritten. | Model-reviewed: as strict. |
+| `a_rebuild_counts_the_units_of_sparse_volumes…` | Each volume still takes 24 MiB, and the demands are the same. Half are sparse and have no snapshot, and half have 12 MiB of loose blocks over one. | Model-reviewed: the same demands. A volume that is both sparse and under a snapshot is no longer tried. |
+| `trims_of_sectors_that_a_full_follower_lacks…` | With parking, its first part goes on until a trim has been refused, and not only until one has been parked. The limits are the same. | Model-reviewed: as strict. The new loop has no bound, so it hangs if no trim is ever refused. |
+| `check_counts`, in the store's `snapshots` | It no longer compares a snapshot's space with the model's blocks, since that is now room ([W460](bugs/W460-nothing-shows-who-fills-a-node.md)). `check_deletion` deletes half of each run's last snapshots one by one, and compares what each frees with what it was said to hold. | Model-reviewed: **narrower**: it checked each snapshot after every run against a model, and now checks some against the store's own footprint, within two blocks. |
+| `trim_sectors_of`, in the simulator's `full_followers` | Its first pass is as it was. If fewer than eight trims have been refused by then, it makes up to four more, in other blocks. | Model-reviewed: stricter. |
 
 ## A drain that raced a salvage's end
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `what_the_first_release_left…`, `what_the_second_release_left…` | Once, a drain was refused since the salvage still pinned its remnant. By the logs, no controller had led for the 4 s that a release takes. They now wait until `can-stop` agrees, so a pin that is stuck still fails them. | |
+| `what_the_first_release_left…`, `what_the_second_release_left…` | Once, a drain was refused since the salvage still pinned its remnant. By the logs, no controller had led for the 4 s that a release takes. They now wait until `can-stop` agrees, so a pin that is stuck still fails them. | Model-reviewed: as strict on the data and the load. The release of the pin now has the tests' usual patience. |
+
+## Changes that the review found unlisted
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_bookmark_outlasts_an_upgrade_restarts_and_a_rollback`, `a_restored_bookmark_is_void` | Their successors try more restores ([L401](bugs/L401-a-node-restored-in-place.md)). | Model-reviewed: stricter on restores. The demand on a rollback has gone, since that now counts as a reboot, as the changelog says. |
+| `a_guest_paused_by_a_restart_of_its_agent…`, `a_guest_is_not_paused_by_a_restart…` | They say "crash", which is what they did. | Model-reviewed: as strict. |
+| `an_abort_leaves_the_source_its_disks_in_version_19_too` (K22) | 0.2.0 begins the migration, and the cluster is upgraded before the claim. | Model-reviewed: as strict. It is still expected to fail. |
+| `a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed` | It flips a bit and leaves the parity, and is no longer marked. | Model-reviewed: stricter. |
+| `a_host_that_is_off_is_waited_for…` | It runs with three controllers on etcd. | Model-reviewed: as strict. |
+| `a_large_snapshots_space_is_counted…`, the store's `costs` | The first expects a unit for each block, since space is now room. The second asserts that its writes are applied. | Model-reviewed: as strict, and stricter. |
+| `a_node_joins_before_its_shards_report…` | It expects two connections, since an empty node first asks for the version. | Model-reviewed: as strict. |
+| `a_dead_process_is_reported_as_refusing…`, `the_alerts_fire_when_they_should`, `samples` | An address of its own; a file for the token; an old sample is expected at version 20. | Model-reviewed: as strict. |
+| `workloads/faults/busy-moves.toml` | It is new. No other workload has changed, nor has `check`, the benchmark's checker or `.config`. | Model-reviewed: nothing is looser. |
