@@ -225,12 +225,16 @@ fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
 #[test]
 fn a_stream_of_overwrites_leaves_an_exhausted_store_able_to_commit() {
     let mut filled = Filled::new(MemoryDisk::new(1), Some(16 * MIB));
-    while filled.rig.store.has_room_for(1, RUN_BLOCKS.into()) || filled.space() != Space::Exhausted
-    {
-        filled.write(filled.fills.len());
+    let has_room = |filled: &Filled| filled.rig.store.has_room_for(1, RUN_BLOCKS.into());
+    // Each rest frees some of the log, until the data has had the last spare slab.
+    while has_room(&filled) {
+        while has_room(&filled) {
+            filled.write(filled.fills.len());
+        }
+        filled.rig.rest(10);
     }
+    assert_eq!(filled.space(), Space::Exhausted);
     let mut rig = filled.rig;
-    rig.rest(10);
     for fill in 0..1000 {
         rig.wait_until("room in the log", |store| store.takes_writes());
         let one = Blocks { first: fill % 500, count: 1 };
