@@ -22,3 +22,14 @@ None. To wait for the rebuild would no longer test its pace.
 ## Tests
 
 That test, which has no mark.
+
+## Seen again
+
+Two tests failed in one run of the suite, on a machine with a load of about 80 whose one disk also served several builds.
+
+| Workload | What failed | On the calm machine, before and after version 21's fixes, two runs each |
+| --- | --- | --- |
+| `disk-empty` | The second node was killed before the first was rebuilt. The median write took 190 ms | It passed. The median write took 1.5 to 1.9 ms before, and 1.5 to 1.7 after |
+| `link-full` | A write stalled for 11.2 s | The longest write took 6.1 to 6.8 s before, and 6.2 to 6.6 after |
+
+Both tests keep their data on that disk, and their set-up was slow too. So we take the disk for the cause, but did not measure it.
