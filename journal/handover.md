@@ -95,3 +95,8 @@ There a restart took about 1.5 times as long as a reload. It has not been timed 
 - `no_write_lands_after_a_later_one_however_often_the_agent_is_replaced` loses and delays requests and answers around the real agent, and catches both planted bugs.
 - `baton-sim --handovers` adds handovers to a seed's own faults and held migrations.
 - `host_agent/handovers.rs` has real connections, cut at any byte. `libvirt/handovers.rs` has a guest, and `hypervisor.sh` a block device.
+
+## What a tester found
+
+Both agents were handed over 1,600 times under overlapping, half-sent and unread requests on several connections, with held migrations, parked writes, growth and failing nodes. Every read was right, but a detach dropped a guest's last writes ([L450](bugs/L450-a-detach-meets-a-handover.md)).
+So were 3,000 connections at once, a long zeroing over 39 restarts, and 50 kills in the middle. With libvirt hung a restart took 3 s, and no write waited over 30 ms. A restart to 0.3.0 was refused, and the agent went on.

@@ -41,3 +41,5 @@ A node opens its stores at their own version, and then raises it, as a finalisat
 ## What a tester found
 
 Three clusters of 0.1.0 and three of 0.2.0 were killed under load, and started on this release, whose members were killed eight times as they took over. Each reached version 20 by itself, and was finalised. Every sector and snapshot read right, with each node down in turn.
+
+Three more had a clone and an open migration, and an emptied node, an emptied host or a dead node. Two first waited on this release and went back to their own. Each then took 25 kills as it rose, went to 0.3.0 and back, and was finalised with all its data.

@@ -35,3 +35,8 @@ The edge of a trim is a write, and is parked like one. The new answer needs vers
 - A full target that was cut off from one follower parked writes, though its two followers had room and reached each other. Before, it had given ENOSPC. Seed 899 of the lasting faults found that. Such a target now hands over to the follower that it reaches, before it parks anything.
 - A dead guest's parked write could land under the next guest ([W530](bugs/W530-a-dead-guests-parked-write.md)). The simulator's guests never leave an agent that runs on.
 - The simulator's history took two overlapping writes of one guest for concurrent, so it could not have seen one overtake a parked write. It now demands their order.
+
+## What a tester found
+
+Reads, trims and snapshots passed a parked write at once. A dead guest's parked write landed under the next guest ([W530](bugs/W530-a-dead-guests-parked-write.md)), and no longer does, with a handover in between or without.
+An overwrite is refused needlessly if the full node is behind ([W531](bugs/W531-an-overwrite-beside-a-full-node-that-is-behind.md)).

@@ -30,3 +30,7 @@ The controller asks for a rewind if the target's state allows one. If a snapshot
 ## What went wrong
 
 The simulator's judge of catch-ups demanded that the list of changed extents have every acknowledged write. Four of 800 seeds failed on writes that had been undone.
+
+## What a tester found
+
+Some 1,800 reverts to the newest snapshot were mixed with other reverts, clones and deletions, while a node was killed, paused, rebooted or emptied. Most were on nearly full nodes, and with loose blocks. Every sector that was read was right.
