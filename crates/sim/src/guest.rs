@@ -101,6 +101,18 @@ struct Pending {
     verb: Verb,
     operation: Operation,
     issued_at: Time,
+    /// When the last earlier change that overlapped it was answered, or else when it was issued.
+    unblocked_at: Time,
+}
+
+impl Pending {
+    fn is_change_under(&self, other: &Operation) -> bool {
+        let Operation { volume, sectors, .. } = &self.operation;
+        matches!(self.verb, Verb::Write | Verb::Trim)
+            && *volume == other.volume
+            && sectors.start < other.sectors.end
+            && other.sectors.start < sectors.end
+    }
 }
 
 pub struct Guest {
@@ -154,12 +166,20 @@ impl Guest {
         self.pending.values().next().map(|pending| pending.issued_at)
     }
 
-    /// The same, but for its writes and trims of these volumes.
+    /// The same, but for what may be parked in these volumes: writes, and trims with a partial block.
+    /// Any other trim is excused only while an earlier change that overlaps it is unanswered.
     pub fn oldest_request_but_changes_of(&self, volumes: &[VolumeId]) -> Option<Time> {
-        let is_excused = |it: &&Pending| {
-            matches!(it.verb, Verb::Write | Verb::Trim) && volumes.contains(&it.operation.volume)
+        let unexcused_since = |(id, it): (&u64, &Pending)| match it.verb {
+            _ if !volumes.contains(&it.operation.volume) => Some(it.issued_at),
+            Verb::Read | Verb::Status => Some(it.issued_at),
+            Verb::Write => None,
+            Verb::Trim => {
+                let mut earlier = self.pending.range(..id).map(|(_, earlier)| earlier);
+                let is_blocked = earlier.any(|earlier| earlier.is_change_under(&it.operation));
+                (is_whole_blocks(&it.operation.sectors) && !is_blocked).then_some(it.unblocked_at)
+            }
         };
-        self.pending.values().find(|it| !is_excused(it)).map(|pending| pending.issued_at)
+        self.pending.iter().filter_map(unexcused_since).min()
     }
 
     pub fn next_burst(&self, load: &Load) -> Option<Time> {
@@ -221,8 +241,13 @@ impl Guest {
         logbook: &mut Logbook,
         wiretap: &mut Wiretap,
     ) -> Verdict {
-        let Pending { verb, operation, issued_at } =
-            self.pending.remove(&id).expect("it awaits it");
+        let answered = self.pending.remove(&id).expect("it awaits it");
+        for (_, later) in self.pending.range_mut(id..) {
+            if answered.is_change_under(&later.operation) {
+                later.unblocked_at = now;
+            }
+        }
+        let Pending { verb, operation, issued_at, .. } = answered;
         logbook.answered += 1;
         logbook.longest_stall = logbook.longest_stall.max(now - issued_at);
         if let Some(latencies) = &mut logbook.latencies {
@@ -240,8 +265,7 @@ impl Guest {
             Ok(_) => Fate::Acknowledged,
             Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
             Err(error) => {
-                let Range { start, end } = operation.sectors;
-                let has_edge = verb == Verb::Trim && !(start | end).is_multiple_of(BLOCK_SECTORS);
+                let has_edge = verb == Verb::Trim && !is_whole_blocks(&operation.sectors);
                 let needs_room = verb == Verb::Write || (has_edge && logbook.had_snapshots);
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
                 let was_unreadable = |span: &Range<Time>| span.start <= now && issued_at < span.end;
@@ -308,7 +332,7 @@ impl Guest {
                     .for_each(|it| it.note_issued(self.author.generation, id));
             }
         }
-        self.pending.insert(id, Pending { verb, operation, issued_at: now });
+        self.pending.insert(id, Pending { verb, operation, issued_at: now, unblocked_at: now });
         (id, DiskKey { volume, generation: self.author.generation }, io)
     }
 }
@@ -331,10 +355,13 @@ fn choose_sectors(verb: Verb, load: &Load, dice: &mut Dice) -> Range<u64> {
     start..(end - dice.below(BLOCK_SECTORS)).max(start + 1)
 }
 
+fn is_whole_blocks(sectors: &Range<u64>) -> bool {
+    (sectors.start | sectors.end).is_multiple_of(BLOCK_SECTORS)
+}
+
 /// Whether a change travels as a single record. The fence may fall between the parts of any other.
 fn is_one_record(sectors: &Range<u64>) -> bool {
     let (first, last) = (sectors.start / BLOCK_SECTORS, (sectors.end - 1) / BLOCK_SECTORS);
-    let is_whole = (sectors.start | sectors.end).is_multiple_of(BLOCK_SECTORS);
     let fits = last - first < IO_BLOCKS_MAX && first / EXTENT_BLOCKS == last / EXTENT_BLOCKS;
-    first == last || (is_whole && fits)
+    first == last || (is_whole_blocks(sectors) && fits)
 }

@@ -120,17 +120,26 @@ fn a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well() {
     }
 }
 
-/// One run's longest wait is a matter of chance, so this adds up those of many.
+/// T215's 50 ms, with some slack, since a change to stored sizes reshuffles the seeds.
+const LOSSY_WAIT_MAX: Duration = ms(60);
+
+/// One run's longest wait is a matter of chance. So each has a cap, and only their total is compared.
 #[test]
 fn a_follower_that_loses_packets_does_not_slow_small_writes_on_average() {
-    let total = |fault| {
-        let runs = (1..=24).map(|seed| beside(fault, SMALL_WRITES, seed));
-        runs.fold((0, Duration::ZERO), |all, run| (all.0 + run.0, all.1 + run.1))
-    };
-    std::thread::scope(|scope| {
-        let usual = scope.spawn(|| total(Fault::Kill(2)));
-        assert_as_good(total(LOSS), usual.join().unwrap());
+    let seeds = 1..=24;
+    let runs = |fault| Vec::from_iter(seeds.clone().map(|seed| beside(fault, SMALL_WRITES, seed)));
+    let (lossy, dead) = std::thread::scope(|scope| {
+        let dead = scope.spawn(|| runs(Fault::Kill(2)));
+        (runs(LOSS), dead.join().unwrap())
     });
+    for (seed, (&(done, longest), &(usual, _))) in seeds.zip(lossy.iter().zip(&dead)) {
+        assert!(done >= usual * 95 / 100, "seed {seed} did {done} writes, against {usual}");
+        assert!(longest < LOSSY_WAIT_MAX, "a write of seed {seed} took {longest:?}");
+    }
+    let total = |runs: Vec<(usize, Duration)>| {
+        runs.iter().fold((0, Duration::ZERO), |all, run| (all.0 + run.0, all.1 + run.1))
+    };
+    assert_as_good(total(lossy), total(dead));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Rebuilds around the end of version 19, whose schedules and standbys are in the catalog alone.
 
+use std::time::{Duration, Instant};
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -14,6 +16,16 @@ fn without_deposits(pair: &Pair, act: impl FnOnce()) {
     paths.iter().for_each(|it| std::fs::remove_file(it).unwrap());
 }
 
+fn assert_keeps_refusing(pair: &Pair) {
+    let began = Instant::now();
+    wait_until("it had refused for 3 s", || {
+        let asked_after = began.elapsed();
+        let status = pair.second.api.send("GET", "backup-schedules", "").status;
+        assert_eq!(status, 503, "after {asked_after:?}");
+        asked_after >= Duration::from_secs(3)
+    });
+}
+
 /// L140. The controller is killed after it has committed the version.
 #[test]
 fn no_call_is_answered_until_the_nodes_have_the_schedules() {
@@ -22,11 +34,10 @@ fn no_call_is_answered_until_the_nodes_have_the_schedules() {
     let before = pair.schedules();
     without_deposits(&pair, || {
         pair.upgrade();
-        let list = || pair.second.api.send("GET", "backup-schedules", "").status;
-        assert_eq!(list(), 503);
+        assert_keeps_refusing(&pair);
         pair.second.process("c1").kill().unwrap();
         pair.second.revive("c1");
-        assert_eq!(list(), 503);
+        assert_keeps_refusing(&pair);
     });
     assert_eq!(pair.schedules(), before);
     pair.lose_catalog();
