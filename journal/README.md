@@ -239,6 +239,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L320](bugs/L320-an-update-cuts-off-the-last-writes.md),
   [L321](bugs/L321-a-new-controller-fences-at-once.md),
   [L400](bugs/L400-a-backup-of-an-unfinished-restore.md), [L414](bugs/L414-a-stopped-vms-last-writes.md), [L415](bugs/L415-a-copied-clusters-socket.md),
+  [L465](bugs/L465-a-killed-restore-without-its-attachment.md), [L466](bugs/L466-a-run-between-two-surveys.md), [L467](bugs/L467-pruned-for-a-namesake-with-as-much-data.md),
   [L325](bugs/L325-a-rebuild-expels-beside-unfound-rot.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
@@ -306,7 +307,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
   [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md), [W530](bugs/W530-a-dead-guests-parked-write.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W460](bugs/W460-nothing-shows-who-fills-a-node.md), [W461](bugs/W461-small-nodes-fill-first.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
-  [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md),
+  [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md), [W555](bugs/W555-namesakes-from-0.2.0.md),
   [W452](bugs/W452-a-restore-lacks-a-disk.md), [W458](bugs/W458-a-restore-drops-limits.md),
   [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),

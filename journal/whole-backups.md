@@ -31,10 +31,10 @@ The figures are computed, for a VM with 1 TiB of data, of which 1 GiB changes be
 - **A reader that finds a pack damaged leaves a mark,** so the backup after a `verify` never builds on what that found. A mark only causes a read, so a wrong one harms nothing.
 - **A volume's identity is its id and a sum of the cluster's authority,** since every cluster counts from 1. It is handed on from backup to backup, and so outlasts a replacement of the authority.
 - **Manifests of 0.2.0 have no identity.** Such a disk counts as the same volume as the next of its name if they share a pack, or if the cluster said so when the next was made.
-  Between two of 0.2.0's, the very same size and amount of data count too, or each `--full` of an idle VM would be kept for ever.
+  Two of 0.2.0's that are blank and of one size count too. So did any two with the same amount of data, until [L467](bugs/L467-pruned-for-a-namesake-with-as-much-data.md).
 
 **What is left.** Rot that changes no listing, and that no reader with the right to write has met, can be in up to 15 backups of a large VM before it is mended.
-Two namesakes that 0.2.0 backed up, with exactly the same size and amount of data, count as one. A controller of 0.2.0 gives no ids, so backups made through one count as 0.2.0's.
+A controller of 0.2.0 gives no ids, so backups made through one count as 0.2.0's.
 
 ## What went wrong
 

@@ -1,5 +1,9 @@
 # L400: a half-filled volume became the VM's newest backup
 
+## Status
+
+Fixed from version 21. Before it, [L465](L465-a-killed-restore-without-its-attachment.md) is left.
+
 ## How it showed
 
 A backup ran from cron while its VM was being restored under the same name. It snapshotted the half-filled volume, and exited with 0. Later restores and a standby then gave a disk that the VM never had (D1, D6).

@@ -1,5 +1,9 @@
 # L414: a stopped VM's last writes were never backed up
 
+## Status
+
+Narrowed. [L466](L466-a-run-between-two-surveys.md) is left.
+
 ## How it showed
 
 It was found by reading. A VM under the default schedule wrote, and was detached. Up to a period of its writes were in no backup for as long as it stayed so, and nothing was overdue (D5).

@@ -1,5 +1,9 @@
 # W451: a restore by name gave another cluster's VM
 
+## Status
+
+Narrowed. [W555](W555-namesakes-from-0.2.0.md) is left.
+
 ## How it showed
 
 Two clusters had each backed up a VM named `db` to one repository, once. The first restored `db`, got the second's disk, and exited with 0 (D6).

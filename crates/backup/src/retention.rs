@@ -123,9 +123,10 @@ impl Vm {
 
     /// Whether a disk that has no identity is of the same volume as the next of its name.
     async fn continues(&self, next: &Disk, id: BackupId, disk: &Disk) -> Result<bool> {
-        let is_rewrite = next.identity.is_none()
-            && (next.size_bytes, next.data_bytes) == (disk.size_bytes, disk.data_bytes);
-        if is_rewrite || next.follows == Some(id) {
+        // Blank disks have no pack to share, and nothing to lose.
+        let are_blank = next.identity.is_none()
+            && (next.size_bytes, next.data_bytes, disk.data_bytes) == (disk.size_bytes, 0, 0);
+        if are_blank || next.follows == Some(id) {
             return Ok(true);
         }
         let packs = |disk: &Disk| self.all_packs(disk.pages.values().copied().collect());

@@ -286,6 +286,20 @@ async fn backups_without_identities_expire_though_no_rule_keeps_the_one_that_fol
     assert_eq!(vm.backups().await.unwrap(), [ids[7], ids[9], ids[11]]);
 }
 
+/// L467.
+#[tokio::test]
+async fn a_backup_without_identities_outlives_a_namesake_with_as_much_data() {
+    let vm = open(Arc::new(InMemory::new()), None).await.unwrap();
+    for number in 0..2 {
+        let mut disk = Model { snapshots: number, writes: 100 * number, ..Model::default() };
+        disk.write(0..8);
+        let mut new = disk.snapshot(None);
+        new.disks[0].identity = None;
+        vm.back_up(new, Arc::new(())).await.unwrap();
+    }
+    assert_eq!(vm.expiry(LAST).await.unwrap().expired, []);
+}
+
 /// H177.
 #[test]
 fn a_bucket_that_is_full_is_told_from_one_that_fails() {

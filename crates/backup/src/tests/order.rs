@@ -314,3 +314,17 @@ async fn a_damaged_manifest_is_passed_over_only_for_a_later_backup() {
         assert_eq!(newest(&vm).await, Ok(next.id));
     }
 }
+
+/// The second cluster's VM only shares the name.
+#[tokio::test]
+async fn no_date_decides_against_a_cluster_whose_backups_are_all_of_the_second_release() {
+    baton_known_bug::known_bug!("W555" fails with "the name stands for one of two VMs");
+    let mut found = Vec::new();
+    for release in [Release::Second, Release::Third] {
+        let vm = new_vm().await;
+        back_up_as(Release::Second, &vm, snapshot(&vm, "a-1", 1, 1).await).await;
+        back_up_as(release, &vm, snapshot(&vm, "b-1", 1, 2).await).await;
+        found.push(newest(&vm).await);
+    }
+    assert!(found.iter().all(Result::is_err), "the name stands for one of two VMs: {found:?}");
+}

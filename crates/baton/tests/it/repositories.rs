@@ -249,7 +249,8 @@ fn the_default_schedule_covers_new_vms_spares_exempt_ones_and_keeps_nothing_of_t
     wait_until("it was backed up", || job()["last"].is_string());
     assert_eq!((count(&cluster, "backup-jobs"), count(&cluster, "snapshots")), (1, 1));
     assert_eq!(site.json(&cluster, "backup list")[0]["vm"], "vm");
-    assert!(!cluster.baton("status").ok().contains("backup"));
+    let status = cluster.baton("status").ok().replace(std::env::temp_dir().to_str().unwrap(), "");
+    assert!(!status.contains("backup"), "{status}");
 
     cluster.api.delete("attachments/vm").ok::<Value>();
     wait_until("its job had ended", || job().is_null());

@@ -468,3 +468,35 @@ pub fn key(vm: Option<&str>) -> &str {
 fn by_key<R: Row>(rows: Vec<R>) -> BTreeMap<String, R> {
     rows.into_iter().map(|row| (row.key(), row)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+    use crate::rig::Rig;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_run_between_two_surveys_is_owed_a_backup() {
+        baton_known_bug::known_bug!("L466" fails with "no backup is due for the short run");
+        let rig = Rig::new().await;
+        let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
+        let default = json!({ "repository": "/r", "every_s": 86_400 });
+        let mut transaction = rig.catalog.transaction();
+        transaction.put::<BackupSchedule>(&from_value(default).unwrap());
+        transaction.commit().await.unwrap();
+        for (vm, is_surveyed) in [("long", true), ("short", false)] {
+            rig.add_volume(vm).await;
+            let new = from_value(json!({ "name": vm, "host": "h1", "volumes": [vm] })).unwrap();
+            attachments.attach(&new).await.unwrap();
+            if is_surveyed {
+                schedules.survey().await.unwrap();
+            }
+            let intent = Intent::new(Meant::default(), Caller::new(|| true));
+            attachments.detach(vm, &intent).await.unwrap();
+            schedules.survey().await.unwrap();
+            let due = schedules.due("/r", false).unwrap().items;
+            assert!(due.iter().any(|it| it.attachment == vm), "no backup is due for the {vm} run");
+        }
+    }
+}

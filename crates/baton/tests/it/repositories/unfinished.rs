@@ -73,6 +73,24 @@ fn what_a_killed_restore_or_import_has_left_can_only_be_deleted() {
     attach(&cluster, "vm", &["r-db", "base"]);
 }
 
+#[test]
+fn a_killed_restores_volume_stays_guarded_without_its_attachment_at_version_20() {
+    baton_known_bug::known_bug!("L465" fails with "the half-filled volume was backed up");
+    let (pair, site) = (Pair::at_version_19(), Site::new(None));
+    pair.upgrade();
+    let cluster = &pair.second;
+    fill(&pair.first.api.vm("db", "h1", &["db"], GIB).exports["db"], 1, 1);
+    site.back_up(&pair.first, "");
+    pause_at_attach(&site, cluster, "backup restore db", "db", || {}).end_with(Signal::KILL);
+    let back_up = || site.run(cluster, "backup create db --host h2");
+    back_up().failed(4, "is unfinished");
+    let attachment = cluster.api.volume("db").attachment.unwrap();
+    cluster.baton(&format!("attachment delete {attachment}")).ok();
+    back_up();
+    let listed = site.json(cluster, "backup list");
+    assert!(listed[1].is_null(), "the half-filled volume was backed up");
+}
+
 /// L400. These are the calls of release 0.3.0, and of any release before version 21.
 #[test]
 fn a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name() {
