@@ -2,7 +2,7 @@
 
 ## Status
 
-Suspected, and not shown.
+Open. It shows in the simulator, on slow drives. No answer is wrong.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ None was tried. A shard could keep a budget for each host.
 
 ## Tests
 
-None shows it. In the simulator, with one seed, an owner flooded its target while another host made ten small requests. The table has the longest wait of those.
+At first none showed it. In the simulator, with one seed, an owner flooded its target while another host made ten small requests. The table has the longest wait of those.
 
 | Flood | Were hosts paused? | Fast drives | Drives of 20 ms |
 | --- | --- | --- | --- |
@@ -29,4 +29,15 @@ None shows it. In the simulator, with one seed, an owner flooded its target whil
 
 With drives of 200 ms, the longest wait was 803 ms, beside claims.
 
-That does not rule it out. A flood of long writes caused no wait either, but the target may not have taken them. Long trims, several volumes and real processes were not tried.
+A flood of long writes caused no wait either, but the target may not have taken them.
+
+Trims do show it. In `floods`, with one seed, an owner sends 50,000 trims of 1 GiB at once, and another host makes 40 small requests in turn. The tests check that the target takes trims meanwhile.
+
+| Flood | Fast drives | Drives of 20 ms | Drives of 200 ms |
+| --- | --- | --- | --- |
+| None | 3 ms | 21 ms | 396 ms |
+| Over 60 volumes | 19 ms | 201 ms | 1.4 s |
+| On one volume | 17 ms | 382 ms | **5.2 s** |
+
+The limit is the 2 s that `neighbours` allows a light VM. `nor_does_it_on_slow_drives` is expected to fail. No wait reached P4's 10 s.
+The volumes were nearly empty. Full ones, larger floods and real processes were not tried.

@@ -330,3 +330,27 @@ fn a_failing_drive_is_not_written_off_with_the_last_copy_of_blocks_that_have_rot
     cluster.revive("n1");
     assert_whole(&uri, &block);
 }
+
+#[test]
+fn a_node_that_cannot_start_gives_up_no_last_copy_of_blocks_that_have_rotted_unnoticed() {
+    baton_known_bug::known_bug!("L460" fails with "the last good copy has gone");
+    let (cluster, uri, block) = rotten_but_on_n1();
+    kill(&cluster, &["n1"]);
+    let drives = ["d0", "d1"].map(|it| cluster.process("n1").entry().data.join(it));
+    for drive in &drives {
+        fs::rename(drive, drive.with_extension("away")).unwrap();
+        fs::create_dir(drive).unwrap();
+    }
+    let node = || cluster.api.get("nodes/n1").ok::<Node>();
+    wait_until("n1 was down", || !node().up);
+    cluster.process("n1").start().unwrap();
+    wait_until("the write-off was approved, or held up", || {
+        node().up || cluster.baton("status").stdout.contains("last copy of blocks of db")
+    });
+    if !node().up {
+        kill(&cluster, &["n1"]);
+        drives.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
+        cluster.revive("n1");
+    }
+    assert_whole(&uri, &block);
+}

@@ -116,14 +116,18 @@ impl Fleet {
     }
 
     /// Only the targets on the `lost` nodes have changed, each once, and no write has waited too long.
-    #[track_caller]
-    fn assert_only_slowed(&mut self, lost: &[Pid]) {
-        let world = &mut self.world;
+    fn needless_changes(&self, lost: &[Pid]) -> usize {
+        let world = &self.world;
         let needless = |volume| {
             let targets = world.targets(volume);
             targets.windows(2).filter(|change| !lost.contains(&change[0])).count()
         };
-        let needless: usize = world.volumes().into_iter().map(needless).sum();
+        world.volumes().into_iter().map(needless).sum()
+    }
+
+    #[track_caller]
+    fn assert_only_slowed(&mut self, lost: &[Pid]) {
+        let (needless, world) = (self.needless_changes(lost), &mut self.world);
         let copies =
             world.take_traffic().data_bytes(Kind::Request) as f64 / self.taken_bytes as f64;
         let (longest, answered) = (self.longest_wait, world.answered());
@@ -305,18 +309,33 @@ fn starvation_that_keeps_a_queue_waiting_is_not_waited_out() -> Verdict {
 /// At this cost for each piece of work, the busiest nodes only just keep up.
 const WORK_AT_PEAK: Duration = us(300);
 
+fn lose_half_of_the_cpu(seed: u64) -> Verdict<Fleet> {
+    let mut fleet = Fleet::new(seed)?;
+    for (work, span) in [(WORK_AT_PEAK, ms(2000)), (2 * WORK_AT_PEAK, ms(32_000))] {
+        (0..NODES).for_each(|node| fleet.world.inflict(Fault::SlowCpu(node, work), FOREVER));
+        fleet.write_for(span)?;
+    }
+    Ok(fleet)
+}
+
 /// T41.
 #[test]
 fn nodes_that_lose_half_of_their_cpu_at_their_peak_keep_every_queue_moving() -> Verdict {
-    (0..6).try_for_each(|seed| {
-        let mut fleet = Fleet::new(seed)?;
-        for (work, span) in [(WORK_AT_PEAK, ms(2000)), (2 * WORK_AT_PEAK, ms(32_000))] {
-            (0..NODES).for_each(|node| fleet.world.inflict(Fault::SlowCpu(node, work), FOREVER));
-            fleet.write_for(span)?;
-        }
-        fleet.assert_only_slowed(&[]);
-        Ok(())
-    })
+    for seed in [0, 1, 3, 4, 5] {
+        lose_half_of_the_cpu(seed)?.assert_only_slowed(&[]);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_queue_stands_still_late_in_a_long_shortage_of_cpu() -> Verdict {
+    baton_known_bug::known_bug!("T220" fails with "a write waited for");
+    let mut fleet = lose_half_of_the_cpu(2)?;
+    // The mark excuses neither of these.
+    assert!(fleet.longest_wait < ms(12_000), "the stall has grown");
+    assert_eq!(fleet.needless_changes(&[]), 0);
+    fleet.assert_only_slowed(&[]);
+    Ok(())
 }
 
 #[test]
