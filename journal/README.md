@@ -240,7 +240,11 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L321](bugs/L321-a-new-controller-fences-at-once.md),
   [L400](bugs/L400-a-backup-of-an-unfinished-restore.md), [L414](bugs/L414-a-stopped-vms-last-writes.md), [L415](bugs/L415-a-copied-clusters-socket.md),
   [L465](bugs/L465-a-killed-restore-without-its-attachment.md), [L466](bugs/L466-a-run-between-two-surveys.md), [L467](bugs/L467-pruned-for-a-namesake-with-as-much-data.md),
-  [L325](bugs/L325-a-rebuild-expels-beside-unfound-rot.md).
+  [L325](bugs/L325-a-rebuild-expels-beside-unfound-rot.md),
+  [L401](bugs/L401-a-node-restored-in-place.md), [L402](bugs/L402-a-retry-disk-by-disk.md),
+  [L436](bugs/L436-rot-that-nobody-had-found.md), [L450](bugs/L450-a-detach-meets-a-handover.md),
+  [L460](bugs/L460-a-write-off-at-a-start-reads-no-copy.md), [L461](bugs/L461-drives-of-zeros-pass-for-new.md),
+  [L462](bugs/L462-drive-add-empties-a-last-copy.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
@@ -309,7 +313,12 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W460](bugs/W460-nothing-shows-who-fills-a-node.md), [W461](bugs/W461-small-nodes-fill-first.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md), [W555](bugs/W555-namesakes-from-0.2.0.md),
   [W452](bugs/W452-a-restore-lacks-a-disk.md), [W458](bugs/W458-a-restore-drops-limits.md),
-  [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md).
+  [W400](bugs/W400-a-rebuild-calls-a-running-node-absent.md),
+  [W453](bugs/W453-a-damaged-ova.md), [W454](bugs/W454-eio-outlasts-the-damage.md),
+  [W455](bugs/W455-a-dead-drive-that-answers-enospc.md), [W456](bugs/W456-a-healthy-move-is-said-to-be-stuck.md),
+  [W457](bugs/W457-a-reinstalled-node-leaves-its-rack.md), [W459](bugs/W459-a-versioned-bucket-frees-nothing.md),
+  [W463](bugs/W463-advice-that-would-not-work.md), [W510](bugs/W510-a-volume-with-only-quarantined-copies.md),
+  [W512](bugs/W512-a-former-vm-takes-its-name-back.md), [W531](bugs/W531-an-overwrite-beside-a-full-node-that-is-behind.md).
 - **Security:** [K1](bugs/K1-import-follows-an-image.md), [K2](bugs/K2-disk-kept-after-an-abort.md), [K3](bugs/K3-planted-authority.md),
   [K4](bugs/K4-force-during-a-replacement.md), [K5](bugs/K5-revoked-node-and-a-starting-controller.md), [K6](bugs/K6-returning-node-and-revoked-members.md),
   [K7](bugs/K7-strangers-on-the-api.md), [K8](bugs/K8-trims-of-an-empty-volume.md), [K9](bugs/K9-memory-without-bound.md),
@@ -326,7 +335,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [K43](bugs/K43-a-restart-renews-a-join-token.md), [K50](bugs/K50-metrics-need-no-token.md), [K55](bugs/K55-a-held-destination-halts-a-volume.md),
   [K44](bugs/K44-a-token-gains-an-outage.md),
   [K60](bugs/K60-a-token-gains-a-reboot.md),
-  [K66](bugs/K66-a-host-floods-a-shard.md).
+  [K66](bugs/K66-a-host-floods-a-shard.md),
+  [K70](bugs/K70-a-misspelt-revocation.md).
 - **Hangs and crashes:** [H1](bugs/H1-a-store-deadlocks-on-space.md), [H2](bugs/H2-floors-exceed-the-free-slabs.md), [H3](bugs/H3-detours-use-up-the-slabs.md),
   [H4](bugs/H4-unbounded-connections.md), [H5](bugs/H5-stalling-follower.md), [H6](bugs/H6-hung-drive-holds-calls.md),
   [H7](bugs/H7-hung-target-and-a-distant-follower.md), [H8](bugs/H8-elections-on-slow-drives.md), [H9](bugs/H9-targets-that-spoil-reads.md),
@@ -404,7 +414,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
   [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md),
   [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
-  [H595](bugs/H595-too-many-missed-rewinds.md).
+  [H595](bugs/H595-too-many-missed-rewinds.md),
+  [H500](bugs/H500-the-benchmarks-libvirt-names-no-disk.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),
   [T7](bugs/T7-a-majority-that-loses-packets.md), [T8](bugs/T8-drives-that-carry-a-quarter.md), [T9](bugs/T9-a-switch-waits-for-every-disk.md),
@@ -434,4 +445,5 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T175](bugs/T175-a-deep-queue-on-full-slow-nodes.md),
   [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md),
   [T172](bugs/T172-a-voter-that-missed-a-demotion-holds-up-a-reboot.md),
-  [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md).
+  [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md),
+  [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed in version 21. It lost no data, and reads were right.
+Fixed in version 21 for a revert to the newest snapshot. Any other revert still copies, and for that it is open. It lost no data, and reads were right.
 
 ## How it showed
 
