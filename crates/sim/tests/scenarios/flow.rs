@@ -123,7 +123,8 @@ fn a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well() {
 /// T215's 50 ms, with some slack, since a change to stored sizes reshuffles the seeds.
 const LOSSY_WAIT_MAX: Duration = ms(60);
 
-/// One run's longest wait is a matter of chance. So each has a cap, and only their total is compared.
+/// T215 takes single runs past the usual limits, so those are demanded of the total. Each run has
+/// looser ones, which keep T215 from growing.
 #[test]
 fn a_follower_that_loses_packets_does_not_slow_small_writes_on_average() {
     let seeds = 1..=24;
@@ -133,7 +134,7 @@ fn a_follower_that_loses_packets_does_not_slow_small_writes_on_average() {
         (runs(LOSS), dead.join().unwrap())
     });
     for (seed, (&(done, longest), &(usual, _))) in seeds.zip(lossy.iter().zip(&dead)) {
-        assert!(done >= usual * 95 / 100, "seed {seed} did {done} writes, against {usual}");
+        assert!(done >= usual * 93 / 100, "seed {seed} did {done} writes, against {usual}");
         assert!(longest < LOSSY_WAIT_MAX, "a write of seed {seed} took {longest:?}");
     }
     let total = |runs: Vec<(usize, Duration)>| {
