@@ -1327,7 +1327,7 @@ Each of these had such a reboot go on with no controller, which is [L171](bugs/L
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well` | Its case of small writes beside packet loss failed in a third of all seeds, at version 20 too. That case now has two tests with the same limits: one on the totals of 24 seeds, and one on each of 30, which is marked as T215. The other cases are as they were. | Model-reviewed: it was **weaker**, since one bad run could hide in the totals. The reviewer asked that each seed also do 95% of the writes, and wait under 60 ms. Seed 1 does 94.8%, which is T215 too, so the unmarked test asks 93%. That figure is not reviewed. Only the marked test holds single runs to the first limits. |
+| `a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well` | Its case of small writes beside packet loss failed in a third of all seeds, at version 20 too. That case now has two tests with the same limits: one on the totals of 24 seeds, and one on each of 30, which is marked as T215. The other cases are as they were. | Model-reviewed: it was **weaker**, since one bad run could hide in the totals. The reviewer asked that each seed also do 95% of the writes, and wait under 60 ms. Seed 1 does 94.8%, which is T215 too, so the unmarked test asks 93%. A second reviewer ran it: the worst seeds do 94.1% and 94.8%, and the other 22 over 95%. So it is **looser** for one run, by two points and in its longest wait, and stricter in having 24 seeds. The first limits still bind the total, and the marked test. No floor that passes today is much tighter. |
 | `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep` | It runs all four seeds that H286's file names, and not only 40, which no longer shows the bug now that sums are longer. | Model-reviewed: as strict. It is expected to fail, and passes only when all four seeds do. |
 
 ## Needless ENOSPC
@@ -1419,7 +1419,7 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `what_the_first_release_left…`, `what_the_second_release_left…` | Once, a drain was refused since the salvage still pinned its remnant. By the logs, no controller had led for the 4 s that a release takes. They now wait until `can-stop` agrees, so a pin that is stuck still fails them. | Model-reviewed: as strict on the data and the load. The release of the pin now has the tests' usual patience. |
+| `what_the_first_release_left…`, `what_the_second_release_left…` | Once, a drain was refused since the salvage still pinned its remnant. By the logs, no controller had led for the 4 s that a release takes. They now wait until `can-stop` agrees, so a pin that is stuck still fails them. | Model-reviewed twice: as strict on the data and the load. The wait comes after the estate is checked, and before the load begins. It is **looser** in time: whatever makes `can-stop` refuse, and not only the pin, may now last 60 s after the upgrade. No promise bounds that. |
 
 ## Changes that the review found unlisted
 
@@ -1434,7 +1434,7 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | `a_node_joins_before_its_shards_report…` | It expects two connections, since an empty node first asks for the version. | Model-reviewed: as strict. |
 | `a_dead_process_is_reported_as_refusing…`, `the_alerts_fire_when_they_should`, `samples` | An address of its own; a file for the token; an old sample is expected at version 20. | Model-reviewed: as strict. |
 | `workloads/faults/busy-moves.toml` | It is new. No other workload has changed, nor has `check`, the benchmark's checker or `.config`. | Model-reviewed: nothing is looser. |
-| `what_the_first_release_left…`, `what_the_second_release_left…` | Once, a drain was refused since the salvage still pinned its remnant. By the logs, no controller had led for the 4 s that a release takes. They now wait until `can-stop` agrees, so a pin that is stuck still fails them. | |
+| `the_default_schedule_covers_new_vms…` | It takes the temporary folder's path out of `status` before it demands that the word "backup" is absent. | Model-reviewed: as strict. Every warning of backups has that word outside its paths. |
 
 ## A seed that shows an open bug
 

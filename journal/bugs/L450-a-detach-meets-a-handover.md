@@ -31,3 +31,7 @@ For 3 s after a host has hung up, a detach waits for it to dial again, and then 
 ## Cost
 
 A detach within 3 s of an agent's crash waits for the rest of that time. A successor that takes longer still loses the writes, as a silent agent does.
+
+## What a tester found
+
+No write was missing in 40 tries on real processes: a detach or an unplug within 30 ms of a handover, with the agent cut off from the nodes for 5 s, with twelve handovers in a row, and with the controller killed meanwhile.

@@ -24,3 +24,8 @@ That holds only for blank disks, which have nothing to lose. To compare the data
 ## Cost
 
 The backup before each full one of 0.2.0 stays until it is deleted by hand. That was already so unless the amounts were equal.
+
+## What a tester found
+
+Two namesakes that 0.2.0 backed up from one image both outlived a pruning, since equal data shares no pack.
+One lead was not tried: a shared pack still counts as proof of one volume, and a namesake may resume a run whose hold was left after its backup was listed.

@@ -25,4 +25,4 @@ The target then looks again after half as long again, so it may notice late. A d
 `a_follower_that_loses_packets_slows_small_writes_in_no_run`, which is expected to fail in one of 30 seeds.
 `a_follower_that_loses_packets_does_not_slow_small_writes_on_average` holds the totals of 24 seeds to the same limits.
 Its mean longest wait is 31 ms against 12.6, and it does 97.5% of the writes.
-Each of those runs must also do 93% of the writes, and wait under 60 ms. The worst do 94.8%, and wait 45 ms.
+Each of those runs must also do 93% of the writes, and wait under 60 ms. The worst run does 94.1%, and the longest wait is 45 ms.
