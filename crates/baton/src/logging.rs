@@ -58,7 +58,8 @@ impl Logging {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
-        tracing_subscriber::registry().with(self.log).with(Muffler::default()).with(lines).init();
+        let filter = self.log.with_target(audit::TARGET, Level::INFO);
+        tracing_subscriber::registry().with(filter).with(Muffler::default()).with(lines).init();
     }
 }
 
@@ -111,7 +112,14 @@ impl Queue {
             let (bytes, queued) = (mem::take(&mut backlog.bytes), backlog.queued);
             let audited = mem::take(&mut backlog.audited);
             drop(backlog);
-            log.write_all(&bytes).ok();
+            let mut rest = &bytes[..];
+            // A log that fails keeps audit lines waiting, as one that blocks does.
+            while let Err(written) = write_some(&mut log, rest)
+                && !audited.is_empty()
+            {
+                rest = &rest[written..];
+                thread::sleep(WRITE_WAIT);
+            }
             drop(audited);
 
             let mut backlog = self.lock();
@@ -127,6 +135,15 @@ impl Queue {
             }
         }
     }
+}
+
+/// If it fails, it says how much it has written.
+fn write_some(log: &mut impl Write, bytes: &[u8]) -> Result<(), usize> {
+    let mut written = 0;
+    while written < bytes.len() {
+        written += log.write(&bytes[written..]).ok().filter(|it| *it > 0).ok_or(written)?;
+    }
+    Ok(())
 }
 
 struct Lines(Arc<Queue>);
@@ -255,6 +272,30 @@ mod tests {
         });
         let dropped = queue.lock().dropped;
         assert_eq!(dropped, 0, "the audit line was dropped");
+    }
+
+    /// H640.
+    #[test]
+    fn a_log_that_fails_gets_each_audit_line_once_it_recovers() {
+        /// Each of its writes fails, or takes one byte, by turns.
+        struct Failing(bool, std::sync::mpsc::Sender<u8>);
+        impl Write for Failing {
+            fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+                self.0 = !self.0;
+                match self.0 {
+                    true => Err(io::ErrorKind::StorageFull.into()),
+                    false => Ok(self.1.send(bytes[0]).map_or(0, |()| 1)),
+                }
+            }
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let (sender, written) = std::sync::mpsc::channel();
+        let queue = Queue::start(Failing(false, sender));
+        Line { is_audited: true, ..queue.line() }.write_all(b"ab\n").unwrap();
+        drop(queue.has_written.wait_while(queue.lock(), |it| it.written == 0));
+        assert_eq!(Vec::from_iter(written.try_iter()), b"ab\n");
     }
 
     #[test]
