@@ -37,11 +37,11 @@ A controller that reboots with no working peer, while nodes of two racks are dow
 
 ## What is left
 
-- A call that was answered while fewer than two racks could flush has one witness, or none.
+- A call that was answered while fewer than two racks were up has one witness, or none.
 - A machine that goes back with its memory does not know that it has stopped. It answers until it hears a witness.
 
 ## What a tester found
 
 Three controllers and their etcd went back to just before a call, after a power cut that left one node off. The catalog was found out each time, also when the call was repeated at a second controller. 0.3.0 took it for current.
 With one node paused, down, or unable to flush its mark, no call or step of a migration took over 0.5 s.
-When no two racks can flush, a call is confirmed all the same, and `status` says nothing: [W540](W540-a-call-with-no-witness.md).
+When no two racks could flush, a call was confirmed all the same, and `status` said nothing: [W540](W540-a-call-with-no-witness.md).

@@ -1,6 +1,6 @@
 # W540: a call is confirmed with no witness, though every rack is up
 
-**Open.** It is what [W280](W280-an-old-catalog-that-most-nodes-vouch-for.md)'s fix leaves.
+**Fixed.** It is what [W280](W280-an-old-catalog-that-most-nodes-vouch-for.md)'s fix left.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ With that flush hanging on two of three nodes, each changing call took 3 s, and 
 
 ## Fix
 
-None was built. `status` should name the nodes that don't flush. A call could get 503 while two racks are up and have not flushed, unless it is one that recovery needs.
+While nodes of two racks are up, a call that two racks have not witnessed gets 503, after up to 10 s. The answer and `status` name the nodes. The change is made all the same, and a repeat confirms it.
+
+No call is exempt. A revocation takes effect though it gets 503, and with fewer than two racks up nothing is refused. Upkeep's moves wait 3 s and go on, since a log contradicts a catalog that lacks one.
+
+The test showed a second way. A repeat at another controller has nothing to commit, so that controller's last flush passed for its witness. A call that commits nothing now makes an empty commit first.
 
 ## Tests
 
-None yet.
+`no_controller_confirms_a_call_that_two_racks_are_up_to_witness_and_do_not`.

@@ -413,6 +413,7 @@ impl Controller {
             &Holdups::new(&catalog, &links, &fleet, &write_offs, &approvals, &votes),
             &node_problems,
             &schedules,
+            &witnesses,
         );
         let takeovers = Takeovers::new(&catalog, &targets, &fleet);
         let admissions = Admissions::new(&catalog, &links, &fleet, &registrar, &keys, &exports);

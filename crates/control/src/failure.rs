@@ -400,6 +400,11 @@ pub enum Failure {
     )]
     Unconfirmed,
     #[error(
+        "the change is made, but nodes in two racks have not saved the catalog's mark, so a restored \
+         catalog could undo it. Mend the disks of these nodes' `data` folders, and try again: {0}"
+    )]
+    Unwitnessed(String),
+    #[error(
         "node {0} is not used until a majority of the nodes has saved that it is a member: start \
          those that are down, or `baton cert revoke` those that are lost"
     )]
@@ -488,7 +493,7 @@ impl Failure {
             Changed(..) | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             MayBeLeftOut => Code::Unavailable,
-            HungUp | LogBlocked | Overtaken(..) | Unconfirmed => Code::Unavailable,
+            HungUp | LogBlocked | Overtaken(..) | Unconfirmed | Unwitnessed(_) => Code::Unavailable,
             NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) | Rereading(..) => Code::Unavailable,

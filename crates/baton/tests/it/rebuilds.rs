@@ -327,6 +327,42 @@ fn a_catalog_from_just_before_a_power_cut_answers_no_call() {
     });
 }
 
+/// W540. A folder in the file's place fails each save of a mark.
+#[test]
+fn no_controller_confirms_a_call_that_two_racks_are_up_to_witness_and_do_not() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    // Each controller's commits so far have their witnesses.
+    for api in &apis {
+        api.post("backup-schedules", json!({ "repository": "/r", "every_s": 3600 })).ok::<Value>();
+    }
+    let files = ["n2", "n3"].map(|it| cluster.process(it).entry().data.join("catalog-marks"));
+    let spoil = |file: &PathBuf| {
+        wait_until("the file was replaced", || {
+            drop(fs::remove_file(file));
+            fs::create_dir(file).is_ok()
+        });
+    };
+    files.iter().for_each(spoil);
+    // Only the first of these has anything to commit.
+    let withdraw = |api: &Api| api.send("DELETE", "default-backup-schedule", "");
+    for api in &apis {
+        let answer = withdraw(api);
+        assert_eq!(answer.status, 503, "{answer:?}");
+        let problems = status(api).problems;
+        assert!(problems.iter().any(|it| it.message.ends_with("mark: n2, n3")), "{problems:?}");
+    }
+
+    fs::remove_dir(&files[0]).unwrap();
+    assert_eq!(withdraw(&apis[0]).status, 204);
+    assert!(!status(&apis[0]).problems.iter().any(|it| it.message.contains("catalog's mark")));
+
+    // With one rack up, calls are needed more than witnesses.
+    spoil(&files[0]);
+    kill(&cluster, &["n2", "n3"]);
+    wait_until("a call was confirmed", || withdraw(&apis[0]).status == 204);
+}
+
 /// W280. The call changes no log, and the power fails as soon as it is answered.
 #[test]
 fn a_restored_controller_waits_for_a_witness_of_its_last_call_though_most_nodes_are_up() {

@@ -146,12 +146,12 @@ impl Gate {
             // It may take effect though this controller does not live to answer it.
             let body = String::from_utf8_lossy(&body);
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, "begun");
+            let mark = self.witnesses.mark();
             let response = caller.serve(next.run(request)).await;
             let status = response.status().as_u16();
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, status);
             if response.status().is_success() {
-                let left = ANSWER_MAX.saturating_sub(began.elapsed());
-                drop(timeout(left, self.witnesses.flush()).await);
+                self.witnesses.confirm(mark, ANSWER_MAX.saturating_sub(began.elapsed())).await?;
             }
             Ok(response)
         });

@@ -1,12 +1,13 @@
 //! Has nodes flush the catalog's mark, so that no catalog from before a call can pass for current after it.
 //!
 //! A controller that may be restored waits for all racks but one, and so hears one of a call's two witnesses.
-//! No call fails for want of them, since calls are needed most when few nodes are up.
+//! A call fails for want of them only while two racks are up, since calls are needed most when fewer are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_api::Problem;
 use baton_plan::rebuild::continuity::WITNESS_RACKS;
 use baton_proto::admin::{CatalogMark, Command};
 use baton_proto::{Party, Version};
@@ -17,14 +18,17 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
+use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Versions};
 use crate::part::part;
+use crate::problems::{critical, list, or_else};
 
 /// One more than is needed, so that a slow disk delays no call.
 const ASKED_AT_FIRST: usize = WITNESS_RACKS + 1;
 /// The rest of these are asked if the first are slow.
 const ASKED_MAX: usize = 4 * ASKED_AT_FIRST;
 const SLOW: Duration = Duration::from_millis(250);
+/// How long a flush is awaited that nothing depends on.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 part! {
@@ -35,56 +39,104 @@ part! {
         versions: Arc<Versions>,
     }
     owns {
-        last_sent: Mutex<Option<CatalogMark>>,
+        last_flushed: Mutex<Option<CatalogMark>>,
+        // The nodes for want of which the last call was not confirmed.
+        missed: parking_lot::Mutex<Vec<String>>,
     }
 }
 
+#[derive(Clone)]
+struct Candidate {
+    name: String,
+    rack: String,
+    party: Party,
+}
+
 impl Witnesses {
-    /// Covers all that this controller has committed so far. Calls that come together share one flush.
-    pub async fn flush(&self) {
+    /// To be read before a call begins, and passed to [`confirm`](Self::confirm).
+    pub fn mark(&self) -> Option<CatalogMark> {
         let guard = self.catalog.guard();
         let is_possible = self.versions.in_force() >= Version::FLUSHED_MARKS;
-        let Some(due) = guard.mark().filter(|_| is_possible && guard.check().is_ok()) else {
-            return;
+        guard.mark().filter(|_| is_possible && guard.check().is_ok())
+    }
+
+    /// Fails unless the call that has just succeeded has its witnesses, or too few racks are up for that.
+    pub async fn confirm(&self, before: Option<CatalogMark>, time_left: Duration) -> Result<()> {
+        let mut racks = BTreeSet::new();
+        let flush = async {
+            // It may repeat a call that another controller has committed, and not had flushed.
+            if before.is_some() && before == self.mark() {
+                drop(or_else(self.catalog.transaction().commit(), || Ok(())).await);
+            }
+            self.send(&mut racks).await
         };
-        let mut last_sent = self.last_sent.lock().await;
-        if last_sent.is_some_and(|it| it.run == due.run && it.commits >= due.commits) {
-            return;
+        let limit = if self.can_confirm() { time_left } else { time_left.min(PATIENCE) };
+        let mut missed = Vec::new();
+        if timeout(limit, flush).await != Ok(true) && self.can_confirm() {
+            let others = self.candidates().into_iter().filter(|it| !racks.contains(&it.rack));
+            missed.extend(BTreeSet::from_iter(others.map(|it| it.name)));
         }
-        let mark = guard.mark().unwrap_or(due);
-        if timeout(PATIENCE, self.send(mark)).await != Ok(true) {
+        self.missed.lock().clone_from(&missed);
+        missed.is_empty().then_some(()).ok_or_else(|| Failure::Unwitnessed(list(&missed)))
+    }
+
+    /// For upkeep, which has nobody to answer and must go on.
+    pub async fn flush(&self) {
+        if timeout(PATIENCE, self.send(&mut BTreeSet::new())).await != Ok(true) {
             tracing::warn!(
                 "nodes that are up have not flushed the catalog's mark: check their data folders"
             );
         }
-        *last_sent = Some(mark);
     }
 
-    /// Says whether enough racks have flushed it, or as many as are up.
-    async fn send(&self, mark: CatalogMark) -> bool {
-        let candidates = self.candidates();
-        let needed =
-            WITNESS_RACKS.min(BTreeSet::from_iter(candidates.iter().map(|it| &it.0)).len());
-        let ask = async |rank: usize, rack: String, node: Party| {
+    pub fn problem(&self) -> Option<Problem> {
+        let missed = self.missed.lock();
+        (!missed.is_empty() && self.can_confirm()).then(|| {
+            critical(
+                format!(
+                    "the last change got 503, since nodes could not save the catalog's mark: {}",
+                    list(&missed)
+                ),
+                "Mend the disks of their `data` folders, and repeat the call. Guests' I/O goes on.",
+            )
+        })
+    }
+
+    fn can_confirm(&self) -> bool {
+        racks_of(&self.candidates()) >= WITNESS_RACKS
+    }
+
+    /// Covers all that this controller has committed so far. Calls that come together share one flush.
+    /// It collects the racks that have flushed, and says whether they are enough, or as many as are up.
+    async fn send(&self, racks: &mut BTreeSet<String>) -> bool {
+        let Some(due) = self.mark() else { return true };
+        let mut last_flushed = self.last_flushed.lock().await;
+        if last_flushed.is_some_and(|it| it.run == due.run && it.commits >= due.commits) {
+            return true;
+        }
+        let (mark, candidates) = (self.mark().unwrap_or(due), self.candidates());
+        let needed = WITNESS_RACKS.min(racks_of(&candidates));
+        let ask = async |(rank, node): (usize, Candidate)| {
             if rank >= ASKED_AT_FIRST {
                 sleep(SLOW).await;
             }
-            let answer = self.links.command(node, Command::FlushCatalogMark(mark));
-            self.links.while_responsive(node, answer).await??.ok().map(|_| rack)
+            let answer = self.links.command(node.party, Command::FlushCatalogMark(mark));
+            self.links.while_responsive(node.party, answer).await??.ok().map(|_| node.rack)
         };
-        let asked =
-            candidates.into_iter().enumerate().map(|(rank, (rack, node))| ask(rank, rack, node));
-        let (mut answers, mut racks) = (FuturesUnordered::from_iter(asked), BTreeSet::new());
+        let mut answers = FuturesUnordered::from_iter(candidates.into_iter().enumerate().map(ask));
         while racks.len() < needed
             && let Some(answer) = answers.next().await
         {
             racks.extend(answer);
         }
+        if racks.len() >= needed || !self.can_confirm() {
+            *last_flushed = Some(mark);
+        }
         racks.len() >= needed
     }
 
-    /// Nodes that are up, with their racks: one of each rack, then a second of each, and so on.
-    fn candidates(&self) -> Vec<(String, Party)> {
+    /// Nodes that are up: one of each rack, then a second of each, and so on.
+    fn candidates(&self) -> Vec<Candidate> {
         let (roster, linked) = (self.fleet.roster(), self.links.nodes());
         let mut nodes = Vec::from_iter(roster.nodes_in_use().filter(|it| !roster.is_revoked(it)));
         nodes.retain(|it| linked.get(&it.id()).is_some_and(|&it| self.links.is_responsive(it)));
@@ -98,7 +150,15 @@ impl Witnesses {
         ranked
             .into_iter()
             .take(ASKED_MAX)
-            .map(|(_, it)| (it.rack.clone(), linked[&it.id()]))
+            .map(|(_, it)| Candidate {
+                name: it.name.clone(),
+                rack: it.rack.clone(),
+                party: linked[&it.id()],
+            })
             .collect()
     }
+}
+
+fn racks_of(candidates: &[Candidate]) -> usize {
+    BTreeSet::from_iter(candidates.iter().map(|it| &it.rack)).len()
 }

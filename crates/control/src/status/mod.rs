@@ -27,7 +27,7 @@ use crate::nodes::doubts::Doubts;
 use crate::nodes::views::NodeViews;
 use crate::part::part;
 use crate::problems::{NAMED_MAX, critical, list, named, or_else, warning};
-use crate::recovery::Continuity;
+use crate::recovery::{Continuity, Witnesses};
 use crate::room::Room;
 use crate::upkeep::reconciler::Reconciler;
 use crate::upkeep::unheld::Unheld;
@@ -54,6 +54,7 @@ part! {
         holdups: Arc<Holdups>,
         node_problems: Arc<NodeProblems>,
         schedules: Arc<Schedules>,
+        witnesses: Arc<Witnesses>,
     }
 }
 
@@ -156,6 +157,7 @@ impl Status {
             problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problems());
             problems.extend(self.schedules.problems());
+            problems.extend(self.witnesses.problem());
         }
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);
