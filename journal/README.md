@@ -309,7 +309,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W382](bugs/W382-a-slow-clock-reorders-a-failover.md),
   [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md),
   [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
-  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md), [W530](bugs/W530-a-dead-guests-parked-write.md), [W540](bugs/W540-a-call-with-no-witness.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
+  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md), [W530](bugs/W530-a-dead-guests-parked-write.md), [W540](bugs/W540-a-call-with-no-witness.md), [W600](bugs/W600-a-stopped-vm-takes-a-strangers-disk.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W460](bugs/W460-nothing-shows-who-fills-a-node.md), [W461](bugs/W461-small-nodes-fill-first.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md), [W555](bugs/W555-namesakes-from-0.2.0.md),
   [W452](bugs/W452-a-restore-lacks-a-disk.md), [W458](bugs/W458-a-restore-drops-limits.md),
@@ -414,7 +414,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
   [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md),
   [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
-  [H595](bugs/H595-too-many-missed-rewinds.md),
+  [H595](bugs/H595-too-many-missed-rewinds.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md),
   [H500](bugs/H500-the-benchmarks-libvirt-names-no-disk.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),

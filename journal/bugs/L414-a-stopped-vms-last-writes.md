@@ -2,7 +2,7 @@
 
 ## Status
 
-Narrowed. [L466](L466-a-run-between-two-surveys.md) is left.
+Fixed from version 21, with [L466](L466-a-run-between-two-surveys.md) and [W600](W600-a-stopped-vm-takes-a-strangers-disk.md).
 
 ## How it showed
 
@@ -24,4 +24,4 @@ To attach the volumes for their snapshot would have kept the VM from starting if
 
 ## Cost
 
-One incremental backup for each stop. A run that falls wholly between two surveys is still not seen. A VM with a schedule of its own is still not backed up while detached, but is reported as failing and overdue.
+One incremental backup for each stop. A VM with a schedule of its own is still not backed up while detached, but is reported as failing and overdue.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. 0.3.0 has it too.
+Fixed from version 21. Before that no stopped VM gets a last backup, as [the guide](../../docs/BACKUPS.md) says.
 
 ## How it showed
 
@@ -15,8 +15,13 @@ Only a survey makes or wakes a job, and it sees only the attachments that exist 
 
 ## Fix
 
-None yet. The transaction that ends an attachment could make or wake its job. To start a survey at each attach would only narrow the gap, and each reads all attachments.
+The transaction that exports a VM's new disks also makes or wakes its job, and tells it the volumes. So a survey finds a job that is awake, however short the run was.
+
+To do that at the detach was rejected. An orchestrator may take a VM's disks one at a time, and the job would then know only of the last.
+A survey now reads the job before the attachment, so that an attach between the two fails its commit. It also leaves an owed backup alone while an attach is under way, since that may fail.
+
+An attach reads two more rows, and writes one more if a schedule covers the VM.
 
 ## Tests
 
-`a_run_between_two_surveys_is_owed_a_backup` shows it.
+`a_run_between_two_surveys_is_owed_a_backup` fails without the fix.

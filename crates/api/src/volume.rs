@@ -67,6 +67,10 @@ pub struct Volume {
     /// Why it is not healthy.
     pub reason: Option<String>,
     pub attachment: Option<String>,
+    /// The attachment that it was last detached from, apart from those of imports, exports, restores and
+    /// standbys. It needs cluster version 21, and a rebuild of the catalog forgets it.
+    #[serde(default)]
+    pub last_vm: Option<String>,
     pub limits: Limits,
     /// What it was cloned from. That snapshot may have been deleted since.
     #[serde(default)]

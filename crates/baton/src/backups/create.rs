@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_api::{
     BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, Standby, StandbyState,
-    backup_snapshots, is_scaffolding,
+    Volume, backup_snapshots, is_scaffolding,
 };
 use baton_backup::{
     BackupId, Evidence, History, Late, Manifest, NewBackup, NewDisk, Origin, Position, Progress,
@@ -335,7 +335,13 @@ pub async fn stopped_disks(api: &Client, vm: &Vm, last_seen: &[String]) -> Resul
     names.extend(Vec::from_iter(last_seen.iter().filter(|it| !names.contains(it)).cloned()));
     let mut volumes = Vec::new();
     for name in names {
-        match if_found(api.volume(&name).await)?.filter(|it| it.attachment.is_none()) {
+        let is_its_own = |it: &Volume| match &it.last_vm {
+            Some(last) => last == vm.name(),
+            // It left before version 21, or is a new volume of that name.
+            None => last_seen.contains(&name),
+        };
+        let found = if_found(api.volume(&name).await)?;
+        match found.filter(|it| it.attachment.is_none() && is_its_own(it)) {
             None if last_seen.contains(&name) => {
                 return Err(Error::Conflict(format!("{name} is no longer {}'s", vm.name())));
             }

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
 use crate::backups::guard::StandbyGuard;
+use crate::backups::schedules;
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
 };
@@ -266,6 +267,9 @@ impl Disks {
                 disk.stage = DiskStage::Exported { socket: socket.clone() };
             }
         }
+        if !growing.is_empty() {
+            schedules::note_run(&self.catalog, transaction, attachment).await?;
+        }
         Ok(())
     }
 
@@ -331,7 +335,11 @@ impl Disks {
         for &grant in &over {
             transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
         }
+        let is_vm = !is_aside && !baton_api::is_scaffolding(&attachment.name);
         for ((mut volume, mut disk), is_fenced) in leaving.into_iter().zip(fenced) {
+            if is_vm && self.versions.in_force() >= Version::LAST_BACKUPS {
+                volume.last_vm = Since(Some(attachment.name.clone()));
+            }
             if !is_fenced {
                 let grant = grant(&attachment.host, disk.generation);
                 let name = aside::name(&attachment.name, disk.id);

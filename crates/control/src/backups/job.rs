@@ -100,6 +100,12 @@ impl Job {
         self.volumes.0 = volumes;
     }
 
+    /// Only its volumes tell a VM that comes back from a new one of that name.
+    pub fn is_of_a_namesake(&self, volumes: &BTreeSet<VolumeId>) -> bool {
+        let was_away = self.is_resting() || self.is_stopped();
+        was_away && !self.volumes.0.is_empty() && self.volumes.0.is_disjoint(volumes)
+    }
+
     /// Notes that its VM is detached. Returns whether the last writes have yet to be backed up.
     pub fn stop(&mut self) -> bool {
         !self.is_resting() && *self.stop.0.get_or_insert(Stop::Owed) != Stop::Made

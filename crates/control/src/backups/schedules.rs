@@ -164,11 +164,12 @@ impl Schedules {
         Ok(BackupJob { volumes: volumes.ok_or(Failure::BackupNotDue(vm.to_owned()))?, ..job })
     }
 
-    /// The names of a detached VM's volumes. `None` once any is deleted or another's: the VM is gone.
+    /// The names of a detached VM's volumes. `None` once any is deleted, or is or has since been another's: the VM is gone.
     async fn free_volumes(&self, job: &Job) -> Result<Option<Vec<String>>> {
         let rows = Vec::from_iter(job.volumes().iter().map(|&id| self.catalog.volume(id)));
         let is_free = |it: &Volume| {
             it.attachment.as_deref().is_none_or(baton_api::is_scaffolding)
+                && it.last_vm.0.as_ref().is_none_or(|vm| *vm == job.attachment)
                 && !(is_nameless(&it.name) || it.is_replaced())
         };
         let names = try_join_all(rows).await?.into_iter().map(|it| Some(it.filter(is_free)?.name));
@@ -293,17 +294,19 @@ impl Schedules {
         let mut transaction = self.catalog.transaction();
         let own = transaction.get::<BackupSchedule>(vm).await?;
         let default = transaction.get::<BackupSchedule>(key(None)).await?;
+        // The job is read first, so that the commit fails if the VM is attached after that.
+        let mut old = transaction.get::<Job>(vm).await?;
         let attachment = self.catalog.get::<Attachment>(vm).await?;
         let mut is_attached = attachment.is_some();
-        let mut old = transaction.get::<Job>(vm).await?;
-        if let Some(resting) = old.as_ref().filter(|job| job.is_resting() || job.is_stopped()) {
-            transaction.delete(resting);
-            // Only its volumes tell the VM from a new one of that name.
-            let (had, has) = (resting.volumes(), attachment.as_ref().and_then(volumes_of));
-            is_attached = has.is_some();
-            if has.is_some_and(|has| !had.is_empty() && has.is_disjoint(had)) {
-                old = None;
+        if let Some(away) = old.as_ref().filter(|job| job.is_resting() || job.is_stopped()) {
+            let has = attachment.as_ref().and_then(volumes_of);
+            if is_attached && has.is_none() && away.is_stopped() {
+                // Its last backup is still owed, whether or not this attach succeeds.
+                return Ok(());
             }
+            transaction.delete(away);
+            is_attached = has.is_some();
+            old = old.filter(|job| !has.is_some_and(|has| job.is_of_a_namesake(&has)));
         }
         let (version, mut left) = (self.versions.in_force(), None);
         let life = match old.as_ref().filter(|job| !job.is_resting()) {
@@ -414,6 +417,38 @@ impl Schedules {
     }
 }
 
+/// Makes or wakes a VM's job in the transaction that exports its new disks, since it may be detached
+/// before a survey sees it.
+pub async fn note_run(
+    catalog: &Catalog,
+    transaction: &mut Transaction,
+    attachment: &Attachment,
+) -> Result<()> {
+    let vm = attachment.name.as_str();
+    // They are left unguarded, since a survey follows their changes.
+    let schedules = catalog.transaction().get_each::<BackupSchedule>(&[vm, key(None)]).await?;
+    let (own, default) = (schedules[0].as_ref(), schedules[1].as_ref());
+    let Some(volumes) = volumes_of(attachment).filter(|_| own.or(default).is_some()) else {
+        return Ok(());
+    };
+    let old = transaction.get::<Job>(vm).await?.filter(|job| !job.is_of_a_namesake(&volumes));
+    let new = wanted(vm, old.as_ref(), own, default, Life::Attached);
+    // A survey ends a job in another repository, since that has snapshots to delete.
+    let is_other = |new: &Job| {
+        old.as_ref().is_some_and(|old| {
+            !old.is_resting() && old.schedule.repository != new.schedule.repository
+        })
+    };
+    if let Some(mut job) = new.filter(|new| !is_other(new)) {
+        // A row of version 19 learns its volumes from its last backup's snapshot.
+        if !job.volumes().is_empty() || job.last_ms().is_none() {
+            job.set_volumes(volumes);
+        }
+        transaction.put(&job);
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Life {
     Attached,
@@ -476,17 +511,21 @@ mod tests {
     use super::*;
     use crate::rig::Rig;
 
+    /// L466.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_run_between_two_surveys_is_owed_a_backup() {
-        baton_known_bug::known_bug!("L466" fails with "no backup is due for the short run");
         let rig = Rig::new().await;
         let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
         let default = json!({ "repository": "/r", "every_s": 86_400 });
         let mut transaction = rig.catalog.transaction();
         transaction.put::<BackupSchedule>(&from_value(default).unwrap());
         transaction.commit().await.unwrap();
-        for (vm, is_surveyed) in [("long", true), ("short", false)] {
-            rig.add_volume(vm).await;
+        rig.add_volume("long").await;
+        rig.add_volume("short").await;
+        // Each job is new at first. Then one rests, and the other has only just had its last backup.
+        for (vm, is_surveyed) in
+            [("long", true), ("short", false), ("long", false), ("short", false)]
+        {
             let new = from_value(json!({ "name": vm, "host": "h1", "volumes": [vm] })).unwrap();
             attachments.attach(&new).await.unwrap();
             if is_surveyed {
@@ -497,6 +536,20 @@ mod tests {
             schedules.survey().await.unwrap();
             let due = schedules.due("/r", false).unwrap().items;
             assert!(due.iter().any(|it| it.attachment == vm), "no backup is due for the {vm} run");
+            assert_eq!(schedules.claim(vm, "w").await.unwrap().volumes, [vm]);
+            let made = BackupReport { worker: "w".into(), made: true, error: None };
+            schedules.report(vm, &made).await.unwrap();
         }
+
+        // W600. Another VM has had the volume since.
+        for vm in ["short", "borrower"] {
+            let new = json!({ "name": vm, "host": "h1", "volumes": ["short"] });
+            attachments.attach(&from_value(new).unwrap()).await.unwrap();
+            let intent = Intent::new(Meant::default(), Caller::new(|| true));
+            attachments.detach(vm, &intent).await.unwrap();
+        }
+        schedules.survey().await.unwrap();
+        let due = schedules.due("/r", false).unwrap().items;
+        assert_eq!(Vec::from_iter(due.iter().map(|it| &it.attachment)), ["borrower"]);
     }
 }

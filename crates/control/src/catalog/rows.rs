@@ -119,6 +119,9 @@ pub struct Volume {
     /// Drawn like a generation at each change of those, so that it rises through a rebuild too.
     pub limits_version: u64,
     pub attachment: Option<String>,
+    /// The attachment that it last left, unless that was [scaffolding](baton_api::is_scaffolding).
+    #[serde(default)]
+    pub last_vm: baton_proto::Since<21, Option<String>>,
     /// The highest generation that it had seen when it was last detached. While it is attached,
     /// this and `owner_changes` are kept in the attachment's row instead, so that a migration need
     /// not write a row for each volume.
@@ -307,6 +310,7 @@ impl Volume {
             placement,
             leaving: BTreeSet::new(),
             attachment: None,
+            last_vm: Default::default(),
             owner_changes: 0,
             salvages: 0,
             salvaging: None,

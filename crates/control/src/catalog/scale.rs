@@ -58,6 +58,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             from: None,
             source: None,
             creator: None,
+            last_vm: Default::default(),
             is_unfinished: Default::default(),
             follows: Default::default(),
             created_ms: 0,

@@ -136,6 +136,7 @@ impl Creations {
             limits_version: 0,
             attachment: None,
             highest: Generation::default(),
+            last_vm: Since(None),
             owner_changes: 0,
             salvages: 0,
             salvaging: None,

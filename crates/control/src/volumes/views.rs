@@ -202,6 +202,7 @@ fn in_order(mut events: Vec<api::Event>) -> Vec<api::Event> {
 /// All that can be said of a volume without its replicas.
 fn as_catalogued(volume: Volume) -> api::Volume {
     api::Volume {
+        last_vm: volume.last_vm.0.clone(),
         unfinished: volume.filler().is_some(),
         limits: volume.shown_limits(),
         follows: volume.shown_follows(),

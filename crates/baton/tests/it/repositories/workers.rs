@@ -197,6 +197,30 @@ fn a_stopped_vms_last_writes_are_backed_up_unless_it_is_deleted() {
     wait_until("it was let go of", || job(&cluster).is_null());
 }
 
+/// W600. The VM gives up its disks one at a time, and one of those passes to another VM.
+#[test]
+fn a_stopped_vms_last_backup_has_no_disk_that_another_vm_has_had_since() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    fill(&cluster.api.vm("db", "h1", &["root", "data", "lent"], GIB).exports["root"], 1, 16);
+    back_up_once(&cluster, &site, "1w");
+    cluster.baton("attachment remove-disk db data").ok();
+    cluster.baton("attachment remove-disk db lent").ok();
+    cluster.baton("attachment add-disk db data").ok();
+    cluster.baton("attachment remove-disk db data").ok();
+    attach(&cluster, "unfinished-export-0000000000000000", &["data"]);
+    cluster.baton("attachment delete unfinished-export-0000000000000000").ok();
+    attach(&cluster, "stranger", &["lent"]);
+    cluster.baton("attachment delete stranger").ok();
+    cluster.baton("attachment delete db").ok();
+    let worker = site.worker(&cluster, "");
+    wait_until("it was let go of", || cluster.api.get("backup-jobs").body["items"] == json!([]));
+    worker.end_with(Signal::TERM);
+    site.run(&cluster, "backup restore db --host h1 --prefix r-").ok();
+    let restored =
+        ["r-root", "r-data", "r-lent"].map(|it| cluster.api.get(&format!("volumes/{it}")));
+    assert_eq!(restored.map(|it| it.status), [200, 200, 404]);
+}
+
 /// K33. A worker reports the same text to the cluster.
 #[test]
 fn a_buckets_error_shows_neither_the_session_token_nor_a_password() {
