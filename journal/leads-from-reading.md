@@ -7,8 +7,8 @@
 | A join goes on if its check fails | Not in nine tries with a starved controller, since a second check refuses a loss. The code did swallow a timeout | Mended with [W457](bugs/W457-a-reinstalled-node-leaves-its-rack.md) |
 | A repository's label is made without `If-None-Match` | In a test of every order of calls | Mended with [L132](bugs/L132-a-place-that-left-no-trace.md) |
 | `why` blames a drive for a busy neighbour | It gave the drive's true latency, and no word of the neighbour | It now says that other VMs may keep the drive busy, and points to `baton top` |
-| Drives that read as zeros beside a lost `data` pass for new | They do | Open, as [L461](bugs/L461-drives-of-zeros-pass-for-new.md) |
-| `drive add` empties a written-off drive | It does | Open, as [L462](bugs/L462-drive-add-empties-a-last-copy.md) |
+| Drives that read as zeros beside a lost `data` pass for new | They do | Fixed, as [L461](bugs/L461-drives-of-zeros-pass-for-new.md) |
+| `drive add` empties a written-off drive | It does | Fixed, as [L462](bugs/L462-drive-add-empties-a-last-copy.md) |
 | `remove-disk` gives its PCI address to the next disk | It does, as the API says. With the old disk left in the guest, QEMU 7.2 failed the migration in three tries of three, and nothing was overwritten | Left. Programs rely on the lowest free slot, and a VM has only 24 addresses |
 
 ## Leads that have no id

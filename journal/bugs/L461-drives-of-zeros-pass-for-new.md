@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It was an admitted limit.
+Fixed. For block devices, that holds once the cluster is at version 21.
 
 ## How it showed
 
@@ -14,9 +14,17 @@ With no roster and no label, nothing on the machine tells it from a new one. It 
 
 ## Fix
 
-None yet. The catalog knows that the name has had replicas. A node could ask before it labels its first drive, and treat that answer as a write-off.
-That changes how every new or emptied node starts, also while no controller runs.
+A start that finds no roster and no shard's root asks for a write-off before it labels anything, and says that it may be new.
+A controller approves at once if its catalog is current and has never had the node. Otherwise the usual rule holds: the node's volumes must be whole elsewhere.
+
+A node whose drives are all empty folders does not ask. It can overwrite nothing, and a folder's files show by their length whether they were ever written.
+To ask there too would have made every salvage after two replaced disks need two more commands.
+
+A controller of version 20 approves nothing for a node that it does not know, so a new node would wait for ever. At that version only a folder with long files and no label asks.
+
+The node could have decided by itself, from whether the controller's directory lists it. That needs no new field, but a controller whose catalog is lost welcomes a node with an empty directory.
+One case is past telling: the catalog is lost too, and no other node is up to show that. The cluster is then new to everyone.
 
 ## Tests
 
-`a_node_without_its_data_folder_writes_nothing_to_drives_that_read_as_zeros` shows it.
+`a_node_without_its_data_folder_writes_nothing_to_drives_that_read_as_zeros` and `a_blank_block_device_is_used_at_once_by_a_new_node_but_not_by_one_that_has_had_replicas`.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -14,9 +14,13 @@ The node alone decides what `add` may overwrite, and takes a write-off as final.
 
 ## Fix
 
-None yet. The controller could tell the node that volumes lack blocks, and the node could then refuse a written-off drive without `--accept-data-loss`. That needs a new field in the call and in the API.
-To refuse every drive meanwhile would keep out the blank ones that a recovery needs. No command reads blocks back from a written-off drive either.
+The controller first tells the node to add the drive only if it is blank. A folder whose files have a length is not blank, even if they read as zeros.
+If it is not, each of the node's volumes must have a whole, current copy in reach, by the rule that a revocation uses. Otherwise the call needs `accept_data_loss`.
+So a blank drive goes in at once in any recovery, and an old one does whenever the cluster is sound.
+
+At version 20 a node has no such command, so there the check is made for every drive.
+No command reads blocks back from a written-off drive yet.
 
 ## Tests
 
-`a_written_off_drive_is_not_emptied_unasked_while_no_node_has_its_blocks` shows it.
+`a_written_off_drive_is_not_emptied_unasked_while_no_node_has_its_blocks`.

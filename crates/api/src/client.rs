@@ -491,8 +491,12 @@ impl Client {
     }
 
     /// This, like each change to a drive, returns all of the node's drives.
-    pub async fn add_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
-        self.change_drive(&path!("nodes/{}/drives", node), path).await
+    pub async fn add_drive(
+        &self,
+        node: &str,
+        drive: &crate::NewDrive,
+    ) -> Result<Vec<Drive>, Error> {
+        Ok(self.post::<Page<_>>(&path!("nodes/{}/drives", node), drive).await?.items)
     }
 
     /// Starts a drain, which is done when [`drives`](Self::drives) shows [`DriveState::Drained`].

@@ -184,6 +184,16 @@ pub struct ExpulsionPlan {
     pub at_risk: Sample,
 }
 
+/// A drive to add to a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewDrive {
+    pub path: String,
+    /// Without it, a drive that holds data is not emptied while a volume of the node's has no whole copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_data_loss: bool,
+}
+
 /// Names one of a node's drives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{CatalogState, Client, Drive, DriveState, Meant, Node};
+use baton_api::{CatalogState, Client, Drive, DriveState, Meant, NewDrive, Node};
 use serde::Serialize;
 
 use crate::error::Error;
@@ -17,7 +17,13 @@ pub enum Verb {
     #[command(alias = "ls")]
     List { node: Option<String> },
     /// Add an empty folder or a blank block device, or put one in the place of a failed drive
-    Add(Which),
+    Add {
+        #[command(flatten)]
+        which: Which,
+        /// Empty a drive that was written off, though it may hold the last copy of some blocks
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Move all that a drive holds to the node's other drives
     Drain {
         #[command(flatten)]
@@ -64,7 +70,9 @@ impl Verb {
                 Node { up: true, .. } => (api.drives(&node).await?, node),
                 down => return out.list(of_all(&[down])),
             },
-            Self::Add(Which { node, path }) => (api.add_drive(&node, &path).await?, node),
+            Self::Add { which: Which { node, path }, accept_data_loss } => {
+                (api.add_drive(&node, &NewDrive { path, accept_data_loss }).await?, node)
+            }
             Self::Drain { which, timeout } => (drain(api, out, &which, timeout).await?, which.node),
             Self::Undrain(Which { node, path }) => (api.undrain_drive(&node, &path).await?, node),
             Self::Remove(Which { node, path }) => (api.remove_drive(&node, &path).await?, node),

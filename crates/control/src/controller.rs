@@ -27,6 +27,7 @@ use crate::members::{
     Fleet, Links, Marks, PausedGuests, Registrar, Targets, Versions, Waits, WriteOffs,
 };
 use crate::metrics::Metrics;
+use crate::nodes::additions::DriveAdditions;
 use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
@@ -317,6 +318,8 @@ impl Controller {
             &drives,
             &versions,
         );
+        let drive_additions =
+            DriveAdditions::new(&catalog, &drives, &stakes, &approvals, &versions);
         let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
         let deposits = Deposits::new(&catalog, &links);
@@ -446,6 +449,7 @@ impl Controller {
             copies,
             creations,
             doubts,
+            drive_additions,
             drives,
             hosts,
             keys: keys.clone(),

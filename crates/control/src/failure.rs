@@ -293,6 +293,12 @@ pub enum Failure {
     Unfinalisable(Holdup),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
+    #[error(
+        "drive {0} was left untouched: it may hold data, and no node in reach has a whole copy of {1}. \
+         Bring their nodes back, or add a blank drive. To empty this one all the same, set \
+         accept_data_loss (--accept-data-loss)"
+    )]
+    EmptiesLastCopies(String, String),
     #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
     Apart(String, String),
     #[error("snapshot {snapshot} is exported on {host}: close that export first")]
@@ -523,7 +529,7 @@ impl Failure {
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
-            NoStake(..) | RevokesNamesake(..) | Stays(..) => Code::Conflict,
+            EmptiesLastCopies(..) | NoStake(..) | RevokesNamesake(..) | Stays(..) => Code::Conflict,
             WriteOffNotAccepted(_) => Code::Malformed,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
             Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {

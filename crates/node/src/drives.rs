@@ -34,6 +34,8 @@ pub struct Drives {
     roster: Roster,
     /// The same, as its file has it.
     saved: Roster,
+    /// A drive could hold a pool that does not show, as when it reads as zeros for a while.
+    may_hide_pool: bool,
 }
 
 /// What a blank drive is labelled with.
@@ -67,6 +69,13 @@ pub struct Entry {
     pub device: Result<FileDevice, String>,
 }
 
+/// What a drive may hold when it is added.
+#[derive(Clone, Copy, PartialEq)]
+enum Contents {
+    Blank,
+    Any,
+}
+
 /// How the list differs from the configuration.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -86,10 +95,14 @@ impl Drives {
         loop {
             let specs = list.specs(absent.as_ref())?;
             let has_another = specs.len() > 1;
+            let may_hide_pool =
+                roster == Roster::default() && specs.iter().any(|it| may_hide_pool(it, version));
             let store = config.store(version);
             match Pool::open_warily(specs, &roster, owner, config.cores, store, entropy(), cleared)
             {
-                Ok(pool) => return Ok(Self { pool, list, saved: roster.clone(), roster }),
+                Ok(pool) => {
+                    return Ok(Self { pool, list, saved: roster.clone(), roster, may_hide_pool });
+                }
                 Err(ref error @ (PoolError::Foreign(ref name) | PoolError::Former(ref name)))
                     if has_another =>
                 {
@@ -126,6 +139,12 @@ impl Drives {
     /// Whether the pool lacks a drive that the node has neither drained nor given up.
     pub fn is_any_missed(&self, shards: &[Replayed<FileDevice>]) -> bool {
         Replayed::is_any_drive_missed(shards, &self.roster, &self.pool)
+    }
+
+    /// Whether neither the roster nor a shard tells of an earlier run, and yet the drives may hold one's data.
+    /// Only the catalog can then tell a new node from one that has lost its data folder.
+    pub fn may_have_unknown_past(&self) -> bool {
+        self.may_hide_pool && self.roster == Roster::default()
     }
 
     /// What the start lacks is to be written off.
@@ -203,7 +222,8 @@ impl Drives {
         self.note_failures();
         match command {
             DriveCommand::List => return Ok(()),
-            DriveCommand::Add(path) => self.add(Path::new(path)),
+            DriveCommand::Add(path) => self.add(Path::new(path), Contents::Any),
+            DriveCommand::AddBlank(path) => self.add(Path::new(path), Contents::Blank),
             DriveCommand::Drain(path) => self.set_draining(Path::new(path), true),
             DriveCommand::Undrain(path) => self.set_draining(Path::new(path), false),
             DriveCommand::Remove(path) => self.remove(Path::new(path)),
@@ -241,7 +261,7 @@ impl Drives {
         Some((entry.name(), status.map_or(DriveState::Failed, |status| status.state)))
     }
 
-    fn add(&mut self, path: &Path) -> Result<(), CommandError> {
+    fn add(&mut self, path: &Path, contents: Contents) -> Result<(), CommandError> {
         let is_replacement = match self.find(path) {
             Some((name, DriveState::Failed)) => self.release(&name).map(|()| true)?,
             Some(_) => return Ok(()),
@@ -256,7 +276,7 @@ impl Drives {
         }
         // It is on the list before it holds anything, or a restart would lose that.
         self.list.set(path, Err("it is being added".into()));
-        let added = self.list.save().map_err(failure).and_then(|()| self.admit(path));
+        let added = self.list.save().map_err(failure).and_then(|()| self.admit(path, contents));
         match &added {
             Ok(()) => {}
             Err(error) if is_replacement => self.list.set(path, Err(error.to_string())),
@@ -265,12 +285,17 @@ impl Drives {
         added
     }
 
-    fn admit(&mut self, path: &Path) -> Result<(), CommandError> {
+    fn admit(&mut self, path: &Path, contents: Contents) -> Result<(), CommandError> {
         let device = open_device(path, &self.list.data)
             .map_err(|error| refusal(format!("drive {} can't be used: {error}", path.display())))?;
         self.list.set(path, Ok(device));
         let entry = self.list.entries.iter().find(|entry| entry.path == path);
         let spec = entry.and_then(|entry| self.list.spec(entry)).expect("it has just been set");
+        if contents == Contents::Blank
+            && (spec.has_been_written() == Some(true) || !spec.is_blank())
+        {
+            return Err(CommandError::NotBlank);
+        }
         self.pool.add(spec).map_err(refusal)
     }
 
@@ -448,6 +473,16 @@ impl Changes {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
             text => toml::from_slice(&text?).map_err(io::Error::other),
         }
+    }
+}
+
+/// A folder that is empty hides nothing. Before version 21 no controller tells a node that it is new, so
+/// only what no first start leaves behind counts: a folder whose files have a length, and no label.
+fn may_hide_pool(drive: &DriveSpec<FileDevice>, version: Version) -> bool {
+    match drive.has_been_written() {
+        Some(false) => false,
+        _ if version >= Version::BLANK_DRIVES => true,
+        written => written == Some(true) && drive.is_blank(),
     }
 }
 

@@ -13,6 +13,7 @@ use std::{io, thread};
 
 use baton_core::store::prelude::*;
 use baton_net::{Credentials, entropy, now};
+use baton_proto::Since;
 use baton_proto::admin::WriteOff;
 use baton_store::drive::{FileDevice, FileQueue};
 use baton_store::{DriveId, Lack, Pool, Replayed, ShardStore};
@@ -60,7 +61,7 @@ pub fn open(
             cleared.extend(unlabelled);
             continue;
         }
-        if found.wanted.is_some() {
+        if found.wanted.is_some_and(|it| !it.may_be_new.0) {
             drives.note_write_off();
         }
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
@@ -96,7 +97,15 @@ fn wait(
 ) -> Result<bool, Error> {
     let wanted = WriteOff { id: entropy(), ..asked.wanted.clone().expect("it lacks something") };
     let what = &wanted.what;
-    tracing::error!(what, "waiting for the drives to return, or for approval to write this off");
+    match wanted.may_be_new.0 {
+        true => {
+            tracing::warn!("the drives seem blank; waiting for a controller's approval to use them")
+        }
+        false => tracing::error!(
+            what,
+            "waiting for the drives to return, or for approval to write this off"
+        ),
+    }
     baton_daemon::announce_start();
     let mut approval = Approval::ask(config, credentials, wanted)?;
     let (mut replay_at, mut last) = (now(), None);
@@ -144,7 +153,9 @@ impl Finding {
             let held = Replayed::held(shards, drives.are_all_in_place());
             let held = held.filter(|it| it.len() <= HELD_MAX);
             let may_cost_votes = shards.iter().any(Replayed::may_lose_writes);
-            WriteOff { id: 0, what, held, may_cost_votes }
+            let lacks_nothing = shards.iter().all(|it| it.lacks().is_none());
+            let may_be_new = Since(lacks_nothing && drives.may_have_unknown_past());
+            WriteOff { id: 0, what, held, may_cost_votes, may_be_new }
         });
         let lacks = shards.iter().enumerate().filter_map(|(at, it)| Some((at, it.lacks()?)));
         Self { drives: identities(drives), lacks: lacks.collect(), wanted }
@@ -199,6 +210,9 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
     let parts = parts.iter().filter(|(_, shards)| !shards.is_empty());
     let parts: Vec<_> = parts.map(|(share, shards)| format!("{share} of shard {shards}")).collect();
     match parts.is_empty() {
+        true if drives.may_have_unknown_past() => Some(
+            "whatever its drives held (they seem blank, and its data folder has no roster)".into(),
+        ),
         true => drives.is_any_missed(shards).then(|| format!("a drive ({cause})")),
         false => Some(format!("{} ({cause})", parts.join(" and "))),
     }

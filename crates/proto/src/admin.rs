@@ -224,7 +224,7 @@ pub struct Certificates {
 /// A node's request to give up data that it can't read: a drive's, or a whole shard's. That data may
 /// be intact, and the last copy. So the node overwrites none of it until a controller has found its
 /// volumes whole elsewhere, or an operator approves.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WriteOff {
     /// Changes with what is at stake, so that a late approval gives up nothing else.
     pub id: u64,
@@ -237,6 +237,8 @@ pub struct WriteOff {
     /// takes a new identity, and its replicas vote no more.
     #[serde(rename = "is_list_partial")]
     pub may_cost_votes: bool,
+    /// The node has found no trace of an earlier run. If the catalog has none either, nothing is given up.
+    pub may_be_new: Since<21, bool>,
 }
 
 /// A replica on a node that waits for a write-off.
@@ -478,6 +480,8 @@ pub enum DriveCommand {
     Remove(String),
     /// Approves the [`WriteOff`] with this id, if the node still wants it.
     WriteOff(u64),
+    /// As `Add`, unless that would empty the drive.
+    AddBlank(String),
 }
 
 /// How long VMs have waited: times in microseconds, each with how many requests took about that.
@@ -707,6 +711,8 @@ pub enum CommandError {
     /// Trying again will not help.
     #[error("{0}")]
     Refused(String),
+    #[error("the drive is not blank")]
+    NotBlank,
 }
 
 /// What a migration's source knows of its guest.

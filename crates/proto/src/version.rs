@@ -56,6 +56,8 @@ impl Version {
     pub const FLUSHED_MARKS: Self = Self(21);
     /// A shard can be asked to read its copy through.
     pub const REREADS: Self = Self(21);
+    /// A node can ask whether it is new, and be told to add a drive only if that is blank.
+    pub const BLANK_DRIVES: Self = Self(21);
     /// A store keeps the scattered blocks of snapshots and clones in cells of 4 KiB.
     pub const LOOSE_BLOCKS: Self = Self(21);
 }

@@ -17,6 +17,7 @@ use crate::hosts::Hosts;
 use crate::keys::Keys;
 use crate::members::Registrar;
 use crate::members::Versions;
+use crate::nodes::additions::DriveAdditions;
 use crate::nodes::catch_up::CatchUps;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
@@ -49,6 +50,7 @@ pub struct Calls {
     pub copies: Arc<Copies>,
     pub creations: Arc<Creations>,
     pub doubts: Arc<Doubts>,
+    pub drive_additions: Arc<DriveAdditions>,
     pub drives: Arc<Drives>,
     pub votes: Arc<Votes>,
     pub gatherings: Arc<Gatherings>,

@@ -640,14 +640,15 @@ async fn drives(State(control): Control, Names([name]): Names<1>) -> Result<Json
 }
 
 /// Adds an empty folder or a blank block device, or puts it in the place of a failed drive.
+/// One that was written off or removed is emptied.
 #[utoipa::path(post, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
-    request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
+    request_body = NewDrive, responses((status = OK, body = Page<Drive>)))]
 async fn add_drive(
     State(control): Control,
     Names([name]): Names<1>,
-    Body(drive): Body<DrivePath>,
+    Body(drive): Body<NewDrive>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Add)).await.map(Json)
+    repeat(|| control.drive_additions.add(&name, &drive)).await.map(Json)
 }
 
 /// Starts to move what a drive holds to the node's other drives, if they have room.

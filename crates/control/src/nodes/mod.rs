@@ -1,5 +1,6 @@
 //! The calls about nodes.
 
+pub mod additions;
 pub mod catch_up;
 pub mod doubts;
 pub mod drives;

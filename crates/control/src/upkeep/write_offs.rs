@@ -49,8 +49,13 @@ impl Approvals {
     async fn consider(&self, wanted: Wanted) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let roster = self.stakes.begin_giving_up(&mut transaction).await?;
-        // A catalog that has lost the node has lost its volumes too.
-        let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
+        let Some(node) = roster.nodes.get(&wanted.from.node) else {
+            // A node with a past that the catalog has lost has volumes that it has lost too.
+            if wanted.write_off.may_be_new.0 {
+                self.drives.approve(&roster.node_name(wanted.from), &wanted).await?;
+            }
+            return Ok(());
+        };
         // A rebuild of version 18 that went without the node may lack a volume that only it has.
         let rebuilt = self.catalog.get::<Rebuilt>("").await?;
         if rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
@@ -277,7 +282,7 @@ mod tests {
         revocation.get::<RosterVersion>("").await.unwrap();
         revocation.put(&Identity::new(Role::Node, "n2"));
         let what = "a drive".into();
-        write_offs.note(shard, WriteOff { id: 1, what, held: None, may_cost_votes: false });
+        write_offs.note(shard, WriteOff { id: 1, what, ..WriteOff::default() });
         let wanted = write_offs.of(shard.node).unwrap();
         // On a busy machine the node may pass for silent.
         while let Err(failure) = approvals.consider(wanted.clone()).await {

@@ -236,9 +236,8 @@ impl<D: Device> Pool<D> {
         if let Some(name) = may_hold_pool.filter(|_| !has_store) {
             return Err(PoolError::MayHoldPool(name));
         }
-        // Without a roster, only the shards' indexes can say whether a drive is missed.
-        let misses_none =
-            pool.roster.absent(&pool.drive_ids()).is_empty() && (has_current || latest.is_none());
+        // Without a roster, only the shards' indexes or the catalog can say whether a drive is missed.
+        let misses_none = has_current && pool.roster.absent(&pool.drive_ids()).is_empty();
         if !misses_none && unlabelled.iter().any(|spec| !cleared.contains(&spec.name)) {
             pool.admin.lock().unlabelled = unlabelled.iter().map(|it| it.name.clone()).collect();
         }
@@ -358,7 +357,7 @@ impl<D: Device> Pool<D> {
         let (lapses, drives) = ledger.lapsed()?;
         let names: Vec<_> = drives.iter().map(|drive| format!("drive {}", drive.name)).collect();
         let id = self.boot.wrapping_add(lapses);
-        Some(WriteOff { id, what: names.join(" and "), held: None, may_cost_votes: false })
+        Some(WriteOff { id, what: names.join(" and "), ..WriteOff::default() })
     }
 
     /// Gives up those drives, and all that they hold, if that is still what is wanted.
@@ -504,6 +503,12 @@ impl<D: Device> Pool<D> {
 impl<D: Device> DriveSpec<D> {
     pub fn is_blank(&self) -> bool {
         matches!(examine(&self.device), Ok(Contents::Blank))
+    }
+
+    /// A thin device shows that by its length, whatever it reads as. `None` for a thick one.
+    pub fn has_been_written(&self) -> Option<bool> {
+        let is_thin = matches!(self.device.provisioning(), Provisioning::Thin { .. });
+        is_thin.then(|| !self.device.allocated().is_ok_and(|it| it.is_empty()))
     }
 
     /// The version in its label, or `None` if it is blank. It only reads.

@@ -3,16 +3,17 @@
 use std::fs;
 
 use baton_api::Node;
+use baton_local::Shape;
 
 use super::{
-    NODES, Tenants, ask, cluster_with, digest, folder, restart_all, wait_until_n1_answers,
+    LoopDevice, NODES, Tenants, ask, cluster_with, command, configure, digest, folder, restart_all,
+    wait_until_n1_answers,
 };
 use crate::control_edges::kill;
-use crate::harness::{MIB, fetch, wait_until};
+use crate::harness::{GIB, MIB, TestCluster, fetch, run, wait_until};
 
 #[test]
 fn a_node_without_its_data_folder_writes_nothing_to_drives_that_read_as_zeros() {
-    baton_known_bug::known_bug!("L461" fails with "it has written to the drive");
     let cluster = cluster_with(1, 1);
     Tenants::fill(&cluster, 1, MIB);
     kill(&cluster, &NODES);
@@ -33,11 +34,37 @@ fn a_node_without_its_data_folder_writes_nothing_to_drives_that_read_as_zeros() 
         node().up || node().write_off.is_some() || fetch(&n1.url("/ready")).is_some()
     });
     assert!(digest(&drive) == before, "it has written to the drive");
+
+    // Its volume is whole elsewhere, so it may go on.
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).start().unwrap());
+    wait_until("n1 was up", || node().up);
+}
+
+#[test]
+fn a_blank_block_device_is_used_at_once_by_a_new_node_but_not_by_one_that_has_had_replicas() {
+    let device = LoopDevice::new(GIB);
+    let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
+        configure(cluster, "n1", |config| config.drives = vec![device.path.clone()]);
+    });
+    let tenants = Tenants::fill(&cluster, 1, MIB);
+    kill(&cluster, &NODES);
+    let (n1, node) = (cluster.process("n1"), || cluster.api.get("nodes/n1").ok::<Node>());
+    wait_until("n1 was down", || !node().up);
+    n1.empty_data().unwrap();
+    run(&format!("blkdiscard --force --zeroout {}", device.path.display())).ok();
+    n1.start().unwrap();
+    wait_until("n1 had started, or asked", || {
+        node().up || node().write_off.is_some() || fetch(&n1.url("/ready")).is_some()
+    });
+    run(&format!("cmp --bytes={} {} /dev/zero", 4 * MIB, device.image.display())).ok();
+
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).start().unwrap());
+    tenants.wait_healthy();
+    tenants.assert_intact();
 }
 
 #[test]
 fn a_written_off_drive_is_not_emptied_unasked_while_no_node_has_its_blocks() {
-    baton_known_bug::known_bug!("L462" fails with "the last copy was emptied");
     let cluster = cluster_with(2, 1);
     Tenants::fill(&cluster, 1, 8 * MIB);
     restart_all(&cluster, |drive| {
@@ -59,4 +86,11 @@ fn a_written_off_drive_is_not_emptied_unasked_while_no_node_has_its_blocks() {
     let before = digest(&away);
     let status = ask(&cluster, "", &away).status;
     assert!(status >= 300 || digest(&away) == before, "the last copy was emptied");
+
+    ask(&cluster, "", &away).refused(409, "no node in reach has a whole copy of v0");
+    let blank = folder(&cluster, 2);
+    assert!(command(&cluster, "add", &blank).contains(blank.to_str().unwrap()));
+    assert!(digest(&away) == before);
+    let added = command(&cluster, "add --accept-data-loss", &away);
+    assert!(added.contains(away.to_str().unwrap()));
 }
