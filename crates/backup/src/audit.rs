@@ -42,7 +42,7 @@ impl Audit {
             before: vm.objects().await?,
             sent: Mutex::default(),
             depth: match parent {
-                Some(parent) => last_turn(vm, parent, &vm.history().await?).await? + 1,
+                Some(parent) => last_turn(vm, parent, &vm.read_manifests().await?.1).await? + 1,
                 None => 0,
             },
             period: bytes.div_ceil(SHARE_BYTES).next_power_of_two().min(REREAD_WITHIN),

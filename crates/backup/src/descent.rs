@@ -1,7 +1,7 @@
 //! What a new backup records of its place in the VM's [history](crate::history).
 //!
-//! It names the last backup of each other volume that it comes after. So the proof outlasts the
-//! pruning of whichever backup has passed it on.
+//! It names the last backup of each other volume that it comes after, and each one of release 0.2.0.
+//! So the proof outlasts the pruning of whichever backup has passed it on.
 
 use std::collections::HashSet;
 
@@ -64,7 +64,7 @@ impl Position {
         FollowedBackup { vm: vm.into(), backup: backup.to_string(), volume, snapshot }
     }
 
-    /// For a backup that names no volume, or can't be read. Only its date and its number tell.
+    /// For a backup that names no volume, or can't be read. Its date and its number give only a guess.
     pub(crate) fn covers(&self, nameless: &Summary) -> bool {
         nameless.id == self.backup
             || self.volume.is_none()
@@ -94,7 +94,7 @@ impl Evidence {
         let own_rank = history.rank(new.id).expect("it has been added");
         let own_volumes = HashSet::<&String>::from_iter(new.identities());
         let ranks = || history.nodes.iter().enumerate();
-        let of_own_cluster = || ranks().filter(|(_, it)| it.presumed_cluster == new.cluster);
+        let of_own_cluster = || ranks().filter(|(_, it)| it.maker == history.nodes[own_rank].maker);
 
         let is_earlier = |rank: usize| {
             let other = &history.nodes[rank];
@@ -113,7 +113,7 @@ impl Evidence {
         let earlier =
             of_own_cluster().map(|it| it.0).filter(|&it| it != own_rank && is_earlier(it));
         // Its own date proves nothing, so the walk begins at what is proven older.
-        let proven = history.nodes[own_rank].older.iter().copied();
+        let proven = history.vouched_by(own_rank);
         let leading = history.leading_to(earlier.chain(proven));
         let mut named = own_volumes.clone();
         for (rank, node) in ranks().rev().filter(|it| it.0 != own_rank) {
@@ -122,6 +122,7 @@ impl Evidence {
             let position = node.backup.position();
             let is_named = match &position.volume {
                 Some(_) => node.volumes.iter().any(|it| named.contains(it)),
+                None if node.backup.is_readable() => false,
                 None => descent.after.iter().any(|it| it.covers(&node.backup)),
             };
             if is_older {

@@ -6,7 +6,8 @@
 //! - The [descent](crate::descent) in a manifest says so.
 //!
 //! Dates order the rest of one cluster's backups, unless the date that would decide looks wrong.
-//! They never decide between two clusters, whose VMs may only share a name.
+//! They never decide between two clusters, whose VMs may only share a name. Nor do they decide between
+//! backups that are not [known to be one cluster's](crate::makers).
 
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
 
@@ -14,10 +15,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
 use crate::descent::Position;
+use crate::makers::{Maker, Tie, makers};
 use crate::manifest::Summary;
 use crate::markers::{Markers, Place};
 use crate::read::damage_apart;
-use crate::{BackupId, Error, Result, Vm};
+use crate::{BackupId, Error, Manifest, Result, Vm};
 
 const READS_AT_ONCE: usize = 16;
 /// Clocks may differ by this much before a date counts as being in the future.
@@ -29,6 +31,7 @@ pub struct History {
     /// The oldest first. A backup's *rank* is its index here.
     pub(crate) nodes: Vec<Node>,
     markers: Markers,
+    ties: Vec<Tie>,
 }
 
 #[derive(Clone)]
@@ -39,9 +42,9 @@ pub(crate) struct Node {
     pub volumes: Vec<String>,
     /// Its own word, or that of a later backup of one of its volumes.
     cluster: Option<String>,
-    /// The same, or else the best guess.
-    pub presumed_cluster: Option<String>,
-    /// The ranks of backups that are proven older. So are those that they have here.
+    pub maker: Maker,
+    /// The ranks of backups that are older. So are those that they have here. Of a nameless backup that is
+    /// only a guess, which shows nothing about whose it is.
     pub older: Vec<usize>,
 }
 
@@ -60,41 +63,62 @@ pub enum Doubt {
 }
 
 impl Vm {
-    /// It reads every manifest.
+    /// It reads every manifest, and perhaps the maps of the backups of release 0.2.0.
     pub async fn history(&self) -> Result<History> {
+        let (manifests, history) = self.read_manifests().await?;
+        let ties = self.ties(&manifests).await?;
+        Ok(History::new(history.backups().cloned(), history.markers.clone(), ties))
+    }
+
+    /// Those that can be read, by date, and a history that is good for its order alone.
+    pub(crate) async fn read_manifests(&self) -> Result<(Vec<Manifest>, History)> {
         let roots = self.roots().await?;
         let read = async |id| match damage_apart(self.manifest(id).await) {
             Err(Error::NotFound(_)) => Ok(None),
-            read => read.map(|it| Some(it.map_or(Summary::bare(id), |it| it.summary()))),
+            read => read.map(|it| Some((id, it.ok()))),
         };
         let reads = stream::iter(Vec::from_iter(roots.backups.into_iter().map(read)));
-        let backups: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(History::new(backups.into_iter().flatten(), roots.markers))
+        let found: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+        let backups = found.iter().flatten();
+        let backups =
+            backups.map(|(id, it)| it.as_ref().map_or(Summary::bare(*id), Manifest::summary));
+        let history = History::new(backups, roots.markers, Vec::new());
+        Ok((found.into_iter().flatten().filter_map(|it| it.1).collect(), history))
+    }
+}
+
+impl Node {
+    /// Whether this proves that the other, which is among its `older`, is of the same VM.
+    fn vouches_for(&self, older: &Self) -> bool {
+        let mut followed = self.backup.descent.iter().flat_map(|it| &it.after);
+        !older.backup.is_nameless() || followed.any(|it| it.backup == older.backup.id)
     }
 }
 
 impl History {
-    pub(crate) fn new(backups: impl IntoIterator<Item = Summary>, markers: Markers) -> Self {
-        let node = |backup: Summary| Node {
+    fn new(backups: impl IntoIterator<Item = Summary>, markers: Markers, ties: Vec<Tie>) -> Self {
+        let backups = Vec::from_iter(backups);
+        let makers = makers(&backups, &ties);
+        let node = |(backup, maker): (Summary, Maker)| Node {
             place: markers.place(backup.id),
             volumes: backup.identities().cloned().collect(),
             cluster: backup.cluster.clone(),
-            presumed_cluster: None,
+            maker,
             older: Vec::new(),
             backup,
         };
-        let mut nodes = Vec::from_iter(backups.into_iter().map(node));
+        let mut nodes = Vec::from_iter(backups.into_iter().zip(makers).map(node));
         nodes.sort_by_key(|it| it.place);
         attribute(&mut nodes);
         link(&mut nodes);
-        Self { nodes: in_order(nodes), markers }
+        Self { nodes: in_order(nodes), markers, ties }
     }
 
     /// With this one too, in place of any that has its id.
     #[must_use]
     pub fn with(&self, backup: Summary) -> Self {
         let others = self.backups().filter(|it| it.id != backup.id).cloned();
-        Self::new(others.chain([backup.clone()]), self.markers.clone())
+        Self::new(others.chain([backup.clone()]), self.markers.clone(), self.ties.clone())
     }
 
     /// The oldest first.
@@ -112,16 +136,29 @@ impl History {
     }
 
     /// The backup that comes after all others. It may be one that can't be read.
-    pub fn newest(&self, now: Timestamp) -> Result<Option<&Summary>, Doubt> {
+    ///
+    /// `here` is the cluster that asks. Its own VM is in no doubt for a backup whose cluster is unknown.
+    pub fn newest(&self, now: Timestamp, here: Option<&str>) -> Result<Option<&Summary>, Doubt> {
         let Some(newest) = self.nodes.last() else { return Ok(None) };
         if newest.backup.is_readable() {
             let rank = self.nodes.len() - 1;
-            if let Some(rival) = self.outside(&self.leading_to([rank])).next() {
+            let is_own = matches!(&newest.maker, Maker::Cluster(it) if Some(&**it) == here);
+            let counts = |it: &&Node| !is_own || matches!(it.maker, Maker::Cluster(_));
+            if let Some(rival) = self.outside(&self.leading_to([rank])).find(counts) {
                 return Err(Doubt::Namesakes(newest.backup.id, rival.backup.id));
             }
             self.check_date(rank, now, |_| true)?;
         }
         Ok(Some(&newest.backup))
+    }
+
+    /// What the operator means by naming a backup that a new one replaces. With one whose cluster is
+    /// unknown go all earlier such, or a VM would need an id for each full backup of release 0.2.0.
+    pub fn superseded_with(&self, id: BackupId) -> impl Iterator<Item = Position> {
+        let is_unknown = |it: &Node| matches!(it.maker, Maker::Of(_)) && it.backup.is_readable();
+        let rank = self.rank(id).filter(|&it| is_unknown(&self.nodes[it]));
+        let earlier = self.nodes[..rank.unwrap_or_default()].iter();
+        earlier.filter(move |it| is_unknown(it)).map(|it| it.backup.position())
     }
 
     /// The newest of those that lead to this one, itself included, which [leaves out](Summary::left_out) no disk.
@@ -135,7 +172,9 @@ impl History {
     /// but not another VM that has had the name since.
     pub fn end_of_line(&self, id: BackupId) -> Option<&Summary> {
         let own = &self.nodes[self.rank(id)?];
-        let is_same = |it: &&Node| it.volumes.iter().any(|it| own.volumes.contains(it));
+        let is_same = |it: &&Node| {
+            it.maker == own.maker && it.volumes.iter().any(|it| own.volumes.contains(it))
+        };
         Some(&self.nodes.iter().rfind(is_same).unwrap_or(own).backup)
     }
 
@@ -182,7 +221,7 @@ impl History {
         // corrected the dates of its own backups.
         let is_contradicted = |other: &Node| {
             own.backup.is_readable()
-                && other.presumed_cluster == own.presumed_cluster
+                && other.maker == own.maker
                 && other.backup.origin.id > own.backup.origin.id
                 && (own.backup.descent.is_some() || other.backup.descent.is_some())
         };
@@ -216,14 +255,20 @@ impl History {
         ranks.into_iter().for_each(|rank| found[rank] = true);
         for (rank, node) in self.nodes.iter().enumerate().rev() {
             let is_known = node.backup.is_readable() || node.cluster.is_some();
-            let is_reached = is_known && clusters.contains(&&node.presumed_cluster);
+            let is_reached = is_known && clusters.contains(&&node.maker);
             found[rank] |= is_reached;
             if found[rank] {
-                node.older.iter().for_each(|&it| found[it] = true);
-                clusters.extend(Some(&node.presumed_cluster).filter(|_| is_known && !is_reached));
+                self.vouched_by(rank).for_each(|it| found[it] = true);
+                clusters.extend(Some(&node.maker).filter(|_| is_known && !is_reached));
             }
         }
         found
+    }
+
+    /// The ranks of the older backups that this one proves to be of the same VM.
+    pub(crate) fn vouched_by(&self, rank: usize) -> impl Iterator<Item = usize> {
+        let node = &self.nodes[rank];
+        node.older.iter().copied().filter(|&it| node.vouches_for(&self.nodes[it]))
     }
 
     /// The readable backups that are not among these, the newest first.
@@ -239,9 +284,9 @@ fn is_future(place: Place, now: Timestamp) -> bool {
 
 /// Works out the volumes and clusters of the backups of release 0.2.0. `nodes` is in order of date.
 fn attribute(nodes: &mut [Node]) {
-    let (mut told, mut has_told) = (HashMap::new(), Vec::new());
+    let mut told = HashMap::new();
     let nameless = Vec::from_iter((0..nodes.len()).filter(|&it| nodes[it].volumes.is_empty()));
-    for (index, Node { backup, .. }) in nodes.iter().enumerate() {
+    for Node { backup, .. } in &*nodes {
         for &old in &nameless {
             let is_twin = backup.origin == nodes[old].backup.origin;
             let same = backup
@@ -251,11 +296,10 @@ fn attribute(nodes: &mut [Node]) {
             let volumes = Vec::from_iter(same.filter_map(|it| it.identity.clone()));
             if !volumes.is_empty() {
                 told.insert(old, (volumes, backup.cluster.clone()));
-                has_told.push(index);
             }
         }
     }
-    let (mut later, mut presumed) = (None::<(Position, Vec<String>)>, None);
+    let mut later = None::<(Position, Vec<String>)>;
     for (index, node) in nodes.iter_mut().enumerate().rev() {
         if let Some((volumes, cluster)) = told.remove(&index) {
             later = Some((node.backup.position(), volumes));
@@ -266,12 +310,6 @@ fn attribute(nodes: &mut [Node]) {
         {
             node.volumes.clone_from(volumes);
         }
-        // Release 0.3.0 took those before its own for the same cluster's, and recorded no doubt.
-        if node.cluster.is_some() {
-            let goes_on = node.backup.descent.is_none() || has_told.contains(&index);
-            presumed = node.cluster.clone().filter(|_| goes_on);
-        }
-        node.presumed_cluster = node.cluster.clone().or(presumed.clone());
     }
 }
 

@@ -22,6 +22,7 @@ mod history;
 mod hold;
 mod listing;
 mod location;
+mod makers;
 mod manifest;
 mod markers;
 mod mounts;

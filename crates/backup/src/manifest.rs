@@ -15,7 +15,7 @@ use crate::{Error, Result};
 
 /// The instant of its snapshot and a random ending: `20270108T172233.123Z-5f3a9c`. It is never reused.
 /// Backups of one snapshot sort as they were made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct BackupId {
     instant: Timestamp,
@@ -66,6 +66,7 @@ pub struct Summary {
     pub left_out: Vec<String>,
     /// Empty if the manifest can't be read.
     pub(crate) disks: Vec<DiskSummary>,
+    pub(crate) parent: Option<BackupId>,
     pub(crate) descent: Option<Descent>,
 }
 
@@ -77,7 +78,7 @@ pub(crate) struct DiskSummary {
 }
 
 /// The snapshot that a backup holds. Its name may pass to another, but not with the same id and time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     pub snapshot: String,
     pub id: u64,
@@ -129,6 +130,7 @@ impl Manifest {
             cluster: self.cluster.clone(),
             left_out: self.left_out.clone(),
             disks: self.disks.iter().map(disk).collect(),
+            parent: self.parent,
             descent: self.descent.clone(),
         }
     }
@@ -142,7 +144,7 @@ impl Summary {
     /// For a backup of which only the id is known.
     pub fn bare(id: BackupId) -> Self {
         let (origin, left_out, disks) = Default::default();
-        Self { id, origin, cluster: None, left_out, disks, descent: None }
+        Self { id, origin, cluster: None, left_out, disks, parent: None, descent: None }
     }
 
     /// For a backup of which only a volume's label is left.
@@ -162,6 +164,11 @@ impl Summary {
 
     pub fn is_readable(&self) -> bool {
         !self.disks.is_empty()
+    }
+
+    /// Whether it can be read and names no volume's identity, as those of release 0.2.0.
+    pub(crate) fn is_nameless(&self) -> bool {
+        self.is_readable() && self.identities().next().is_none()
     }
 
     pub fn position(&self) -> Position {

@@ -251,7 +251,7 @@ impl Vm {
 
     /// The oldest first. One that was cut short is not among them.
     pub async fn backups(&self) -> Result<Vec<BackupId>> {
-        Ok(self.history().await?.backups().map(|it| it.id).collect())
+        Ok(self.read_manifests().await?.1.backups().map(|it| it.id).collect())
     }
 
     /// The same, but by date. It reads no manifest.

@@ -1,5 +1,6 @@
 //! Which backup is a VM's newest, when clocks are wrong or two clusters use its name.
 
+mod second_release;
 mod stories;
 
 use jiff::Timestamp;
@@ -19,7 +20,7 @@ async fn new_vm() -> Vm {
 }
 
 async fn newest(vm: &Vm) -> Result<BackupId, Doubt> {
-    vm.history().await.unwrap().newest(now()).map(|it| it.unwrap().id)
+    vm.history().await.unwrap().newest(now(), None).map(|it| it.unwrap().id)
 }
 
 /// Of a volume that is given as `CLUSTER-ID`. It has just been taken.
@@ -55,6 +56,7 @@ async fn back_up_as(release: Release, vm: &Vm, new: NewBackup) -> Manifest {
     let mut made = Manifest { descent: None, ..back_up(vm, new).await };
     if release == Release::Second {
         (made.cluster, made.disks[0].identity, made.disks[0].follows) = (None, None, None);
+        made.parent = None;
     }
     vm.publish(&made).await.unwrap();
     made
@@ -169,32 +171,6 @@ async fn a_vm_that_fails_over_and_back_is_in_no_doubt_until_a_cluster_that_it_le
 
 /// W451.
 #[tokio::test]
-async fn a_backup_of_the_second_release_is_in_doubt_beside_a_new_one_that_is_not_known_to_follow_it()
- {
-    for (is_base, is_by_third) in [(false, false), (true, false), (false, true)] {
-        let vm = new_vm().await;
-        let mut old = Vec::new();
-        for number in [1, 2] {
-            let new = snapshot(&vm, "a-1", number, number).await;
-            old.push(back_up_as(Release::Second, &vm, new).await.id);
-        }
-        let mut new = snapshot(&vm, "a-2", 1, 3).await;
-        new.evidence.base = is_base.then_some(old[1]);
-        let first = match is_by_third {
-            true => back_up_as(Release::Third, &vm, new).await,
-            false => back_up(&vm, new).await,
-        };
-        let last = back_up(&vm, snapshot(&vm, "a-2", 2, 4).await).await;
-        for id in [first.id, old[1]] {
-            assert_eq!(newest(&vm).await.ok(), (is_base || is_by_third).then_some(last.id));
-            vm.delete(id).await.unwrap();
-        }
-        assert_eq!(newest(&vm).await.is_ok(), is_base || is_by_third);
-    }
-}
-
-/// W451.
-#[tokio::test]
 async fn a_restore_by_id_does_not_follow_another_vm_that_has_had_the_name_since() {
     let (vm, made) = back_up_each(&["a-1", "a-1", "a-2"]).await;
     let mut new = snapshot(&vm, "b-1", 1, 4).await;
@@ -260,7 +236,8 @@ async fn a_late_backup_goes_before_all_later_snapshots_though_they_have_no_ident
                 Some(Late { kept_names: vec!["disk".into()], successors: vec![] });
             ids.insert(rank, back_up(&vm, first).await.id);
             assert_eq!(vm.backups().await.unwrap(), ids);
-            assert_eq!(newest(&vm).await, Ok(last));
+            let history = vm.history().await.unwrap();
+            assert_eq!(history.newest(now(), Some("a")).unwrap().unwrap().id, last);
             let expired = vm.expiry(LAST_ONE).await.unwrap().expired;
             assert!(!expired.contains(&last), "the newest data is pruned");
         }
@@ -313,18 +290,4 @@ async fn a_damaged_manifest_is_passed_over_only_for_a_later_backup() {
         let next = back_up(&vm, snapshot(&vm, "a-1", 3, 3).await).await;
         assert_eq!(newest(&vm).await, Ok(next.id));
     }
-}
-
-/// The second cluster's VM only shares the name.
-#[tokio::test]
-async fn no_date_decides_against_a_cluster_whose_backups_are_all_of_the_second_release() {
-    baton_known_bug::known_bug!("W555" fails with "the name stands for one of two VMs");
-    let mut found = Vec::new();
-    for release in [Release::Second, Release::Third] {
-        let vm = new_vm().await;
-        back_up_as(Release::Second, &vm, snapshot(&vm, "a-1", 1, 1).await).await;
-        back_up_as(release, &vm, snapshot(&vm, "b-1", 1, 2).await).await;
-        found.push(newest(&vm).await);
-    }
-    assert!(found.iter().all(Result::is_err), "the name stands for one of two VMs: {found:?}");
 }

@@ -107,6 +107,7 @@ impl Create {
         let mut superseded = Vec::new();
         for &id in &self.supersedes {
             superseded.push(vm.manifest(id).await?.summary().position());
+            superseded.extend(history.superseded_with(id));
         }
         Ok(Past { base: find_base(api, vm, &history).await?, history, superseded })
     }
@@ -263,7 +264,7 @@ async fn check_not_following(api: &Client, vm: &Vm) -> Result<(), Error> {
 }
 
 /// It outlasts a replacement of the authority.
-async fn cluster_id(api: &Client) -> Result<String, Error> {
+pub async fn cluster_id(api: &Client) -> Result<String, Error> {
     Ok(Trust::parse(&api.authority().await?.pem)?.cluster().to_string())
 }
 
@@ -314,8 +315,7 @@ async fn find_base(
     let may_be_own =
         |it: &&Summary| it.is_readable() && it.cluster.as_ref().is_none_or(|it| *it == cluster);
     for backup in Vec::from_iter(history.backups().rev().filter(may_be_own).take(PARENTS_MAX)) {
-        let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
-        if let Some(snapshot) = snapshot.filter(|it| Origin::from(it) == backup.origin) {
+        if let Some(snapshot) = snapshot_of(api, backup).await? {
             match vm.manifest(backup.id).await {
                 Err(NotFound(_) | Damaged { .. } | Unreadable { .. }) => {}
                 manifest => return Ok(Some((snapshot, manifest?))),
@@ -323,6 +323,12 @@ async fn find_base(
         }
     }
     Ok(None)
+}
+
+/// The snapshot that a backup was made of, if this cluster has it.
+pub async fn snapshot_of(api: &Client, backup: &Summary) -> Result<Option<Snapshot>, Error> {
+    let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
+    Ok(snapshot.filter(|it| Origin::from(it) == backup.origin))
 }
 
 /// A stopped VM's disks, in the order of its last backup. It may have given them up one at a time, so
