@@ -11,7 +11,7 @@ type Result<T> = std::result::Result<T, baton_api::Error>;
 pub struct Filler<'a> {
     api: &'a Client,
     name: String,
-    /// Before cluster version 21, the controllers go by its name alone.
+    /// Controllers of release 0.3.0 take no mark.
     marks: bool,
 }
 
@@ -19,7 +19,10 @@ impl<'a> Filler<'a> {
     pub async fn new(api: &'a Client, command: &str) -> Result<Self> {
         let name = unique(&format!("unfinished-{command}"));
         assert!(baton_api::is_filler(&name), "the controllers know {name} for what it is");
-        Ok(Self { api, name, marks: has_marks(api).await? })
+        let groups = api.versions().await?.groups;
+        let controllers = groups.iter().filter(|it| !it.controllers.is_empty());
+        let mut builds = controllers.filter_map(|it| it.build.as_ref());
+        Ok(Self { api, name, marks: builds.all(|it| it.newest >= Version::RESTORED_VOLUMES.0) })
     }
 
     /// What its attachment must be called.
@@ -50,7 +53,8 @@ impl<'a> Filler<'a> {
 
     /// Gives a volume that is whole its settings, and with them clears its mark.
     pub async fn finish(&self, volume: &Volume, settings: VolumeChange) -> Result<()> {
-        let follows = settings.follows.filter(|_| self.marks);
+        let can_follow = has_marks(self.api).await?;
+        let follows = settings.follows.filter(|_| can_follow);
         let change = VolumeChange { finished: self.marks, follows, ..settings };
         if change != VolumeChange::default() {
             self.api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
@@ -59,7 +63,7 @@ impl<'a> Filler<'a> {
     }
 }
 
-/// Whether the cluster's volumes can be `unfinished`, and say what backup they follow.
+/// Whether the cluster's volumes can say what backup they follow.
 pub async fn has_marks(api: &Client) -> Result<bool> {
     Ok(api.versions().await?.cluster >= Version::RESTORED_VOLUMES.0)
 }

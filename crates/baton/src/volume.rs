@@ -103,6 +103,8 @@ enum Verb {
     History { name: String },
     /// Create a volume from an image (raw, qcow2, vmdk, vhdx, vhd or vdi), or from a chain of backups
     Import(image::Import),
+    /// Declare an unfinished volume whole, if its restore or import has said that it is
+    Finish { name: String },
     /// Write a volume that is not attached to an image (raw, qcow2, vmdk, vhdx, vhd or vdi)
     ///
     /// With --node, --copy or --of it reads a remnant, which needs no other node. So it does for a salvaged
@@ -195,6 +197,11 @@ impl Verb {
                 let new =
                     baton_api::NewVolume { name, size_bytes, from, beside, ..Default::default() };
                 out.one(api.create(&new).await?)
+            }
+            Self::Finish { name } => {
+                let change = baton_api::VolumeChange { finished: true, ..Default::default() };
+                let api = api.meaning(api.volume(&name).await?.meant());
+                out.one(api.change_volume(&name, &change).await?)
             }
             Self::Move { name, beside } => out.one(api.move_volume(&name, &beside).await?),
             Self::Revert { name, to } => {

@@ -46,13 +46,26 @@ impl Caller {
 pub struct Intent {
     named: Meant,
     caller: Caller,
+    has_user_agent: bool,
     fixed: OnceLock<Meant>,
     has_acted: OnceLock<()>,
 }
 
 impl Intent {
     pub fn new(named: Meant, caller: Caller) -> Self {
-        Self { named, caller, fixed: OnceLock::new(), has_acted: OnceLock::new() }
+        let (fixed, has_acted) = Default::default();
+        Self { named, caller, has_user_agent: false, fixed, has_acted }
+    }
+
+    #[must_use]
+    pub fn with_user_agent(self, has_user_agent: bool) -> Self {
+        Self { has_user_agent, ..self }
+    }
+
+    /// Whether it has no guard and no `User-Agent`. A restore or an import of release 0.3.0 ends its own
+    /// attachment with such a call. `baton attachment delete` gives a guard, and other programs their name.
+    pub fn is_bare(&self) -> bool {
+        !self.has_user_agent && self.named.parts().iter().all(|(_, value)| value.is_none())
     }
 
     /// Refuses any other parameter, since its caller would take it for a safeguard.

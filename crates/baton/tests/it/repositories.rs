@@ -39,7 +39,11 @@ impl Site {
     }
 
     fn command(&self, cluster: &TestCluster, words: &str) -> Command {
-        let mut command = Background::command(&format!("{BATON} {words}"));
+        self.command_of(BATON, cluster, words)
+    }
+
+    fn command_of(&self, program: &str, cluster: &TestCluster, words: &str) -> Command {
+        let mut command = Background::command(&format!("{program} {words}"));
         command.env("BATON_API", cluster.api()).env("BATON_TOKEN", cluster.token());
         command
             .current_dir(&self.dir)

@@ -38,7 +38,7 @@ const LAST: u8 = NEW - 1;
 const NEW: u8 = Version::NEWEST.0;
 
 /// The last build whose newest version this is.
-fn build_for(version: u8) -> PathBuf {
+pub fn build_for(version: u8) -> PathBuf {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
     match version {
         NEW => BATON.into(),

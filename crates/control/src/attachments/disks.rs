@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::{Change, Meant};
+use baton_api::{Change, Meant, is_filler};
 use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::limits::BLOCK_BYTES;
@@ -157,6 +157,30 @@ impl Disks {
         Caller::check_current()?;
         transaction.put(&Exported { grant, attachment: attachment.name.clone() });
         record_unsettled(transaction, attachment).await
+    }
+
+    /// For disks that another caller takes from a restore or an import. They may be half filled, and that
+    /// attachment may be all that says so. So they get the mark, in their rows and then in their logs.
+    pub async fn keep_guard(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &str,
+        disks: &[Disk],
+    ) -> Result<()> {
+        let is_taken = |disk: &&Disk| is_filler(attachment) && disk.stage != DiskStage::Leaving;
+        for disk in disks.iter().filter(is_taken) {
+            let mut volume: Volume = transaction.get(&disk.name).await?.ok_or(CONTENDED)?;
+            volume.mark_unfinished();
+            transaction.put(&volume);
+            // One that a salvage has replaced may never take a record again, and must be detached even so.
+            if !volume.is_replaced() {
+                let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
+                transaction.commit().await?;
+                let label = Label::Volume(volume.label(latest.version + 1));
+                self.targets.relabel(&volume, label).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Brings the volumes and the host in line with the attachment, and records that they are.

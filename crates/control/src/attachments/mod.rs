@@ -89,6 +89,9 @@ impl Attachments {
         };
         self.migrations.check_not_migrating(&attachment).await?;
         check_meant(intent, &attachment)?;
+        if !intent.is_bare() {
+            self.disks.keep_guard(&mut transaction, &attachment.name, &attachment.disks).await?;
+        }
         attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
         attachment.connections.clear();
         record_unsettled(&mut transaction, &attachment).await?;
@@ -151,6 +154,7 @@ impl Attachments {
         attachment.check_whole()?;
         if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
             self.hosts.ready(&attachment.host).await?;
+            self.disks.keep_guard(&mut transaction, name, std::slice::from_ref(disk)).await?;
             disk.stage = DiskStage::Leaving;
             record_unsettled(&mut transaction, &attachment).await?;
         }

@@ -61,7 +61,7 @@ impl StandbyGuard {
         volume: &Volume,
         new: &NewSnapshot,
     ) -> Result<()> {
-        let is_fillers = |filler: &str| match volume.is_unfinished.0 {
+        let is_fillers = |filler: &str| match volume.marked_filler().is_some() {
             true => new.creator.as_deref() == Some(filler),
             // An import that sets no mark gives no creator either, and names its snapshots thus.
             false => {

@@ -5,6 +5,7 @@ mod backend;
 pub mod counter;
 mod embedded;
 mod etcd;
+mod filling;
 mod grpc;
 mod guard;
 pub mod rewrite;

@@ -141,8 +141,8 @@ pub struct Volume {
     pub from_id: Option<SnapshotId>,
     /// Kept until the clone is full.
     pub source: Option<Source>,
-    /// As its creation gave it. A rebuild of the catalog forgets it. A standby's volume has a pointer
-    /// to [its record](crate::backups::guard) instead, which a rebuild restores.
+    /// As its creation gave it, but for [a filler's marks](Self::marked_filler). A standby's volume has a
+    /// pointer to [its record](crate::backups::guard) instead.
     pub creator: Option<String>,
     pub created_ms: u64,
     #[serde(default)]
@@ -258,17 +258,6 @@ impl Volume {
         (self.revision, self.last_deed) = (unique_number(), deed);
     }
 
-    /// The restore or import that has yet to finish it. One that set no mark, as before version 21, is
-    /// known by its name from the volume's creation until the end of its attachment.
-    pub fn filler(&self) -> Option<&str> {
-        let creator = self.creator.as_deref();
-        if self.is_unfinished.0 {
-            return Some(creator.unwrap_or_default());
-        }
-        let first_user = creator.filter(|_| self.highest == Generation::default());
-        self.attachment.as_deref().or(first_user).filter(|it| baton_api::is_filler(it))
-    }
-
     pub fn shown_limits(&self) -> baton_api::Limits {
         baton_api::Limits { iops: self.limits.iops, bytes_per_s: self.limits.bytes_per_s }
     }
@@ -303,7 +292,9 @@ impl Volume {
 
     /// A clone of a remnant, with this volume's size and limits. It has yet to be given an id.
     pub fn unplaced_clone(&self, source: Source) -> Self {
-        let placement = source.placement.clone();
+        let (placement, mut original) = (source.placement.clone(), self.clone());
+        // No filler's attachment will guard the clone.
+        original.mark_unfinished();
         Self {
             growing_to: None,
             founders: Some(placement.shards.map(|shard| (shard, RackId(0), DiskId(0)))),
@@ -316,7 +307,7 @@ impl Volume {
             salvaging: None,
             has_had_snapshots: false,
             source: Some(source),
-            ..self.clone()
+            ..original
         }
     }
 

@@ -2,6 +2,7 @@
 
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::header::USER_AGENT;
 use axum::http::request::Parts;
 use baton_api::{CopyFilter, Paging};
 use baton_proto::is_volume_label;
@@ -91,7 +92,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Intent {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
         let Query(named) = Query::try_from_uri(&parts.uri).map_err(malformed)?;
         let caller: Caller = parts.extensions.remove().expect("the gate adds it to each change");
-        Ok(Self::new(named, caller))
+        Ok(Self::new(named, caller).with_user_agent(parts.headers.contains_key(USER_AGENT)))
     }
 }
 

@@ -101,7 +101,9 @@ impl VolumeChanges {
             self.grow(&mut transaction, &mut volume).await?;
         }
         if change.limits.is_some() || change.finished || follows.is_some() {
-            volume.is_unfinished.0 &= !change.finished;
+            if change.finished {
+                volume.mark_finished();
+            }
             volume.follows.0 = follows.map(Box::new).or(volume.follows.0);
             if change.limits.is_some() {
                 volume.limits = limited;

@@ -63,12 +63,14 @@ impl Creations {
         if new.unfinished && new.creator.is_none() {
             return Err(Failure::Malformed("`unfinished` needs a `creator`".into()));
         }
-        if new.unfinished && self.versions.in_force() < Version::RESTORED_VOLUMES {
+        let is_filler = new.creator.as_deref().is_some_and(api::is_filler);
+        if new.unfinished && !is_filler && self.versions.in_force() < Version::RESTORED_VOLUMES {
             return Err(Failure::Unfinalised("marking a volume as unfinished"));
         }
         let mut transaction = self.catalog.transaction();
         let is_same = |old: &Volume| {
-            (new.creator.is_none() || old.creator == new.creator)
+            let creator = old.marked_filler().or(old.creator.as_deref());
+            (new.creator.is_none() || creator == new.creator.as_deref())
                 && old.from == new.from
                 && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
         };
@@ -123,7 +125,7 @@ impl Creations {
         let founders = shards.map(|shard| {
             (shard, roster.rack(shard), roster.shard(shard).expect("it has joined").disk)
         });
-        let volume = Volume {
+        let mut volume = Volume {
             name: name.to_owned(),
             id,
             revision: unique_number(),
@@ -147,10 +149,15 @@ impl Creations {
             from_id: source.as_ref().map(|source| source.snapshot),
             source,
             creator: creator.clone(),
-            is_unfinished: Since(*unfinished),
+            is_unfinished: Since(
+                *unfinished && self.versions.in_force() >= Version::RESTORED_VOLUMES,
+            ),
             follows: Since(None),
             created_ms: now_ms(),
         };
+        if *unfinished {
+            volume.mark_unfinished();
+        }
         volume.source.iter().for_each(|source| Clones::begin(transaction, id, source));
         transaction.put(&volume);
         let era = self.catalog.era().await?;

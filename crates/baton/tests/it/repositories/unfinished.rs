@@ -3,10 +3,12 @@
 use super::faults::start;
 use super::*;
 use crate::half_done::{lose_catalog, rebuild};
+use crate::upgrade::build_for;
 use crate::upgrade::standbys::Pair;
 
 /// Returns the command, paused, once it has attached that volume. `before` runs just ahead of that.
 fn pause_at_attach(
+    program: &str,
     site: &Site,
     cluster: &TestCluster,
     words: &str,
@@ -14,7 +16,8 @@ fn pause_at_attach(
     before: impl FnOnce(),
 ) -> Background {
     let (url, posts) = holding_posts(&cluster.api());
-    let command = site.start(cluster, &format!("{words} --host h1 --api {url}"));
+    let words = format!("{words} --host h1 --api {url}");
+    let command = Background::spawn(&mut site.command_of(program, cluster, &words));
     let next_post = || posts.recv_timeout(Duration::from_secs(60)).unwrap();
     drop(next_post());
     let attach = next_post();
@@ -56,7 +59,7 @@ fn what_a_killed_restore_or_import_has_left_can_only_be_deleted() {
         [("backup restore db --prefix r-", "r-db"), ("volume import base disk.raw", "base")];
     for (words, volume) in commands {
         let before = || check_refused(&site, &cluster, volume);
-        pause_at_attach(&site, &cluster, words, volume, before).end_with(Signal::KILL);
+        pause_at_attach(BATON, &site, &cluster, words, volume, before).end_with(Signal::KILL);
         let attachment = cluster.api.volume(volume).attachment.unwrap();
         check_refused(&site, &cluster, volume);
         cluster.baton(&format!("attachment delete {attachment}")).ok();
@@ -73,22 +76,43 @@ fn what_a_killed_restore_or_import_has_left_can_only_be_deleted() {
     attach(&cluster, "vm", &["r-db", "base"]);
 }
 
+/// L465. Each deletes the attachment in its own way, and that of this release is guarded against all.
 #[test]
 fn a_killed_restores_volume_stays_guarded_without_its_attachment_at_version_20() {
-    baton_known_bug::known_bug!("L465" fails with "the half-filled volume was backed up");
     let (pair, site) = (Pair::at_version_19(), Site::new(None));
     pair.upgrade();
-    let cluster = &pair.second;
+    let (cluster, old) = (&pair.second, build_for(20).display().to_string());
     fill(&pair.first.api.vm("db", "h1", &["db"], GIB).exports["db"], 1, 1);
     site.back_up(&pair.first, "");
-    pause_at_attach(&site, cluster, "backup restore db", "db", || {}).end_with(Signal::KILL);
-    let back_up = || site.run(cluster, "backup create db --host h2");
-    back_up().failed(4, "is unfinished");
-    let attachment = cluster.api.volume("db").attachment.unwrap();
-    cluster.baton(&format!("attachment delete {attachment}")).ok();
-    back_up();
-    let listed = site.json(cluster, "backup list");
-    assert!(listed[1].is_null(), "the half-filled volume was backed up");
+    let (api, token) = (cluster.api(), cluster.token());
+    let cases = [(BATON, "bare"), (BATON, "command"), (&old, "command"), (&old, "curl")];
+    let volumes = Vec::from_iter((0..cases.len()).map(|it| format!("r{it}-db")));
+    for (number, (program, deleter)) in cases.into_iter().enumerate() {
+        let (words, volume) = (format!("backup restore db --prefix r{number}-"), &volumes[number]);
+        pause_at_attach(program, &site, cluster, &words, volume, || {}).end_with(Signal::KILL);
+        let name = cluster.api.volume(volume).attachment.unwrap();
+        match deleter {
+            "command" => drop(cluster.baton(&format!("attachment delete {name}")).ok()),
+            _ => {
+                let agent = format!("User-Agent:{}", if deleter == "curl" { " curl" } else { "" });
+                let mut curl = Command::new("curl");
+                curl.args(["-f", "--noproxy", "*", "-X", "DELETE", "-H", &agent]);
+                curl.args(["--oauth2-bearer", token]);
+                Ran::from(curl.arg(format!("{api}/v1/attachments/{name}"))).ok();
+            }
+        }
+        check_refused(&site, cluster, volume);
+    }
+    for (program, prefix) in [(BATON, "new-"), (&old, "old-")] {
+        let words = format!("backup restore db --host h1 --prefix {prefix}");
+        Ran::from(&mut site.command_of(program, cluster, &words)).ok();
+    }
+    lose_catalog(cluster);
+    rebuild(cluster);
+    volumes.iter().for_each(|volume| check_refused(&site, cluster, volume));
+    cluster.baton("volume delete r0-db").ok();
+    cluster.baton("volume finish r3-db").ok();
+    attach(cluster, "vm", &["new-db", "old-db", "r3-db"]);
 }
 
 /// L400. These are the calls of release 0.3.0, and of any release before version 21.
@@ -162,7 +186,7 @@ fn a_command_on_the_host_of_a_copied_cluster_writes_nothing_there() {
     fill(&live, 2, 16);
     fs::write(site.path("disk.raw"), noise(3, MIB as usize)).unwrap();
     for words in ["volume import db disk.raw", "backup restore db"] {
-        let mut command = pause_at_attach(&site, &copy, words, "db", || {});
+        let mut command = pause_at_attach(BATON, &site, &copy, words, "db", || {});
         let name = copy.api.volume("db").attachment.unwrap();
         let exports = copy.api.get(&format!("attachments/{name}")).ok::<Attachment>().exports;
         let [theirs, ours] = [&live, &exports["db"]].map(|it| baton_api::socket_of(it).unwrap());

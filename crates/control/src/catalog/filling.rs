@@ -1,0 +1,49 @@
+//! Whether a restore or an import has yet to fill a volume.
+//!
+//! From version 21 the row has a field for that. Its `creator` can say so in any version, by a prefix,
+//! and is in the volume's label too. See journal/bugs/L465-a-killed-restore-without-its-attachment.md.
+
+use baton_api::is_filler;
+use baton_proto::Generation;
+
+use super::rows::Volume;
+
+const UNFINISHED: &str = "unfinished.";
+const FINISHED: &str = "finished.";
+
+impl Volume {
+    /// The restore or import that has yet to finish it. One that sets no mark, as those of release 0.3.0,
+    /// is known by its name from the volume's creation until the end of its attachment.
+    pub fn filler(&self) -> Option<&str> {
+        let first_user = self.creator.as_deref().filter(|_| self.highest == Generation::default());
+        let by_name = self.attachment.as_deref().or(first_user).filter(|it| is_filler(it));
+        self.marked_filler().or(by_name)
+    }
+
+    /// The filler whose mark it has. A mark lasts until [`mark_finished`](Self::mark_finished).
+    pub fn marked_filler(&self) -> Option<&str> {
+        match self.is_unfinished.0 {
+            true => Some(self.creator.as_deref().unwrap_or_default()),
+            false => self.filler_behind(UNFINISHED),
+        }
+    }
+
+    /// Gives the mark to one whose filler has set none, and has not said that it is whole.
+    pub fn mark_unfinished(&mut self) {
+        let is_known = self.marked_filler().or(self.filler_behind(FINISHED)).is_some();
+        if let Some(filler) = self.filler().filter(|_| !is_known) {
+            self.creator = Some(format!("{UNFINISHED}{filler}"));
+        }
+    }
+
+    pub fn mark_finished(&mut self) {
+        if let Some(filler) = self.filler().filter(|it| is_filler(it)) {
+            self.creator = Some(format!("{FINISHED}{filler}"));
+        }
+        self.is_unfinished.0 = false;
+    }
+
+    fn filler_behind(&self, prefix: &str) -> Option<&str> {
+        self.creator.as_deref()?.strip_prefix(prefix).filter(|it| is_filler(it))
+    }
+}
