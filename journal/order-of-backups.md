@@ -34,6 +34,6 @@ Gone are `put_before`, `put_before_later`, `of_earlier_snapshots`, `finds_namesa
 ## What went wrong
 
 - Numbers alone would have made a fresh backup the older one after a whole cluster was put back, and pruning would have deleted it. Such a volume now gets a new identity.
-- Backups of 0.2.0 can't be tied to a cluster once their link is pruned. To doubt them all would have made most old repositories need an id. So those that 0.3.0 has gone on from count as its cluster's, for a restore but not for a standby.
+- Backups of 0.2.0 can't be tied to a cluster once their link is pruned. To doubt them all would have made most old repositories need an id. So those that 0.3.0 had gone on from counted as its cluster's. That was [W555](bugs/W555-namesakes-from-0.2.0.md): the data that they share does tie them.
 - A restore at first took the label of the newest backup that followed its own in any way. A tester's stories showed that this may be another VM's, which had taken the name since.
 - Only dates in the future were doubted at first. The same stories found a slow clock, beside a late backup whose successor had been deleted.

@@ -1441,3 +1441,10 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `nodes_that_lose_half_of_their_cpu_at_their_peak…` | Its seed 2 is a test of its own, which is expected to fail for [T220](bugs/T220-a-long-shortage-of-cpu.md). The story, the limits and the other five seeds are the same. | Model-reviewed: **weaker,** since that seed could then fail at any wait. As the reviewer asked, it must now stay under 12 s, and move no target. |
+
+## Backups of 0.2.0 (W555)
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Not yet reviewed. |
+| `a_late_backup_goes_before_all_later_snapshots…` | It asks as the cluster that made the backups, since nothing ties its blank ones together. | Not yet reviewed. |

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed from version 21. Before it, [L465](L465-a-killed-restore-without-its-attachment.md) is left.
+Fixed. [L465](L465-a-killed-restore-without-its-attachment.md) has the rest, for version 20 and for 0.3.0's command line.
 
 ## How it showed
 

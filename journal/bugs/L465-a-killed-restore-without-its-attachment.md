@@ -1,21 +1,34 @@
-# L465: a killed restore's volumes lose their guard with its attachment
+# L465: a killed restore's volumes lost their guard with its attachment
 
 ## Status
 
-Open. 0.3.0 has it too.
+Fixed for this release's command line. For that of 0.3.0 or earlier, two cases are left that no controller can tell from a success: see the end.
 
 ## How it showed
 
-It is what the fix of [L400](L400-a-backup-of-an-unfinished-restore.md) left. At version 20 a restore is killed, and its attachment is deleted. The half-filled volume can then be attached, or backed up as the VM (D1, D6).
+It is what the fix of [L400](L400-a-backup-of-an-unfinished-restore.md) left. At version 20 a restore was killed, and its attachment was deleted. The half-filled volume could then be attached, or backed up as the VM (D1, D6).
 
 ## Cause
 
-Version 20 has no field for the mark, and 0.3.0's command line sets none. A restore that succeeds ends by deleting its attachment too, so a controller can't tell the two apart.
+Version 20 has no field for the mark, and 0.3.0's command line sets none. A restore that succeeds ends by deleting its attachment too.
 
 ## Fix
 
-None yet. This release's `attachment delete` could refuse such an attachment unless its volumes go too. That would not cover other callers of the API.
+Version 20 does have the volume's `creator`, in its row and in its label. So the mark can be a prefix of that (`catalog/filling.rs`), which 0.3.0 keeps, and a rebuild restores. This release's commands set and clear it once no controller runs 0.3.0.
+
+For older commands the controller sets it, when somebody else takes a volume from their attachment: by deleting that, by removing a disk, or by a salvage. Their own deletion has no guard and no `User-Agent`.
+`baton attachment delete` has always given a guard, and curl and the usual HTTP libraries give their name.
+
+To refuse the deletion would have needed no mark, but would have broken the steps in 0.3.0's guide. To delete the volumes with it would have lost whole ones: a restore whose own deletion fails tells the operator to repeat it. `baton volume finish` is the way on from there.
 
 ## Tests
 
-`a_killed_restores_volume_stays_guarded_without_its_attachment_at_version_20` shows it.
+`a_killed_restores_volume_stays_guarded_without_its_attachment_at_version_20`, which runs 0.3.0's own command too.
+
+## What can't be told apart
+
+After its copy, an old command makes one call, `DELETE /v1/attachments/NAME`, and then only reads. It makes the same call whether the copy has succeeded or failed. It tells no controller how much it means to write, and any content is a possible image.
+It closes its NBD connections in the same way after a failure as after a success, and a killed one's may all have been closed already. So a controller that lets 0.3.0's restores succeed must also unguard the volumes when:
+
+- another program sends that very request, with no guard and no `User-Agent`;
+- the command has failed, has deleted its attachment, and is killed or cut off before it has deleted its volumes. If it lives, it names them.

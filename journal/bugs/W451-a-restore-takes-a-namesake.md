@@ -2,7 +2,7 @@
 
 ## Status
 
-Narrowed. [W555](W555-namesakes-from-0.2.0.md) is left.
+Fixed, with [W555](W555-namesakes-from-0.2.0.md).
 
 ## How it showed
 
@@ -22,7 +22,7 @@ A restored volume's label now does: see [the order of backups](../order-of-backu
 
 ## Cost
 
-A failover from before version 21 looks like a namesake, until one backup is made with `--supersedes`. Dates still decide where the earlier cluster's backups are all from 0.2.0, and the later one's first is from 0.2.0 or 0.3.0.
+A failover from before version 21 looks like a namesake, until one backup is made with `--supersedes`.
 
 ## What a tester found
 

@@ -1,22 +1,38 @@
-# W555: a restore by name takes a namesake from before clusters were recorded
+# W555: a restore by name took a namesake from before clusters were recorded
 
 ## Status
 
-Open. 0.3.0 has it too.
+Fixed, but for repositories that are byte for byte one cluster's: see the end.
 
 ## How it showed
 
-It is what the fix of [W451](W451-a-restore-takes-a-namesake.md) left. Two clusters have backed up one name to one repository. The earlier one's backups are all from 0.2.0, and the later one's first is from 0.2.0 or 0.3.0.
-A restore by name gives the later one's VM, and exits with 0 (D6).
+It is what the fix of [W451](W451-a-restore-takes-a-namesake.md) left. Two clusters had backed up one name to one repository. The earlier one's backups were all from 0.2.0, and the later one's first was from 0.2.0 or 0.3.0.
+A restore by name gave the later one's VM, and exited with 0 (D6).
 
 ## Cause
 
-Backups of 0.2.0 name no cluster. They count as one cluster's, and as that of the backup that 0.3.0 made next: see [the order of backups](../order-of-backups.md).
+Backups of 0.2.0 name no cluster. They counted as one cluster's, and as that of the backup that 0.3.0 made next.
 
 ## Fix
 
-None yet. To doubt every such backup that no link ties to a later one would end it, but most old repositories would then need an id.
+A manifest of 0.2.0 has no id of a volume, a VM or a parent. Its snapshot's number and name are much the same on any two clusters. But a backup builds only on one whose snapshot its own cluster still has, and each pack's name begins with the random *run* of the backup that stored it.
+So two backups that have packs of one run are one cluster's. A disk's untouched data ties its first backup to its last, whatever was pruned between them. `backup/makers.rs` joins those ties with the bases that 0.3.0 recorded. Dates now decide only within such a group.
+
+Guesses from dates and numbers still put old backups in order, for listing and pruning. They no longer show whose a backup is. A new backup names each old one that it is proven to follow, and from then on no map is read.
+
+Nothing ties a `--full` of 0.2.0 to the backups before it. To doubt those everywhere would have refused many single clusters their own restores. So a backup of an unknown cluster raises no doubt on the cluster that has made the newest: that VM is its own.
 
 ## Tests
 
-`no_date_decides_against_a_cluster_whose_backups_are_all_of_the_second_release` shows it.
+The backup crate's `tests::order::second_release`. Its stories fail if any run counts as a tie.
+
+## Cost
+
+After a `--full` of 0.2.0, or a backup that shares no data with the one before, another cluster needs an id. Each backup warns of that until one is made with `--supersedes`.
+
+## What went wrong
+
+Shared runs looked like proof. But under keys that could not delete, 0.2.0 resumed one run in backup after backup, of any cluster, and two VMs from one image then share packs.
+So a run counts only if one backup has all of its packs, and each other user has provably built on something.
+
+That leaves two VMs from one image under such keys, once pruning has deleted each backup that shows it, and if the remaining packs of one are all among the other's. One cluster could have stored the same packs.
