@@ -6,6 +6,10 @@
 //!
 //! A drive may take marks and refuse data. All other writes then keep off it, so it is also tried
 //! with a block in a free slab. Otherwise it would pass for sound, and justify another's write-off.
+//!
+//! A drive may also take every write, and fail every read. Its [`labels`] show that.
+
+mod labels;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +17,7 @@ use std::time::Duration;
 use baton_proto::{Position, Time};
 use serde::{Deserialize, Serialize};
 
+use self::labels::LabelProbes;
 use crate::drive::{Buffer, Operation, Queue};
 use crate::engine::Engine;
 use crate::index::{Change, KnownDrive, Mark};
@@ -45,6 +50,7 @@ pub struct Probes {
     marked: Position,
     /// The slab that the log was last seen to go on in.
     next_slab: Option<Slab>,
+    labels: LabelProbes,
 }
 
 #[derive(Default)]
@@ -65,11 +71,13 @@ impl Probes {
             opened,
             marked: Position(0),
             next_slab: None,
+            labels: LabelProbes::default(),
         }
     }
 
-    pub fn has_any_lapsed(&self) -> bool {
-        !self.lapsed.is_empty()
+    /// Whether a drive has long failed its writes, or fails every read.
+    pub fn is_any_drive_out(&self) -> bool {
+        !self.lapsed.is_empty() || self.labels.is_any_out()
     }
 
     /// Returns when it wants another turn, other than for an operation's end.
@@ -83,7 +91,8 @@ impl Probes {
             }
             !is_over
         });
-        self.probe(now, engine).into_iter().chain(self.lapsed.values().flatten().copied()).min()
+        let probes_at = [self.probe(now, engine), self.labels.step(now, engine)];
+        probes_at.iter().chain(self.lapsed.values()).flatten().copied().min()
     }
 
     fn probe<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
@@ -134,6 +143,10 @@ impl Probes {
             }
         }
         Some(self.next_at).filter(|at| *at > now)
+    }
+
+    pub fn finish_label<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, done: Finished) {
+        self.labels.finish(now, engine, done);
     }
 
     /// Its result has been counted, as that of any other write.

@@ -42,6 +42,6 @@ pub struct Usage {
     pub backlog_bytes: usize,
     /// A drive has had one of its operations for over a second.
     pub waits_for_drive: bool,
-    /// A drive has long failed its probes, and waits to recover or to be written off.
+    /// A drive has long failed its writes, or fails every read. It waits to recover or to be written off.
     pub has_lapsed_drive: bool,
 }

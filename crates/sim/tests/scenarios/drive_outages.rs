@@ -49,6 +49,16 @@ fn a_read_waits_for_one_drive_of_a_follower_that_has_the_only_good_copy() {
 }
 
 #[test]
+fn a_read_waits_for_a_followers_drive_that_has_the_only_good_copy_and_fails_every_read() {
+    tell_on_two_drives(3, |world| {
+        spoil_all_but_one_follower(world);
+        let failing = Ailments { failing_reads_percent: 100, ..Ailments::default() };
+        (0..2).for_each(|drive| world.inflict(Fault::Drive(1, drive, failing), OUTAGE));
+        read_through_the_outage(world, LEAD)
+    });
+}
+
+#[test]
 fn a_read_that_waits_for_a_followers_drive_is_reported_and_is_refused_after_a_write_off() {
     tell_on_two_drives(3, |world| {
         spoil_all_but_one_follower(world);

@@ -481,6 +481,9 @@ impl Jobs {
             self.cache(engine, pointer, page.clone());
         }
         let seems_rotten = data.is_some() && !failures.differ;
+        if page.is_none() && !seems_rotten {
+            engine.io_mut().note_misread(pointer.unit.drive);
+        }
         for (id, row) in self.waiting.remove(&pointer).unwrap_or_default() {
             if page.is_some() {
                 self.count_read(engine, id, |job| job.pages.add(pointer, page.clone()));
@@ -881,6 +884,9 @@ impl Jobs {
             let has_failed = block.data.is_none() && !block.is_marked;
             let reads_again = has_failed && block.failures.add(found.as_deref());
             block.is_unreadable = has_failed && (found.is_none() || block.failures.differ);
+            if let Some(at) = block.location().filter(|_| block.is_unreadable) {
+                engine.io_mut().note_misread(at.drive);
+            }
             if reads_again {
                 self.read_run(engine, id, &mut job, at..at + 1);
             }

@@ -7,7 +7,8 @@ use baton_core::store::prelude::*;
 use baton_core::store::{Incomplete, Vote};
 use baton_proto::peer::{Content, Want};
 use baton_proto::{Blocks, Payload};
-use baton_store::Config;
+use baton_store::drive::Operation;
+use baton_store::{Config, LABEL_BLOCKS};
 
 use crate::damage::{FIRST, SECOND, VOLUME};
 use crate::damage::{eager_to_fold, find_page, pass_a_checkpoint, repair, with_two_writes};
@@ -187,6 +188,32 @@ fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unread
     assert!(rig.gather(VOLUME, want.clone()).blocks.is_empty(), "it believed a jump of the clock");
     (0..30).for_each(|_| rig.turn(Duration::from_secs(1)));
     assert_eq!(rig.gather(VOLUME, want).blocks[0].content, Content::Damaged);
+}
+
+/// W271.
+#[test]
+fn a_drive_counts_as_out_while_it_fails_every_read_and_not_for_a_bad_sector() {
+    let mut rig = with_unreadable_block();
+    let is_out_after_a_read = |rig: &mut Rig| {
+        assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
+        rig.rest(1);
+        rig.store.usage().has_lapsed_drive
+    };
+    assert!(!is_out_after_a_read(&mut rig));
+    rig.drive().spoil(&LABEL_BLOCKS[..1], &[]);
+    assert!(!is_out_after_a_read(&mut rig), "one copy of its label is only a sector");
+    rig.drive().refuses = Some(Box::new(|it| matches!(it, Operation::Read { .. })));
+    assert!(is_out_after_a_read(&mut rig));
+    rig.drive().refuses = None;
+    assert!(!is_out_after_a_read(&mut rig));
+
+    let mut count = 0u64;
+    rig.drive().unreadable = None;
+    rig.drive().garbles = Some(Box::new(move |_, bytes| {
+        count += 1;
+        bytes.chunks_mut(8).for_each(|word| word.copy_from_slice(&count.to_le_bytes()));
+    }));
+    assert!(is_out_after_a_read(&mut rig), "it gives other bytes each time");
 }
 
 #[test]
