@@ -34,7 +34,7 @@ Calls that the API's table leaves out take no guard at all. Of those, setting a 
 
 ## Decision
 
-What stands is in [the limits](../docs/LIMITS.md), once its narrowing is built. W271 and W315 stay known issues.
+What stands is in [the limits](../docs/LIMITS.md), once its narrowing is built. W271 and W315 stayed known issues until they were fixed.
 
 ## What went wrong
 
