@@ -1448,3 +1448,9 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | --- | --- | --- |
 | `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Not yet reviewed. |
 | `a_late_backup_goes_before_all_later_snapshots…` | It asks as the cluster that made the backups, since nothing ties its blank ones together. | Not yet reviewed. |
+
+## A node that can't start (L460)
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_node_that_cannot_start_gives_up_no_last_copy…` | It takes the blank drives out before it puts the real ones back. That branch had never run, and could not. | Not yet reviewed. |

@@ -37,7 +37,7 @@ Each shard that shares a volume with the node reads its copy once, two extents a
 
 ## What is left
 
-Nothing is read before version 21, for the write-off of a node that can't start, or for a rebuild's `--expel` of a node that is not one of only two voters. That is [L460](L460-a-write-off-at-a-start-reads-no-copy.md).
+Nothing is read before version 21. The write-off of a node that can't start, and a rebuild's `--expel`, were left out at first: that was [L460](L460-a-write-off-at-a-start-reads-no-copy.md).
 
 ## What a tester found
 

@@ -217,7 +217,8 @@ async fn expel(
     if plan.at_risk.count > 0 && !accept_data_loss {
         return Err(Error::Conflict(format!(
             "node {name} may have the last good copy of data in {} volumes: {}. Bring it back if you \
-             can. To give that up, repeat this with --accept-data-loss",
+             can. To give that up, repeat this with --accept-data-loss. If the other copies are only \
+             being checked for rot, a later call needs no such word",
             plan.at_risk.count,
             plan.at_risk.first.join(", ")
         )));

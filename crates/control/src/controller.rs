@@ -128,6 +128,7 @@ impl Controller {
             fleet.clone(),
             continuity.clone(),
             write_offs.clone(),
+            version.clone(),
         ));
         let versions =
             Arc::new(Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()));

@@ -198,7 +198,7 @@ pub enum Failure {
     RevokesLastCopies(String, String),
     #[error(
         "node {0} can't be given up yet: the other copies of {1} volumes are still being read, in case they \
-         have rotted. Repeat the call. To shut out a hostile node at once, set accept_data_loss \
+         have rotted. Repeat the call. To go on at once, as for a hostile node, set accept_data_loss \
          (--accept-data-loss)"
     )]
     Rereading(String, usize),

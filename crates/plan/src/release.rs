@@ -7,10 +7,12 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::HeldReplica;
+use baton_proto::admin::{Command, HeldReplica};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Want;
-use baton_proto::{Index, NodeId, Origin, ReplicaId, ShardId, Stamp, State, VolumeCopy, VolumeId};
+use baton_proto::{
+    Index, NodeId, Origin, ReplicaId, ShardId, Stamp, State, Version, VolumeCopy, VolumeId,
+};
 
 use crate::salvage::Found;
 
@@ -40,6 +42,30 @@ pub struct Others {
     lineage: Vec<Vec<Found>>,
     /// What its target has applied, which is all that has been acknowledged.
     served: Option<Bar>,
+}
+
+/// What the other copies' word rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// What their stores have found so far. They may have rotted since.
+    Known,
+    /// Each is read through, once for each cause. Until then it is not whole.
+    Read { cause: u64 },
+}
+
+impl Evidence {
+    /// The best that a cluster of this version can give.
+    pub fn best(version: Version, cause: u64) -> Self {
+        if version >= Version::REREADS { Self::Read { cause } } else { Self::Known }
+    }
+
+    /// Its answer is the shard's copies of the volume.
+    pub fn question(self, volume: VolumeId) -> Command {
+        match self {
+            Self::Known => Command::Copies { volume },
+            Self::Read { cause } => Command::Reread { volume, cause },
+        }
+    }
 }
 
 /// Why a copy must stay.
@@ -166,18 +192,11 @@ impl Others {
         })
     }
 
-    /// Those that have a copy of the volume itself.
-    pub fn shards(&self) -> BTreeSet<ShardId> {
-        self.found().iter().map(|(shard, _)| *shard).collect()
-    }
-
-    /// Takes in what those shards have said when told to read their copies through. Says whether `copy` can
-    /// be judged without rot that nobody has found: copies that were read stand in for it, or all were read.
-    pub fn are_read_enough(mut self, copy: AtStake, answers: Vec<Found>) -> bool {
-        let asked = self.shards();
-        self.lineage.splice(..self.lineage.len().min(1), [answers]);
-        is_replaceable(copy, &self).is_ok()
-            || self.shards() == asked && replicas(self.found()).all(|it| !it.is_verifying)
+    /// Given answers to [`Evidence::Read`]: whether `copy` can be judged without rot that nobody has found.
+    /// Copies that were read stand in for it, or all were read.
+    pub fn are_read_enough(&self, copy: AtStake) -> bool {
+        is_replaceable(copy, self).is_ok()
+            || self.lineage.iter().all(|found| replicas(found).all(|it| !it.is_verifying))
     }
 
     fn found(&self) -> &[Found] {

@@ -261,15 +261,23 @@ fn a_rebuild_beside_a_running_node_with_a_dead_drive_gives_up_and_names_the_driv
 
 /// Only n1 has a good copy of a block, and nobody knows. Also returns the volume's export, and that block.
 fn rotten_but_on_n1() -> (TestCluster, String, Vec<u8>) {
-    let (cluster, block) = (crate::drives::cluster_with(2, 1), noise(1, 4096));
-    let uri = cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"].clone();
-    // They are spread over both drives, and are too large to stay in memory.
+    let cluster = crate::drives::cluster_with(2, 1);
+    // That much is spread over both drives.
+    let (uri, block) = rotten_volume(&cluster, 8, ["n2", "n3"]);
+    (cluster, uri, block)
+}
+
+/// Makes `db`, with so many MiB of one block, which then rots on these nodes. Returns its export, and that block.
+pub fn rotten_volume(cluster: &TestCluster, mib: usize, nodes: [&str; 2]) -> (String, Vec<u8>) {
+    let block = noise(1 << 32, 4096);
+    let uri = cluster.api.vm("rotten", "h1", &["db"], GIB).exports["db"].clone();
+    // The writes are too large to stay in memory.
     let mut disk = Client::connect(&uri).unwrap();
-    (0..8).for_each(|at| disk.write(at << 20, &block.repeat(256)).unwrap());
+    (0..mib as u64).for_each(|at| disk.write(at << 20, &block.repeat(256)).unwrap());
     cluster.api.wait_healthy("db");
-    for node in ["n2", "n3"] {
-        wait_until("it had every block", || places_of(&cluster, node, &block).len() >= 8 * 256);
-        for (path, at) in places_of(&cluster, node, &block) {
+    for node in nodes {
+        wait_until("it had every block", || places_of(cluster, node, &block).len() >= mib * 256);
+        for (path, at) in places_of(cluster, node, &block) {
             fs::File::options()
                 .write(true)
                 .open(path)
@@ -278,7 +286,7 @@ fn rotten_but_on_n1() -> (TestCluster, String, Vec<u8>) {
                 .unwrap();
         }
     }
-    (cluster, uri, block)
+    (uri, block)
 }
 
 fn places_of(cluster: &TestCluster, node: &str, block: &[u8]) -> Vec<(PathBuf, u64)> {
@@ -331,9 +339,9 @@ fn a_failing_drive_is_not_written_off_with_the_last_copy_of_blocks_that_have_rot
     assert_whole(&uri, &block);
 }
 
+/// L460.
 #[test]
 fn a_node_that_cannot_start_gives_up_no_last_copy_of_blocks_that_have_rotted_unnoticed() {
-    baton_known_bug::known_bug!("L460" fails with "the last good copy has gone");
     let (cluster, uri, block) = rotten_but_on_n1();
     kill(&cluster, &["n1"]);
     let drives = ["d0", "d1"].map(|it| cluster.process("n1").entry().data.join(it));
@@ -349,8 +357,23 @@ fn a_node_that_cannot_start_gives_up_no_last_copy_of_blocks_that_have_rotted_unn
     });
     if !node().up {
         kill(&cluster, &["n1"]);
-        drives.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
+        for drive in &drives {
+            fs::remove_dir_all(drive).unwrap();
+            fs::rename(drive.with_extension("away"), drive).unwrap();
+        }
         cluster.revive("n1");
     }
+    assert_whole(&uri, &block);
+}
+
+/// L460.
+#[test]
+fn a_rebuild_expels_no_node_with_the_last_copy_of_blocks_that_have_rotted_unnoticed() {
+    let (cluster, uri, block) = rotten_but_on_n1();
+    kill(&cluster, &["n1"]);
+    lose_catalog(&cluster);
+    rebuild_with(&cluster, "--expel n1 --retry-for 60").failed(4, "last copies of some writes");
+    cluster.revive("n1");
+    rebuild_with(&cluster, "--retry-for 60").ok();
     assert_whole(&uri, &block);
 }

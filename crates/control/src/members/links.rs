@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Endpoint, Event, Place, now};
+use baton_plan::release::Evidence;
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::roster::Roster;
@@ -279,7 +280,16 @@ impl Links {
         shard: ShardId,
         volume: VolumeId,
     ) -> Option<Vec<baton_proto::VolumeCopy>> {
-        match self.command_if_alive(Party::Shard(shard), Command::Copies { volume }).await? {
+        self.copies_by(Evidence::Known, shard, volume).await
+    }
+
+    pub async fn copies_by(
+        &self,
+        evidence: Evidence,
+        shard: ShardId,
+        volume: VolumeId,
+    ) -> Option<Vec<baton_proto::VolumeCopy>> {
+        match self.command_if_alive(Party::Shard(shard), evidence.question(volume)).await? {
             Ok(Done::Copies(copies)) => Some(copies),
             _ => None,
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_api::{self as api, Page};
-use baton_plan::release::is_replaceable;
+use baton_plan::release::{Evidence, is_replaceable};
 use baton_proto::Version;
 use baton_proto::admin::{CommandError, DriveCommand};
 use baton_proto::limits::SILENCE;
@@ -62,7 +62,10 @@ impl DriveAdditions {
         let mut sound = self.approvals.sound_beside(node).await;
         sound.extend(self.drives.do_all_work(node).await.then(|| node.id()));
         let is_lacking = async |stake: &Stake| -> Result<bool> {
-            let (own, all) = self.approvals.copies(stake, node.id(), None, &sound, SILENCE).await;
+            let (own, all) = self
+                .approvals
+                .copies(stake, node.id(), None, &sound, Evidence::Known, SILENCE)
+                .await;
             // One that has gone meanwhile, or has yet to be set up, has no data to lose.
             Ok(is_replaceable(own, &all).is_err()
                 && self.catalog.volume(stake.id).await?.is_some_and(|it| it.founders.is_none()))

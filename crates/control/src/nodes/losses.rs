@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api as api;
-use baton_plan::release::{Others, is_replaceable};
+use baton_plan::release::{Evidence, Others, is_replaceable};
 use baton_proto::limits::{REPORT_INTERVAL, SILENCE};
 use baton_proto::{NodeId, VolumeId};
 use futures_util::future::join_all;
@@ -24,7 +24,7 @@ use crate::upkeep::write_offs::{Approvals, is_vouched_for};
 
 /// How long one call waits for copies to be read through. The reading goes on without it.
 const READING_WAIT: Duration = Duration::from_secs(2);
-const READING_POLL: Duration = Duration::from_millis(50);
+pub const READING_POLL: Duration = Duration::from_millis(50);
 
 /// The volumes that wait for a node's vote, by the word of their only other voters.
 #[derive(Default)]
@@ -101,8 +101,10 @@ impl Losses {
         }
         let sound = self.approvals.sound_beside(node).await;
         let if_left = async |stake: &Stake| {
-            let (_, others) =
-                self.approvals.copies(stake, node.id(), None, &sound, Duration::ZERO).await;
+            let (_, others) = self
+                .approvals
+                .copies(stake, node.id(), None, &sound, Evidence::Known, Duration::ZERO)
+                .await;
             let (shard, voters) = others.sure_voter()?;
             let held = self.deletions.held(shard, stake.id).await.ok()?;
             let state = held.into_iter().find(|it| !it.is_remnant)?.state;
@@ -140,15 +142,29 @@ impl Losses {
         if at_risk.count > 0 {
             return Ok(at_risk);
         }
+        let evidence = self.approvals.evidence_for(node.id().0);
+        match self.await_reading(node, evidence, exempt).await?.len() {
+            0 => self.judge(node, exempt, evidence).await,
+            unread => Err(Failure::Rereading(node.name.clone(), unread)),
+        }
+    }
+
+    /// Waits a moment for the other copies of the node's volumes to be read. Returns the volumes that are not.
+    pub async fn await_reading(
+        &self,
+        node: &Node,
+        evidence: Evidence,
+        exempt: &BTreeSet<VolumeId>,
+    ) -> Result<BTreeSet<VolumeId>> {
         let deadline = Instant::now() + READING_WAIT;
         loop {
             // The survivor of each of those has read its copy by itself.
             let waiting = self.awaited(node).waiting;
-            match self.approvals.count_unread(node, node.id().0, &(&waiting | exempt)).await? {
-                0 => return self.without_but_for(node, exempt).await,
-                _ if Instant::now() < deadline => sleep(READING_POLL).await,
-                unread => return Err(Failure::Rereading(node.name.clone(), unread)),
+            let unread = self.approvals.unread(node, evidence, &(&waiting | exempt)).await?;
+            if unread.is_empty() || Instant::now() >= deadline {
+                return Ok(unread);
             }
+            sleep(READING_POLL).await;
         }
     }
 
@@ -158,6 +174,15 @@ impl Losses {
         node: &Node,
         exempt: &BTreeSet<VolumeId>,
     ) -> Result<api::Sample> {
+        self.judge(node, exempt, Evidence::Known).await
+    }
+
+    async fn judge(
+        &self,
+        node: &Node,
+        exempt: &BTreeSet<VolumeId>,
+        evidence: Evidence,
+    ) -> Result<api::Sample> {
         let Awaited { waiting, mut at_risk } = self.awaited(node);
         at_risk.retain(|it| !exempt.contains(it));
         let mut stakes = self.stakes.of(node).await?;
@@ -166,8 +191,9 @@ impl Losses {
         let is_down = !node.running_shards().all(|shard| self.fleet.is_up(shard));
         let survivors = Survivors::of(&self.fleet, node.id());
         let can_do_without = async |stake: &Stake| -> Result<bool> {
+            let evidence = if waiting.contains(&stake.id) { Evidence::Known } else { evidence };
             let (copy, others) =
-                self.approvals.copies(stake, node.id(), None, &sound, SILENCE).await;
+                self.approvals.copies(stake, node.id(), None, &sound, evidence, SILENCE).await;
             // One that has gone meanwhile, or has yet to be set up, has no data to lose.
             let volume = self.catalog.volume(stake.id).await?.filter(|it| it.founders.is_none());
             let Some(volume) = volume else { return Ok(true) };

@@ -13,6 +13,7 @@
 
 mod backups;
 mod continuity;
+mod expulsion;
 mod rows;
 mod survey;
 pub mod v18;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, RebuildOutcome};
+use baton_daemon::ClusterVersion;
 use baton_plan::rebuild::continuity::GATHERING_TIME;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
@@ -60,6 +62,7 @@ struct Parts {
     fleet: Arc<Fleet>,
     continuity: Arc<Continuity>,
     write_offs: Arc<WriteOffs>,
+    version: ClusterVersion,
 }
 
 impl Rebuilder {
@@ -69,10 +72,18 @@ impl Rebuilder {
         fleet: Arc<Fleet>,
         continuity: Arc<Continuity>,
         write_offs: Arc<WriteOffs>,
+        version: ClusterVersion,
     ) -> Self {
         let targets = Arc::new(Targets::new(links.clone()));
-        let parts =
-            Parts { catalog: catalog.unguarded(), links, targets, fleet, continuity, write_offs };
+        let parts = Parts {
+            catalog: catalog.unguarded(),
+            links,
+            targets,
+            fleet,
+            continuity,
+            write_offs,
+            version,
+        };
         Self { parts, job: Mutex::default() }
     }
 
@@ -132,9 +143,9 @@ impl Parts {
                 None => return self.last_rebuild(&options.expel).await,
             },
         };
-        let Self { catalog, links, targets, fleet, write_offs, .. } = &self;
+        let Self { catalog, links, targets, fleet, write_offs, version, .. } = &self;
         let mut surveyed =
-            Surveyed::gather(catalog, links, targets, fleet, write_offs, &options).await?;
+            Surveyed::gather(catalog, links, targets, fleet, write_offs, version, &options).await?;
         let (muster, contents) = (&surveyed.mustered.muster, &mut surveyed.contents);
         // Only a dry run goes on while any is absent.
         let nodes = &muster.roster.nodes() - &muster.absent;

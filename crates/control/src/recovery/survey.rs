@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_api::{self as api, RebuildOutcome};
+use baton_daemon::ClusterVersion;
 use baton_plan::rebuild::{Attendance, Contents, Obstacle, Standing, Survey};
-use baton_plan::release::{AtStake, Others, is_replaceable};
 use baton_plan::roster::Muster;
 use baton_proto::admin::{Command, Done};
 use baton_proto::roster::Roster;
@@ -14,11 +14,11 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::expulsion::Expulsion;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Volume, VolumeName, is_nameless};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Machine, Mustered, Targets, WriteOffs, muster};
-use crate::nodes::losses::Survivors;
 
 const ASKED_AT_ONCE: usize = 256;
 /// A shard answers once it has flushed, which a sick one may be slow to do.
@@ -45,6 +45,7 @@ impl Surveyed {
         targets: &Targets,
         fleet: &Fleet,
         write_offs: &WriteOffs,
+        version: &ClusterVersion,
         options: &api::RebuildOptions,
     ) -> Result<Self> {
         let mustered = muster(catalog, links, &options.expel).await?;
@@ -96,14 +97,16 @@ impl Surveyed {
         let survey = survey.into_inner();
         let contents = survey.conclude(eras.into_iter().fold(old_era, Ord::max));
         let expelled = BTreeSet::from_iter(options.expel.iter().map(|name| NodeId::named(name)));
-        let is_refused = obstacle.is_none()
-            && !options.accept_data_loss
-            && !can_do_without(links, fleet, &contents, &expelled).await;
+        let obstacle = match obstacle {
+            None if !options.accept_data_loss => {
+                Expulsion::new(links, fleet, &contents, &expelled).obstacle(version.get()).await
+            }
+            obstacle => obstacle,
+        };
         let blind_spot = mustered
             .blind_spot
             .clone()
             .filter(|_| !expelled.is_empty() && !options.accept_data_loss);
-        let obstacle = obstacle.or(is_refused.then_some(Obstacle::LastCopies(expelled)));
         let obstacle = check(obstacle.or(blind_spot.map(Obstacle::LastRosters)))?;
         let (silent, mut silent_hosts) = (survey.attendance().silent(), contents.hosts());
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
@@ -151,51 +154,6 @@ impl Surveyed {
     }
 }
 
-/// Whether each volume that has a member on one of these nodes can get all of its data elsewhere.
-async fn can_do_without(
-    links: &Links,
-    fleet: &Fleet,
-    contents: &Contents,
-    nodes: &BTreeSet<NodeId>,
-) -> bool {
-    let shards_of = |id: VolumeId| {
-        let volume = contents.volumes.get(&id).into_iter();
-        BTreeSet::from_iter(
-            volume.flat_map(|it| it.leaving.iter().copied().chain(it.state.placement.shards)),
-        )
-    };
-    let survivors = BTreeMap::from_iter(nodes.iter().map(|&it| (it, Survivors::of(fleet, it))));
-    let can_spare = async |id: VolumeId, node: NodeId| {
-        let (mut others, mut next) = (Others::default(), Some((id, BTreeSet::new())));
-        while let Some((volume, shards)) = next {
-            let mut found = Vec::new();
-            for shard in
-                (&shards | &shards_of(volume)).into_iter().filter(|it| !nodes.contains(&it.node))
-            {
-                if let Some(Done::Copies(copies)) =
-                    ask(links, Party::Shard(shard), Command::Copies { volume }).await
-                {
-                    found.extend(copies.into_iter().map(|copy| (shard, copy)));
-                }
-            }
-            next = others.add(found);
-        }
-        let volume = &contents.volumes[&id];
-        if volume.standing == Standing::Served {
-            others.add_served(&volume.state);
-        }
-        volume.standing != Standing::Ended
-            && is_replaceable(AtStake::new(node, id, None, None), &others).is_ok()
-            && !survivors[&node].may_hide_rot(id, &others).await
-    };
-    let mut checks = Vec::new();
-    for (&id, _) in contents.volumes.iter().filter(|it| it.1.standing != Standing::Unfounded) {
-        let holders = shards_of(id).into_iter().filter(|it| nodes.contains(&it.node));
-        checks.extend(holders.map(|it| can_spare(id, it.node)));
-    }
-    !in_turn(checks).await.contains(&false)
-}
-
 fn attendance(roster: &Roster) -> Attendance {
     let (mut expected, mut with_lost_disks) = (BTreeMap::new(), BTreeSet::new());
     for entry in roster.members.values() {
@@ -218,6 +176,9 @@ fn refusal(obstacle: &Obstacle, Muster { roster, absent, .. }: &Muster) -> Failu
         }
         Obstacle::Absent(nodes) => Failure::AbsentNodes(names(nodes, roster).join(",")),
         Obstacle::Unreadable(nodes) => Failure::UnreadableNodes(names(nodes, roster).join(", ")),
+        Obstacle::Unread(nodes, count) => {
+            Failure::Rereading(names(nodes, roster).join(", "), *count)
+        }
         Obstacle::LastRosters(nodes) => Failure::ExpelsLastRosters(names(nodes, roster).join(", ")),
         Obstacle::LastCopies(nodes) => Failure::ExpelsLastCopies(names(nodes, roster).join(", ")),
     }
@@ -276,12 +237,12 @@ async fn ask_target(targets: &Targets, id: VolumeId, shards: Vec<ShardId>, surve
     }
 }
 
-async fn ask(links: &Links, member: Party, command: Command) -> Option<Done> {
+pub(super) async fn ask(links: &Links, member: Party, command: Command) -> Option<Done> {
     timeout(ANSWER_TIMEOUT, links.command(member, command)).await.ok()??.ok()
 }
 
 /// The results, in order.
-async fn in_turn<F: Future>(questions: Vec<F>) -> Vec<F::Output> {
+pub(super) async fn in_turn<F: Future>(questions: Vec<F>) -> Vec<F::Output> {
     let numbered: Vec<_> = questions.into_iter().enumerate().map(numbered).collect();
     let answers = stream::iter(numbered).buffer_unordered(ASKED_AT_ONCE);
     answers.collect::<BTreeMap<_, _>>().await.into_values().collect()

@@ -98,17 +98,20 @@ impl Holdups {
     async fn of_write_off(&self, wanted: Wanted) -> Problem {
         let obstacles = self.approvals.obstacles(&wanted, baton_proto::limits::SILENCE);
         let waits = or_else(async { obstacles.await.ok() }, || None).await;
+        let roster = self.fleet.roster();
+        let (name, what) = (roster.node_name(wanted.from), &wanted.write_off.what);
         if waits.as_ref().is_some_and(Vec::is_empty)
-            && self
-                .fleet
-                .sighting(wanted.from)
-                .is_some_and(|it| it.up && it.report.remnants.count == 0)
+            && let Some(node) = roster.nodes.get(&wanted.from.node)
+            && !or_else(async { self.approvals.needs_operator(node).await != Ok(false) }, || true)
+                .await
         {
-            let name = self.fleet.roster().node_name(wanted.from);
             return warning(
-                format!("node {name} waits to write off {}", wanted.write_off.what),
-                "Nothing: that follows once the other copies of its volumes have been read, in case \
-                 they have rotted.",
+                format!("node {name} waits to write off {what}"),
+                format!(
+                    "Nothing: that follows once the other copies of its volumes have been read, in case \
+                     they have rotted. `baton node drive write-off {name} --accept-data-loss` ends the \
+                     wait, and loses any block that has rotted in both."
+                ),
             );
         }
         let reasons = [
@@ -123,7 +126,6 @@ impl Holdups {
         });
         let at_stake =
             at_stake.reduce(|a, b| format!("{a}, and of {b}")).unwrap_or("something".into());
-        let (name, what) = (self.fleet.roster().node_name(wanted.from), wanted.write_off.what);
         warning(
             format!(
                 "node {name} waits to write off {what}, which may hold the last copy of {at_stake}"

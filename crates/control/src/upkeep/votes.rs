@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_api as api;
+use baton_plan::release::Evidence;
 use baton_proto::admin::{AwaitedVoter, Command};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL, SILENCE};
 use baton_proto::{NodeId, Party, ShardId, VolumeId};
@@ -120,8 +121,15 @@ impl Votes {
         }
         let mut at_risk = named(&self.catalog, &at_risk.into()).await;
         if let Some(wanted) = wanted.filter(|_| at_risk.count == 0) {
-            let obstacles = self.approvals.obstacles_beside(&wanted, waiting, SILENCE).await?;
-            at_risk.first.extend(obstacles.into_iter().map(|(_, name)| name));
+            let obstacles = |it| self.approvals.obstacles_beside(&wanted, waiting, it, SILENCE);
+            let mut found = obstacles(Evidence::Known).await?;
+            // The expulsion approves that write-off. A volume that is still being read is at risk.
+            if found.is_empty() && !waiting.is_empty() {
+                let evidence = self.approvals.evidence_for(wanted.write_off.id);
+                self.losses.await_reading(node, evidence, waiting).await?;
+                found = obstacles(evidence).await?;
+            }
+            at_risk.first.extend(found.into_iter().map(|(_, name)| name));
             at_risk.count = at_risk.first.len() as u64;
         }
         Ok(at_risk)

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_plan::release::{AtStake, Others, Wait, may_release};
-use baton_proto::admin::{Command, Done, HeldReplica};
+use baton_plan::release::{AtStake, Evidence, Others, Wait, may_release};
+use baton_proto::admin::HeldReplica;
 use baton_proto::limits::SILENCE;
-use baton_proto::{NodeId, Party, ShardId, Version, VolumeId};
+use baton_proto::{NodeId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -56,23 +56,18 @@ impl Approvals {
             }
             return Ok(());
         };
-        // A rebuild of version 18 that went without the node may lack a volume that only it has.
-        let rebuilt = self.catalog.get::<Rebuilt>("").await?;
-        if rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
-            return Ok(());
-        }
         if !self.obstacles(&wanted, TARGET_TIME).await?.is_empty() {
             return Ok(());
         }
-        // A drive of a node that runs may still read, or may again. What is read through is judged anew.
-        if self.fleet.is_up(wanted.from)
-            && (self.count_unread(node, wanted.write_off.id, &BTreeSet::new()).await? > 0
-                || !self.obstacles(&wanted, TARGET_TIME).await?.is_empty())
+        // A drive that fails, or is away, may yet have the last good copy of a block that has rotted elsewhere.
+        let (evidence, none) = (self.evidence_for(wanted.write_off.id), BTreeSet::new());
+        if !self.unread(node, evidence, &none).await?.is_empty()
+            || !self.obstacles_beside(&wanted, &none, evidence, TARGET_TIME).await?.is_empty()
         {
             return Ok(());
         }
         // This comes last, since a salvage may just have frozen a copy.
-        if !self.stakes.remnants_on(node).await?.is_empty() {
+        if self.needs_operator(node).await? {
             return Ok(());
         }
         self.stakes.give_up(transaction).await?;
@@ -80,35 +75,40 @@ impl Approvals {
         self.drives.approve(&node.name, &wanted).await.map(drop)
     }
 
-    /// Has the other copies of the node's volumes read through, once for each `cause`. Counts the volumes
-    /// for which the node may still have the last copy of a block that has rotted unnoticed.
-    pub async fn count_unread(
+    /// Whether the node may have a copy for which no other can stand in.
+    pub async fn needs_operator(&self, node: &Node) -> Result<bool> {
+        // A rebuild of version 18 that went without the node may lack a volume that only it has.
+        let rebuilt = self.catalog.get::<Rebuilt>("").await?;
+        Ok(rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id()))
+            || !self.stakes.remnants_on(node).await?.is_empty())
+    }
+
+    pub fn evidence_for(&self, cause: u64) -> Evidence {
+        Evidence::best(self.versions.in_force(), cause)
+    }
+
+    /// Has the other copies of the node's volumes read through. Returns the volumes for which the node
+    /// may still have the last copy of a block that has rotted unnoticed.
+    pub async fn unread(
         &self,
         node: &Node,
-        cause: u64,
+        evidence: Evidence,
         exempt: &BTreeSet<VolumeId>,
-    ) -> Result<usize> {
-        if self.versions.in_force() < Version::REREADS {
-            return Ok(0);
+    ) -> Result<BTreeSet<VolumeId>> {
+        let mut unread = BTreeSet::new();
+        if evidence == Evidence::Known {
+            return Ok(unread);
         }
         let (mut stakes, sound) = (self.stakes.of(node).await?, self.sound_beside(node).await);
         stakes.retain(|it| !exempt.contains(&it.id));
-        let is_read = async |stake: &Stake| {
-            let (copy, others) = self.copies(stake, node.id(), None, &sound, SILENCE).await;
-            let reread = async |shard: ShardId| {
-                let command = Command::Reread { volume: stake.id, cause };
-                match self.links.command_if_alive(Party::Shard(shard), command).await {
-                    Some(Ok(Done::Copies(all))) => all.into_iter().map(|it| (shard, it)).collect(),
-                    _ => Vec::new(),
-                }
-            };
-            let answers = join_all(Vec::from_iter(others.shards().into_iter().map(reread))).await;
-            others.are_read_enough(copy, answers.concat())
+        let if_unread = async |stake: &Stake| {
+            let (copy, others) =
+                self.copies(stake, node.id(), None, &sound, evidence, SILENCE).await;
+            (!others.are_read_enough(copy)).then_some(stake.id)
         };
-        let mut unread = 0;
         for some in stakes.chunks(ASKED_AT_ONCE) {
-            let verdicts = join_all(Vec::from_iter(some.iter().map(is_read))).await;
-            unread += verdicts.into_iter().filter(|is_read| !is_read).count();
+            let verdicts = join_all(Vec::from_iter(some.iter().map(if_unread))).await;
+            unread.extend(verdicts.into_iter().flatten());
         }
         Ok(unread)
     }
@@ -130,14 +130,16 @@ impl Approvals {
         wanted: &Wanted,
         patience: Duration,
     ) -> Result<Vec<(Wait, String)>> {
-        self.obstacles_beside(wanted, &BTreeSet::new(), patience).await
+        self.obstacles_beside(wanted, &BTreeSet::new(), Evidence::Known, patience).await
     }
 
-    /// The same, given volumes whose only other voter is known to have all that was committed.
+    /// The same, given volumes whose only other voter is known to have all that was committed, and has
+    /// read its copy by itself.
     pub async fn obstacles_beside(
         &self,
         wanted: &Wanted,
         vouched_for: &BTreeSet<VolumeId>,
+        evidence: Evidence,
         patience: Duration,
     ) -> Result<Vec<(Wait, String)>> {
         let roster = self.fleet.roster();
@@ -146,7 +148,11 @@ impl Approvals {
         let (stakes, held) = (self.stakes.of(node).await?, wanted.write_off.held.as_deref());
         let sound = self.sound_beside(node).await;
         for some in stakes.chunks(VOLUMES_AT_ONCE) {
-            let found = some.iter().map(|it| self.copies(it, node.id(), held, &sound, patience));
+            let found = some.iter().map(|it| {
+                let evidence =
+                    if vouched_for.contains(&it.id) { Evidence::Known } else { evidence };
+                self.copies(it, node.id(), held, &sound, evidence, patience)
+            });
             let found = join_all(found.collect::<Vec<_>>()).await.into_iter().zip(some);
             let waits = Vec::from_iter(found.filter_map(|((copy, others), of)| {
                 let wait = may_release(copy, &others).err()?;
@@ -169,6 +175,7 @@ impl Approvals {
         node: NodeId,
         held: Option<&[HeldReplica]>,
         sound: &BTreeSet<NodeId>,
+        evidence: Evidence,
         patience: Duration,
     ) -> (AtStake, Others) {
         let on_node = stake.shards.iter().filter(|shard| shard.node == node);
@@ -180,7 +187,7 @@ impl Approvals {
         while let Some((volume, shards)) = next {
             let mut found = Vec::new();
             for shard in shards.into_iter().filter(|shard| sound.contains(&shard.node)) {
-                let copies = self.links.copies_on(shard, volume).await;
+                let copies = self.links.copies_by(evidence, shard, volume).await;
                 found.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
             }
             next = others.add(found);
@@ -223,9 +230,9 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use baton_net::{Authority, Credentials};
-    use baton_proto::admin::{AdminMessage, DriveCommand, WriteOff};
+    use baton_proto::admin::{AdminMessage, Command, Done, DriveCommand, WriteOff};
     use baton_proto::gateway::ControlMessage;
-    use baton_proto::{Identity, Role};
+    use baton_proto::{Identity, Party, Role, ShardId, Version};
 
     use super::*;
     use crate::catalog::rows::RosterVersion;

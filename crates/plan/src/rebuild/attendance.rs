@@ -20,6 +20,8 @@ pub enum Obstacle {
     Unreadable(BTreeSet<NodeId>),
     /// These have had a disk that is not accounted for, and two of them may have been a quorum.
     LastCopies(BTreeSet<NodeId>),
+    /// These are to be expelled, and the other copies of so many of their volumes are still being read.
+    Unread(BTreeSet<NodeId>, usize),
     /// These are to be expelled, or may have gone back in time, and may have confirmed a roster between them.
     LastRosters(BTreeSet<NodeId>),
 }
