@@ -1454,3 +1454,11 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_node_that_cannot_start_gives_up_no_last_copy…` | It takes the blank drives out before it puts the real ones back. That branch had never run, and could not. | Not yet reviewed. |
+## Edges of trims that take no room
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_needed_disk_with_no_room_for_writes_takes_a_trim…`, `a_target_is_replaced_beside_an_exhausted_follower…` (two), `an_exhausted_replica_keeps_its_vote…` | They took a follower's last room with edges of trims, which [take none](sector-masks.md) at version 21. They now do that at version 20, and finalise before the story goes on. | |
+| `a_target_is_replaced_after_a_short_write_though_trims…`, `a_target_is_replaced_after_more_writes…` | The same, in place of their run at version 21. Their run at version 20 is unchanged. | |
+| `trims_of_sectors_that_a_full_follower_lacks_…` (two), and the judge of refusals | At version 21 no trim may be refused or parked, so each must be answered in 10 s. `…succeed_without_snapshots` runs at 21 only, since it fails at 20 by a stated limit. | |
+| `a_clones_trims_of_sectors_leave_full_nodes_their_last_room` | It runs at version 20 too, where edges still take room. | |

@@ -28,7 +28,7 @@ pub enum Step {
     /// | Damaged | Lost: this source will never have it |
     /// | Damaged, and `has_unread` | Not worth a wait, but it may yet come back |
     /// | Left out | Not now |
-    Got(Patch),
+    Got(Box<Patch>),
     /// The answer for this extent is on the asker's disk, or was of no use. That returns its credit.
     Receipt(Extent),
 }

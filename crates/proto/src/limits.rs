@@ -5,6 +5,8 @@ use std::time::Duration;
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
+/// Clients' offsets and lengths are multiples of this.
+pub const SECTOR_BYTES: u64 = 512;
 /// The unit of checksums and versions. Nodes see only whole blocks; agents read, modify and write the
 /// rest.
 pub const BLOCK_BYTES: usize = 4 * KIB;

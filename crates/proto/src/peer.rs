@@ -179,7 +179,7 @@ pub enum Body {
         /// A read or a majority waits for it, so it must not wait behind writes.
         is_awaited: bool,
     },
-    Patch(Patch),
+    Patch(Box<Patch>),
     /// The patch for this extent has been flushed, or declined. It returns the sender's credit.
     Patched(Extent),
     /// A committed trim, for a follower that is behind for want of room. Like a patch, it is safe
@@ -349,6 +349,16 @@ pub struct Patch {
     pub has_unread: bool,
     /// Those blocks may be on a drive that fails as a whole, so a read waits for them.
     pub is_drive_out: crate::Since<20, bool>,
+    /// The sender's, from the want's first gap on. Its blocks come as they are stored, without these.
+    pub masks: crate::Since<21, Vec<crate::Mask>>,
+}
+
+impl Patch {
+    /// The entry that a replica must have applied before it merges this. A mask that was ahead of it could be
+    /// laid over a block that an entry in between has replaced.
+    pub fn follows_entry(&self) -> Index {
+        self.masks.0.iter().map(|it| it.version).fold(self.snapshots_changed_at, Index::max)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

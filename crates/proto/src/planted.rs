@@ -53,6 +53,8 @@ pub enum Bug {
     PatchBringsBackUndone,
     CatchUpKeepsUndone,
     TrimExposesOrigin,
+    PatchOmitsMasks,
+    MaskOutlivesWrite,
     BaseGoesWithAnyHeir,
     BasesAreConfused,
     RebootIsTrusted,

@@ -31,8 +31,8 @@ pub enum Record {
         writer: Writer,
         blocks: Blocks,
         payload: Payload,
-        /// It is the edge of a trim: one block, with a part of it zeroed. A full disk takes it all
-        /// the same, since trims are how room is freed.
+        /// It is the edge of a trim: one block, with a part of it zeroed. Where room is short, a
+        /// target logs [`ZeroSectors`](Self::ZeroSectors) in its place.
         is_edge: bool,
     },
     /// TRIM and WRITE_ZEROES: at most [`RANGE_BLOCKS_MAX`] blocks.
@@ -138,6 +138,12 @@ pub enum Record {
     Rewind {
         snapshot: SnapshotId,
         generation: Generation,
+    },
+    /// From version 21, and from the target alone: the edge of a trim, in a form that needs no room.
+    ZeroSectors {
+        writer: Writer,
+        block: u32,
+        sectors: crate::Sectors,
     },
 }
 

@@ -116,12 +116,9 @@ impl State {
         let outcome = match &entry.record {
             Record::Noop => Outcome::Applied,
             Record::Write { writer, blocks, .. } => return self.write(*writer, *blocks),
-            Record::Zero { writer, blocks } => {
-                let outcome = self.write(*writer, *blocks);
-                if outcome == Outcome::Applied {
-                    self.snapshots.note_trim(*blocks);
-                }
-                return outcome;
+            Record::Zero { writer, blocks } => return self.trim(*writer, *blocks),
+            &Record::ZeroSectors { writer, block, .. } => {
+                return self.trim(writer, Blocks { first: block, count: 1 });
             }
             Record::Open { grant, serial, .. } if !self.ownership.admit(*grant, serial.0) => {
                 Outcome::Fenced
@@ -318,6 +315,14 @@ impl State {
             if self.contains(blocks) { self.ownership.write(writer) } else { Outcome::OutOfRange };
         if outcome == Outcome::Applied {
             self.ownership.note_change();
+        }
+        outcome
+    }
+
+    fn trim(&mut self, writer: Writer, blocks: Blocks) -> Outcome {
+        let outcome = self.write(writer, blocks);
+        if outcome == Outcome::Applied {
+            self.snapshots.note_trim(blocks);
         }
         outcome
     }

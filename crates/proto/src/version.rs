@@ -60,6 +60,8 @@ impl Version {
     pub const BLANK_DRIVES: Self = Self(21);
     /// A store keeps the scattered blocks of snapshots and clones in cells of 4 KiB.
     pub const LOOSE_BLOCKS: Self = Self(21);
+    /// The edge of a trim can be logged as a mask of zeroed sectors, which needs no room.
+    pub const SECTOR_MASKS: Self = Self(21);
 }
 
 thread_local! {

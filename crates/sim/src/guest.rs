@@ -77,8 +77,9 @@ pub struct Logbook {
     pub latencies: Option<Vec<(VolumeId, Duration)>>,
     /// Some disk has been short of room, so a write may be refused for that.
     pub space_was_short: bool,
-    /// A trim that ends within a block then needs room too, since a snapshot keeps that block.
     pub had_snapshots: bool,
+    /// Without masks, a trim that ends within a block needs room too, if a snapshot keeps that block.
+    pub has_masks: bool,
     pub refused_for_space: u64,
     /// Every copy of some block has been spoiled, so a request may be refused for that.
     pub data_was_lost: bool,
@@ -266,7 +267,8 @@ impl Guest {
             Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
             Err(error) => {
                 let has_edge = verb == Verb::Trim && !is_whole_blocks(&operation.sectors);
-                let needs_room = verb == Verb::Write || (has_edge && logbook.had_snapshots);
+                let needs_room = verb == Verb::Write
+                    || (has_edge && logbook.had_snapshots && !logbook.has_masks);
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
                 let was_unreadable = |span: &Range<Time>| span.start <= now && issued_at < span.end;
                 let is_lost = *error == IoError::Damaged

@@ -14,7 +14,8 @@ use baton_proto::admin::HeldReplica;
 use baton_proto::health::TcpSample;
 use baton_proto::planted::Tripwire;
 use baton_proto::{
-    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, SnapshotId, Time, VolumeId,
+    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, SnapshotId, Time, Version,
+    VolumeId,
 };
 use baton_store::{
     Config, DriveSpec, DriveState, Pool, PoolError, PoolStatus, Replayed, Roster, ShardStore,
@@ -529,6 +530,15 @@ impl Node {
     }
 
     // What an operator does with the drives of a running node. The pool may refuse.
+
+    pub fn finalise(&mut self) {
+        let pool = self.pool.as_ref().expect("it runs");
+        self.config.version_if_new = Version::NEWEST;
+        pool.raise_version(Version::NEWEST);
+        for id in pool.drive_ids() {
+            pool.relabel(id, Version::NEWEST).expect("its drives work");
+        }
+    }
 
     pub fn status(&self) -> Option<PoolStatus> {
         self.pool.as_ref().map(Pool::status)

@@ -35,7 +35,7 @@ macro_rules! counts {
 counts! {
     of_stores: direct_blocks, written_back_blocks, cold_blocks, relogged_blocks, pages_written,
         checkpoints, detours, rescues, merged_blocks, adopted_segments, loosened_blocks,
-        promoted_blocks, compacted_cells;
+        promoted_blocks, compacted_cells, masked_blocks;
     of_nodes: torn_write_backs, lost_drives, write_offs, removed_drives,
         snapshots, reverts, clones, long_read_failures, rotten_fills, rotten_bases, lost_bases,
         yielded_moves, withdrawn_yields, stale_guests, stopped_copies, living_salvages,

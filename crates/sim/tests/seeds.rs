@@ -74,6 +74,11 @@ fn a_few_hundred_seeds_take_the_store_down_every_path() {
 }
 
 #[test]
+fn a_patch_that_leaves_out_trimmed_sectors_is_caught() {
+    assert_caught(Bug::PatchOmitsMasks, Promise::Agreement);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let lines = Rc::new(RefCell::new(Vec::new()));

@@ -14,6 +14,8 @@ pub struct Stats {
     pub log_blocks: u64,
     pub appended_blocks: u64,
     pub repaired_blocks: u64,
+    /// Blocks that were read with a mask of trimmed sectors laid over them.
+    pub masked_blocks: u64,
     /// Blocks that went straight to fresh units, and not through the log.
     pub direct_blocks: u64,
     pub written_back_blocks: u64,

@@ -439,6 +439,32 @@ fn a_full_cluster_reverts_to_the_newest_snapshot_and_so_gains_room_though_it_und
     assert!(head_of_volume(api, "disk", expected.len()) == expected);
 }
 
+/// W315.
+#[test]
+fn a_full_cluster_trims_sectors_under_a_snapshot_and_a_later_write_keeps_them_zeros() {
+    let cluster = TestCluster::with(Shape { capacity_bytes: Some(128 * MIB), ..Shape::default() });
+    let (api, data) = (&cluster.api, noise(1, 8 * MIB as usize));
+    let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");
+    live.write(0, &data).unwrap();
+    api.snapshot("kept", &["disk"]);
+    let refused = (1..).find_map(|nth| live.write(nth * data.len() as u64, &data).err());
+    assert!(matches!(refused, Some(Error::Refused(Errno::NOSPC))), "{refused:?}");
+
+    let mut expected = data.clone();
+    for offset in (3584..data.len()).step_by(64 * KIB as usize) {
+        live.trim(offset as u64, 1024).unwrap();
+        expected[offset..][..1024].fill(0);
+    }
+    assert!(live.read(0, data.len() as u32).unwrap() == expected);
+    assert!(head(&api.export("kept", "h2", None)["disk"], data.len()) == data);
+
+    live.trim(data.len() as u64, 256 * MIB as u32).unwrap();
+    wait_until("there was room again", || live.write(3584, &data[3584..4096]).is_ok());
+    expected[3584..4096].copy_from_slice(&data[3584..4096]);
+    cluster.process("n1").kill().unwrap();
+    assert!(live.read(0, data.len() as u32).unwrap() == expected);
+}
+
 fn wait_until_level(api: &Api, volume: &str) {
     wait_until("each replica had all of it", || {
         let Copies { copies, .. } = api.get(&format!("volumes/{volume}/copies")).ok();

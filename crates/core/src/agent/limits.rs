@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
+pub use baton_proto::limits::SECTOR_BYTES;
 use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, IO_BLOCKS_MAX};
 
 use crate::tuning::{LASTING, STALL_MAX, STUCK_AFTER};
 
 const MIB: u64 = 1 << 20;
 
-/// Every offset and length is a multiple of this.
-pub const SECTOR_BYTES: u64 = 512;
 /// The longest read or write that a client may submit.
 pub const IO_BYTES_MAX: u64 = 32 * MIB;
 

@@ -305,7 +305,7 @@ impl ExtentFetch {
         let was_asked = it.round.awaited().any(|awaited| awaited == source);
         it.round.pass_over(|_| true);
         // Until we have applied the same snapshots as its source, we can't tell which versions to keep.
-        let is_ahead = patch.snapshots_changed_at > applied(cx, volume)
+        let is_ahead = patch.follows_entry() > applied(cx, volume)
             && !Bug::PatchReachesFrozenLayer.is_planted();
         if is_ahead || it.held_up_to > Some(applied(cx, volume)) {
             return;

@@ -210,7 +210,7 @@ impl Fetcher {
                 let get = server::Get { asker: from, volume, view, want };
                 self.server.handle_get(env, &mut self.resolver, get, is_awaited);
             }
-            Step::Got(patch) => self.resolver.handle_answer(env, from, volume, view, patch),
+            Step::Got(patch) => self.resolver.handle_answer(env, from, volume, view, *patch),
             Step::Receipt(extent) => Server::handle_receipt(env.cx, from, volume, extent),
         }
     }

@@ -269,7 +269,7 @@ impl Get {
             let is_catch_up = self.want.gaps.first().is_some_and(|gap| gap.start > 1);
             scheduler.handle_gathered(path, (volume, self.want.extent), bytes, is_catch_up);
         }
-        env.send(asker, Fetch { volume, view, step: Step::Got(patch) });
+        env.send(asker, Fetch { volume, view, step: Step::Got(Box::new(patch)) });
     }
 }
 

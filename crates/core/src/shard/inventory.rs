@@ -92,6 +92,7 @@ fn is_fact(record: &Record) -> bool {
         Record::Noop
             | Record::Write { .. }
             | Record::Zero { .. }
+            | Record::ZeroSectors { .. }
             | Record::Open { .. }
             | Record::ForgetEpochs { .. }
     )

@@ -39,7 +39,7 @@ pub trait MissingBlocks: Fills {
     /// Gathers what this replica has of another's want. Ends in `StoreEvent::Gathered`. While it
     /// may yet read more, the patch's `applied` is 0, so that it closes no gap and proves no loss.
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
-    /// The volume must have applied the patch's `snapshots_changed_at`.
+    /// The volume must have applied the entry that the patch [follows](Patch::follows_entry).
     ///
     /// Keeps the higher version of each block, and a good copy over a damaged one. The extent's
     /// gaps lose whatever was asked for and the sender could speak for: the want's gaps, up to

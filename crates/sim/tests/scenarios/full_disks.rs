@@ -140,7 +140,7 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
     });
 }
 
-/// Node 1 uses up its last room while node 2 is away.
+/// Node 1 uses up its last room while node 2 is away. The cluster is then finalised.
 fn exhaust_a_follower(world: &mut World, away_for: Duration) -> Verdict {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     // An empty store gives back its stock of homes but for one slab, which trims' edges then use up.
@@ -161,12 +161,13 @@ fn exhaust_a_follower(world: &mut World, away_for: Duration) -> Verdict {
     }
     world.run_for(ms(4000))?;
     assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
+    world.finalise();
     Ok(())
 }
 
 #[test]
 fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
-    tell(|world| {
+    tell_without_masks(&shape(), |world| {
         exhaust_a_follower(world, FOREVER)?;
         for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
             world.request(verb, LEAD, sectors);
@@ -598,7 +599,7 @@ fn a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_
 
 /// The next target's log ends in a write that was acknowledged, but that it does not know to be committed.
 fn lose_the_target_beside_an_exhausted_follower(last_write: Range<u64>) {
-    tell(|world| {
+    tell_without_masks(&shape(), |world| {
         exhaust_a_follower(world, ms(10_000))?;
         world.run_for(ms(5000))?;
         assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
@@ -690,7 +691,7 @@ fn a_full_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_absence(
 #[test]
 fn an_exhausted_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_absence() {
     baton_known_bug::known_bug!("H372" fails with "it frees them");
-    tell(|world| {
+    tell_without_masks(&shape(), |world| {
         exhaust_a_follower(world, ms(10_000))?;
         world.run_for(ms(5000))?;
         let members = |world: &World| world.state(LEAD).map(|it| it.members.clone());

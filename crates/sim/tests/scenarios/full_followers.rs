@@ -133,17 +133,20 @@ fn write_all_of(world: &mut World, volume: VolumeId) -> Verdict {
     })
 }
 
-/// Each trim begins and ends within a block, in a unit of its own. If one may be `parked`, that is the last.
-/// Loose edges take less room, so it goes over the units up to five times, in other blocks.
-fn trim_sectors_of(world: &mut World, volume: VolumeId, parked: Duration) -> Verdict {
+fn read_all_of(world: &mut World, volume: VolumeId) -> Verdict {
+    (0..EXTENTS * EXTENT_SECTORS).step_by(512).try_for_each(|first| {
+        world.request(Verb::Read, volume, first..first + 512);
+        drain(world, STALL_MAX)
+    })
+}
+
+/// Each trim begins and ends within a block, in a unit of its own. It goes over the units up to five times,
+/// in other blocks.
+fn trim_sectors_of(world: &mut World, volume: VolumeId) -> Verdict {
     for first in (0..5).flat_map(|pass| (1 + 24 * pass..EXTENTS * EXTENT_SECTORS).step_by(128)) {
         if world.refused_for_space() < 8 {
             world.request(Verb::Trim, volume, first..first + 16);
-            if parked.is_zero() {
-                drain(world, ms(10_000))?;
-            } else if !world.run_until(ms(10_000), |it| it.waiting_since().is_none())? {
-                break;
-            }
+            drain(world, ms(10_000))?;
         }
     }
     Ok(())
@@ -161,6 +164,78 @@ fn read_and_trim_every_volume(world: &mut World) -> Verdict {
 #[test]
 fn a_clones_trims_of_sectors_leave_full_nodes_their_last_room() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    let shape = Shape { size_blocks: EXTENTS * 256, vms: vec![vec![SOURCES]], ..shape() };
+    tell_with_and_without_parking(&shape, |world, _| {
+        rest(world)?;
+        write_all_of(world, LEAD)?;
+        let snapshot = take_and_read(world, LEAD)?;
+        let clone = clone(world, LEAD, snapshot, SOURCES)?;
+        wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))?;
+        SOURCES.into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(3000))?;
+        trim_sectors_of(world, clone)?;
+        world.run_for(ms(3000))?;
+        assert!(world.shard(TARGET).expect("it runs").report().health.space < Space::Exhausted);
+        read_and_trim_every_volume(world)
+    });
+}
+
+/// Node 1 is full and has missed all of `LEAD`'s data, and node 2 is dead.
+fn trim_sectors_that_a_full_follower_lacks(
+    world: &mut World,
+    at_first: impl Fn(&mut World) -> Verdict,
+) -> Verdict {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    rest(world)?;
+    at_first(world)?;
+    world.inflict(Fault::Disk(1, full), FOREVER);
+    world.run_for(ms(3000))?;
+    write_all_of(world, LEAD)?;
+    world.inflict(Fault::Kill(2), FOREVER);
+    world.run_for(ms(4000))?;
+    trim_sectors_of(world, LEAD)?;
+    read_and_trim_every_volume(world)
+}
+
+/// H346. The data is newer than the snapshot, so to the target each edge is an overwrite.
+/// The judge accepts ENOSPC for an edge only at version 20, and once there has been a snapshot.
+#[test]
+fn trims_of_sectors_that_a_full_follower_lacks_are_answered() {
+    tell_with_and_without_parking(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world, _| {
+        trim_sectors_that_a_full_follower_lacks(world, |world| take(world, LEAD).map(drop))
+    });
+}
+
+#[test]
+fn trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots() {
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        trim_sectors_that_a_full_follower_lacks(world, |_| Ok(()))
+    });
+}
+
+/// W315. One of the two that are left then has the blocks, and the other the masks.
+#[test]
+fn sectors_that_were_trimmed_beside_a_full_follower_stay_zeros_when_the_target_dies() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        rest(world)?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(3000))?;
+        write_all_of(world, LEAD)?;
+        world.inflict(Fault::Kill(2), ms(15_000));
+        world.run_for(ms(4000))?;
+        trim_sectors_of(world, LEAD)?;
+        assert!(world.shard(2).is_none(), "it was back too soon");
+        world.inflict(Fault::Kill(TARGET), FOREVER);
+        world.run_for(ms(15_000))?;
+        read_all_of(world, LEAD)
+    });
+}
+
+/// W315.
+#[test]
+fn trims_of_sectors_go_on_under_a_snapshot_and_in_a_clone_on_full_nodes() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     let vms = vec![vec![SOURCES]];
     tell_in(&Shape { size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
         rest(world)?;
@@ -170,56 +245,21 @@ fn a_clones_trims_of_sectors_leave_full_nodes_their_last_room() {
         wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))?;
         SOURCES.into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
         world.run_for(ms(3000))?;
-        trim_sectors_of(world, clone, Duration::ZERO)?;
-        world.run_for(ms(3000))?;
-        assert!(world.shard(TARGET).expect("it runs").report().health.space < Space::Exhausted);
-        read_and_trim_every_volume(world)
+        for volume in [LEAD, clone] {
+            trim_sectors_of(world, volume)?;
+            read_all_of(world, volume)?;
+        }
+        assert_eq!(world.refused_for_space(), 0);
+        Ok(())
     });
 }
 
-/// Node 1 is full and has missed all of `LEAD`'s data, and node 2 is dead.
-fn trim_sectors_that_a_full_follower_lacks(at_first: impl Fn(&mut World) -> Verdict) {
-    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-    tell_with_and_without_parking(
-        &Shape { size_blocks: EXTENTS * 256, ..shape() },
-        |world, parked| {
-            rest(world)?;
-            at_first(world)?;
-            world.inflict(Fault::Disk(1, full), FOREVER);
-            world.run_for(ms(3000))?;
-            write_all_of(world, LEAD)?;
-            world.inflict(Fault::Kill(2), FOREVER);
-            world.run_for(ms(4000))?;
-            // Write-back may make room for one that is parked, before the wait for node 2 is over.
-            while !parked.is_zero() && world.refused_for_space() == 0 {
-                trim_sectors_of(world, LEAD, parked)?;
-                drain(world, parked)?;
-            }
-            trim_sectors_of(world, LEAD, Duration::ZERO)?;
-            read_and_trim_every_volume(world)
-        },
-    );
-}
-
-/// H346. The data is newer than the snapshot, so to the target each edge is an overwrite.
-/// The judge accepts ENOSPC for an edge only once there has been a snapshot.
-#[test]
-fn trims_of_sectors_that_a_full_follower_lacks_are_answered() {
-    trim_sectors_that_a_full_follower_lacks(|world| take(world, LEAD).map(drop));
-}
-
-#[test]
-fn trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots() {
-    baton_known_bug::known_bug!("W315" fails with "TrueRefusals");
-    trim_sectors_that_a_full_follower_lacks(|_| Ok(()));
-}
-
-/// The trims leave the follower no spare slab.
+/// The trims leave the follower no spare slab. It is told at version 20, and again with the cluster
+/// finalised after the trims.
 fn lose_the_target_after_trims_and_a_write_of(sectors: u64) {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-    tell_with_and_without_parking(
-        &Shape { size_blocks: EXTENTS * 256, ..shape() },
-        |world, parked| {
+    for finalises in [false, true] {
+        tell_without_masks(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
             rest(world)?;
             take(world, LEAD)?;
             world.inflict(Fault::Disk(1, full), FOREVER);
@@ -227,8 +267,11 @@ fn lose_the_target_after_trims_and_a_write_of(sectors: u64) {
             write_all_of(world, LEAD)?;
             world.inflict(Fault::Pause(2), ms(25_000));
             world.run_for(ms(4000))?;
-            trim_sectors_of(world, LEAD, parked)?;
+            trim_sectors_of(world, LEAD)?;
             assert!(world.refused_for_space() > 0 || world.waiting_since().is_some());
+            if finalises {
+                world.finalise();
+            }
             world.run_for(ms(25_000))?;
             world.request(Verb::Write, LEAD, 40 * EXTENT_SECTORS..40 * EXTENT_SECTORS + sectors);
             world.run_for(us(300))?;
@@ -240,8 +283,8 @@ fn lose_the_target_after_trims_and_a_write_of(sectors: u64) {
                 world.waiting_since().is_none()
             })?;
             read_and_trim_every_volume(world)
-        },
-    );
+        });
+    }
 }
 
 /// T100.

@@ -2,7 +2,9 @@
 
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
-use baton_proto::{Blocks, Entry, Extent, Index, Position, ReplicaId, Since, State, VolumeId};
+use baton_proto::{
+    Blocks, Entry, Extent, Index, Mask, Position, ReplicaId, Since, State, VolumeId,
+};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -127,6 +129,12 @@ pub enum Change {
         key: ExtentKey,
         cells: Vec<(u8, Option<Cell>)>,
     },
+    /// From version 21. A patch has brought these.
+    Masks {
+        volume: VolumeId,
+        extent: Extent,
+        masks: Vec<Mask>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -165,4 +173,6 @@ pub enum Image {
     /// With the slabs of the log before the checkpoint and those of the cold log, and the address
     /// from which each holds.
     End(Vec<(Address, Slab)>),
+    /// From version 21.
+    Masks(VolumeId, Extent, Vec<Mask>),
 }

@@ -92,8 +92,13 @@ impl Layers {
         ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
     }
 
+    /// The lowest that can be in the layer.
+    pub fn first_version(&self, layer: Layer) -> Index {
+        self.upper(layer).map_or(0, |upper| upper.base + 1)
+    }
+
     pub fn span_of(&self, layer: Layer) -> Range<Index> {
-        let first = self.upper(layer).map_or(0, |upper| upper.base + 1);
+        let first = self.first_version(layer);
         self.spans().find(|span| span.contains(&first)).expect("the spans leave nothing out")
     }
 

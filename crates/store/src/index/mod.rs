@@ -7,6 +7,7 @@ mod delta;
 mod layers;
 mod loose;
 mod map;
+mod masks;
 mod missing_blocks;
 mod packing;
 mod page;
@@ -197,6 +198,9 @@ impl Index {
             Change::DamagedInLog { key: (volume, row), blocks } => {
                 self.edit(volume, |it| it.mark_damaged(row, blocks, garbage))?;
             }
+            Change::Masks { volume, extent, masks } => {
+                self.edit(volume, |it| it.add_masks(extent, &masks))?
+            }
             Change::Gaps { volume, extent, gaps } => {
                 self.edit(volume, |it| it.set_gaps(extent, gaps))?
             }
@@ -233,11 +237,12 @@ impl Index {
         let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
         let volumes = ids.into_iter().flat_map(move |id| {
             let volume = volumes.remove(&id).expect("each id has a volume");
-            let (replica, map) = Arc::unwrap_or_clone(volume).into_parts();
+            let (replica, map, masks) = Arc::unwrap_or_clone(volume).into_parts();
             let chunks = map.into_chunks().map(move |(number, chunk)| {
                 Image::Chunk(id, number, Box::new(Arc::unwrap_or_clone(chunk).into()))
             });
-            [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks)
+            let masks = masks.into_extents().map(move |(extent, it)| Image::Masks(id, extent, it));
+            [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks).chain(masks)
         });
         [Image::Shard { notes, tombstones, drives }].into_iter().chain(volumes)
     }
@@ -255,6 +260,7 @@ impl Index {
             Image::Chunk(id, number, chunk) => {
                 self.edit(id, |it| it.add_chunk(number, Arc::new((*chunk).into())));
             }
+            Image::Masks(id, extent, masks) => _ = self.edit(id, |it| it.load_masks(extent, masks)),
             Image::End(_) => {}
         }
     }

@@ -6,6 +6,7 @@
 //! taken or dropped between the applied entry and such a block, so its layer is known.
 
 mod inheritance;
+mod masking;
 mod places;
 mod rewind;
 mod room;
@@ -31,6 +32,7 @@ use super::change::RowMerge;
 use super::delta::{Place, Slot};
 use super::layers::Layers;
 use super::map::{Chunk, ExtentMut, ExtentRef, Map, Tally};
+use super::masks::Masks;
 use super::missing_blocks::MissingBlocks;
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
@@ -46,6 +48,7 @@ const COUNTED_EXTENTS: usize = 1024;
 pub struct Volume {
     replica: Replica,
     map: Map,
+    masks: Masks,
     /// The sum of the unapplied entries'.
     entries: Tally,
     merging_layers: u64,
@@ -53,7 +56,7 @@ pub struct Volume {
     replaced: RoaringBitmap,
 }
 
-/// All of a volume but its map.
+/// All of a volume but its map and its masks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replica {
     pub vote: Vote,
@@ -143,11 +146,12 @@ impl Volume {
         let mut entries = Tally::default();
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
         let merging_layers = replica.layers.merging().count() as u64;
-        Self { replica, map, entries, merging_layers, replaced: RoaringBitmap::new() }
+        let (masks, replaced) = Default::default();
+        Self { replica, map, masks, entries, merging_layers, replaced }
     }
 
-    pub fn into_parts(self) -> (Replica, Map) {
-        (self.replica, self.map)
+    pub fn into_parts(self) -> (Replica, Map, Masks) {
+        (self.replica, self.map, self.masks)
     }
 
     // Looking at it.
@@ -163,6 +167,7 @@ impl Volume {
     pub fn tally(&self) -> Tally {
         let mut tally = self.map.tally();
         tally += self.entries;
+        tally.image_bytes += self.masks.image_bytes();
         tally.buried_rows = self.charged_rows();
         tally.merging_layers = self.merging_layers;
         tally.reserved_bytes = self.reserved_bytes();
@@ -282,6 +287,7 @@ impl Volume {
         let versions @ Range { end, .. } = &(two[0].index + 1..two[1].index + 1);
         let trims = self.replica.state.snapshots.trimmed_between(two);
         let mut extents = self.known_extents(extents_of(blocks), versions.clone());
+        extents |= self.masks.extents(extents_of(blocks), versions);
         for trim in &trims {
             let (start, end) =
                 (trim.start.max(blocks.first.into()), trim.end.min(blocks.range().end));
@@ -294,7 +300,7 @@ impl Volume {
             let near = trims[trims.partition_point(|trim| trim.end <= first)..].iter();
             let near = near.take_while(|trim| trim.start < first + EXTENT_BLOCKS);
             let trimmed = near.fold(Bits::NONE, |all, trim| all | Bits::of_range(trim, first));
-            let held = self.held(extent, versions.clone());
+            let held = self.touched(extent, versions.clone());
             match () {
                 () if self.may_lack(extent, versions) => Bits::ALL,
                 () if trimmed.is_empty() || self.may_lack(extent, &(0..*end)) => held | trimmed,
@@ -323,7 +329,13 @@ impl Volume {
     /// The extents in which this replica has a later version.
     pub fn written_since(&self, index: Index) -> RoaringBitmap {
         let changed = self.map.versions().filter(|(_, version)| *version > index);
-        changed.map(|(row, _)| row.extent()).collect()
+        let masked = self.masks.extents(ALL_EXTENTS, &(index.saturating_add(1)..Index::MAX));
+        masked | changed.map(|(row, _)| row.extent()).collect::<RoaringBitmap>()
+    }
+
+    /// The highest of any block or mask.
+    pub fn last_version(&self) -> Option<Index> {
+        self.map.versions().map(|(_, version)| version).chain(self.masks.version()).max()
     }
 
     /// The origin's version, and the blocks of the extent that get it.
@@ -335,7 +347,8 @@ impl Volume {
         }
         // A block that was written only after the revert is among these too, and keeps that write.
         let span = self.spans_from(origin.version).next().expect("the last span never ends");
-        (origin.version, self.held(extent, since..span.end))
+        let masked = self.masks.blocks(extent, &(since..origin.version));
+        (origin.version, masked | self.held(extent, since..span.end))
     }
 
     // Changing its log and its state.
@@ -421,6 +434,9 @@ impl Volume {
                 self.put(row, homes, slots, layout, garbage);
             }
             (Record::Zero { blocks, .. }, Outcome::Applied) => self.zero(*blocks, version, garbage),
+            (&Record::ZeroSectors { block, sectors, .. }, Outcome::Applied) => {
+                self.zero_sectors(block, sectors, version)
+            }
             (Record::Write { .. }, _) => {
                 garbage.extend(logged.units.into_iter().map(Garbage::Unit))
             }
@@ -433,7 +449,7 @@ impl Volume {
                 footprint_bytes.0.inspect(|&bytes| self.expect_size(bytes.min(most)));
             }
             (Record::Rewind { .. }, Outcome::Applied) => self.undo_since(version - 1, garbage),
-            (Record::Zero { .. }, _) => {}
+            (Record::Zero { .. } | Record::ZeroSectors { .. }, _) => {}
             _ => self.follow_snapshots(),
         }
         Some(outcome)
@@ -472,6 +488,7 @@ impl Volume {
                     (extent.row.version, extent.row.data) = (version, Bits::NONE);
                     *extent.held = Bits::ALL;
                 });
+                self.unmask(row, |_| Some(version));
             } else {
                 let slots = changed.iter().map(|it| (it, Slot::zeros(version)));
                 self.put(row, None, slots, Layout::Homes, garbage);
@@ -523,6 +540,8 @@ impl Volume {
         let (below, upper) = (self.row_below(row)?, self.map.get(row)?);
         let (held, deltas) = (upper.held, upper.deltas().collect::<Vec<_>>());
         let (mut upper, mut loose) = self.map.remove(row)?;
+        let first = self.replica.layers.first_version(row.layer());
+        self.unmask(row, |block| held.contains(block).then_some(first));
         let damage = self.replica.missing_blocks.damaged(row);
         self.replica.missing_blocks.set_damaged(row, Bits::NONE);
         match how {

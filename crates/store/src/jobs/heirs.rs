@@ -19,7 +19,7 @@ use super::{Block, Job, Jobs, Task};
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
-use crate::index::{BASE_GAP, Change, Place, Volume, within};
+use crate::index::{ALL_VERSIONS, BASE_GAP, Change, Place, Volume, within};
 use crate::layout::{BOTTOM, ExtentKey, RowId};
 
 /// The clones' jobs that wait for a job on their base, by that one's ticket.
@@ -232,7 +232,9 @@ fn read_of_base(clone: &Volume, job: &Job, ticket: Ticket) -> Option<Task> {
     match job.task {
         _ if inherited.is_empty() => None,
         Task::Read(.., blocks)
-            if inherited == all && clone.replica().missing_blocks.gaps(extent).is_empty() =>
+            if inherited == all
+                && clone.replica().missing_blocks.gaps(extent).is_empty()
+                && (clone.masks().blocks(extent, &ALL_VERSIONS) & all).is_empty() =>
         {
             Some(Task::Read(ticket, None, blocks))
         }

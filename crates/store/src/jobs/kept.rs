@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock};
-use baton_proto::{Extent, Index, VolumeId};
+use baton_proto::{Extent, Index, Mask, VolumeId};
 
 use super::patch::spoken_for;
 use crate::index::{Place, Slot, difference};
@@ -53,7 +53,9 @@ impl Kept {
             self.0.pop_front();
         }
         let data = patch.blocks.iter().filter(|it| matches!(it.content, Content::Data(_)));
-        let bytes = patch.blocks.len() * size_of::<PatchBlock>() + data.count() * BLOCK_BYTES;
+        let bytes = patch.blocks.len() * size_of::<PatchBlock>()
+            + data.count() * BLOCK_BYTES
+            + size_of_val(&patch.masks.0[..]);
         let key = (volume, patch.want.extent);
         // A read may need several. The largest goes first, so that many reads' small ones can gather.
         // Those that have gathered for this extent go last, since its read is about to use them.
@@ -106,6 +108,10 @@ impl Overlay {
     /// Those of the replica's gaps that would be left after the merges.
     pub fn narrow(&self, gaps: Gaps) -> Gaps {
         self.0.iter().fold(gaps, |gaps, patch| difference(gaps, &spoken_for(patch)))
+    }
+
+    pub fn masks(&self) -> impl Iterator<Item = &Mask> {
+        self.0.iter().flat_map(|it| &it.masks.0)
     }
 
     /// Each block's latest version before `end`, in its best copy. It is empty if there is no patch.

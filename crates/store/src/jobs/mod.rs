@@ -14,6 +14,7 @@
 
 mod heirs;
 mod kept;
+mod masking;
 mod merging;
 mod pages;
 mod patch;
@@ -30,7 +31,7 @@ use std::time::Duration;
 use baton_core::store::{Incomplete, StoreEvent, Ticket};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
-use baton_proto::{Blocks, Extent, Index, Payload, SnapshotId, VolumeId, checksum};
+use baton_proto::{Blocks, Extent, Index, Payload, Sectors, Since, SnapshotId, VolumeId, checksum};
 use bytes::Bytes;
 use lru::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -125,6 +126,8 @@ struct Block {
     is_marked: bool,
     /// It is a kept patch's, and so says nothing of the replica's own copy.
     is_kept: bool,
+    /// The sectors that read as zeros, whatever its data has there.
+    trimmed: Sectors,
 }
 
 /// The reads of one copy that have failed, or have given wrong bytes.
@@ -729,7 +732,8 @@ impl Jobs {
                 // Without a page, it has a gap for all that this speaks for.
                 let rows = job.rows(volume).into_iter().filter(|it| job.pages.lack(volume, *it));
                 let gaps = volume.gaps_without_pages(extent, rows);
-                job.outline = Some(Patch { gaps, ..outline(want.clone(), more_from) });
+                let masks = Since(patch::masks(want, volume, more_from));
+                job.outline = Some(Patch { gaps, masks, ..outline(want.clone(), more_from) });
                 chosen
             }
             Task::Check(_, blocks) => vec![(row, *blocks & volume.map().extent(row).row.data)],
@@ -799,6 +803,10 @@ impl Jobs {
                     engine.source(&view, number, slot.place),
                 )
             }));
+        }
+        if matches!(job.task, Task::Read(..) | Task::GatherSnapshot(..)) {
+            let masks = volume.masks().of(extent).iter().chain(job.overlay.masks());
+            masking::note(&mut job.blocks, masks, versions.end);
         }
         if let Task::Read(ticket, ..) = job.task
             && job.blocks.iter().any(|it| it.is_missing() && it.location().is_none())
@@ -894,7 +902,7 @@ impl Jobs {
         self.wait_or_conclude(engine, id, job);
     }
 
-    fn wait_or_conclude<Q: Queue>(&mut self, engine: &mut Engine<Q>, id: u64, job: Job) {
+    fn wait_or_conclude<Q: Queue>(&mut self, engine: &mut Engine<Q>, id: u64, mut job: Job) {
         if job.reads > 0 {
             self.reading.insert(id, job);
             return;
@@ -917,6 +925,7 @@ impl Jobs {
         {
             return self.resume(engine, job);
         }
+        engine.stats_mut().masked_blocks += masking::apply(&mut job.blocks);
         let is_all_read = job.blocks.iter().all(|block| !block.is_unreadable);
         match job.task {
             Task::Read(ticket, ..) => {
@@ -1055,6 +1064,7 @@ impl Block {
             failures,
             is_marked,
             is_kept,
+            trimmed: Sectors::default(),
         };
         block.take(key, found);
         block
@@ -1078,6 +1088,7 @@ impl Block {
             failures: Failures::default(),
             is_marked: false,
             is_kept: true,
+            trimmed: Sectors::default(),
         }
     }
 

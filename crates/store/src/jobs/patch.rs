@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Want};
-use baton_proto::{Index, Payload, VolumeId, union};
+use baton_proto::planted::Bug;
+use baton_proto::{Index, Mask, Payload, VolumeId, union};
 use bytes::Bytes;
 
 use super::pages::Pages;
@@ -51,6 +52,16 @@ pub fn wanted(want: &Want, volume: &Volume, pages: &Pages) -> (Vec<(RowId, Bits)
         chosen.extend(more);
     }
     (chosen, None)
+}
+
+/// The masks that go with those blocks. One in a gap may have given way to any later one.
+pub fn masks(want: &Want, volume: &Volume, more_from: Option<Index>) -> Vec<Mask> {
+    let Some(gap) = want.gaps.first().filter(|_| !Bug::PatchOmitsMasks.is_planted()) else {
+        return Vec::new();
+    };
+    let versions = gap.start.max(want.from)..more_from.unwrap_or(Index::MAX);
+    let all = volume.masks().of(want.extent).iter();
+    all.filter(|it| versions.contains(&it.version)).copied().collect()
 }
 
 /// The rows that a merge looks at, in order.
@@ -186,6 +197,12 @@ pub fn merge<Q: Queue>(
                     && row_of(other) == row_of(it)
             })
         });
+    }
+    // They go first, so that the blocks which have replaced any of them take those away.
+    let held = volume.masks().of(extent);
+    let masks = patch.masks.0.iter().filter(|it| held.binary_search(it).is_err());
+    if let masks @ [_, ..] = &Vec::from_iter(masks.copied())[..] {
+        engine.record(Change::Masks { volume: id, extent, masks: masks.to_vec() });
     }
     for row in rows {
         merge_row(engine, id, row, pages, unreadable, &taken);

@@ -11,7 +11,11 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     let (grant, is_well_formed) = match op {
         Op::Locate | Op::Inquire => return Ok(()),
         Op::Commit(
-            Record::Noop | Record::Members(_) | Record::Filled { .. } | Record::ForgetEpochs { .. },
+            Record::Noop
+            | Record::ZeroSectors { .. }
+            | Record::Members(_)
+            | Record::Filled { .. }
+            | Record::ForgetEpochs { .. },
         ) => {
             return Err(Refusal::Denied);
         }

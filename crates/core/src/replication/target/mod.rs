@@ -5,6 +5,7 @@
 //! [`Target::settle`] applies it once two have it, which checks the fence and gives the answer.
 
 mod checks;
+mod edges;
 mod filled;
 mod followers;
 mod holds;

@@ -7,6 +7,7 @@
 
 use baton_proto::{Record, Refusal, Time, Version};
 
+use super::edges;
 use super::followers::Followers;
 use super::need::Need;
 use super::pending::Pending;
@@ -78,6 +79,7 @@ impl Shortage {
     ) {
         for _ in 0..pending.waiting() {
             let (caller, record) = pending.dequeue(cx.budget_mut()).expect("they were counted");
+            let record = edges::to_log(cx, group, record);
             match self.unmet_need(cx, group, followers, &record) {
                 Some(need) => self.note_dropped(cx, group, caller, need),
                 None => pending.enqueue(cx.budget_mut(), caller, record),

@@ -3,7 +3,7 @@
 use baton_proto::{Answer, Outcome, Record, Refusal};
 
 use super::queries::Question;
-use super::{Target, shortage};
+use super::{Target, edges, shortage};
 use crate::context::{Caller, Context};
 use crate::flow::Class;
 use crate::replication::group::Group;
@@ -19,6 +19,7 @@ impl Target {
     ) {
         self.count_request(cx, group);
         cx.stats.writes += 1;
+        let record = edges::to_log(cx, group, record);
         let need = self.shortage.unmet_need(cx, group, &self.followers, &record);
         match need.filter(|_| self.transfer.is_none()) {
             None if self.pending.waiting() == 0 && self.may_admit(cx, group, record.weight()) => {
@@ -117,7 +118,7 @@ impl Target {
             Some(&Record::Zero { blocks, .. }) if outcome == Outcome::Applied => {
                 self.followers.tell_of_trim(cx, group, blocks);
             }
-            Some(Record::Write { .. } | Record::Zero { .. }) => {
+            Some(Record::Write { .. } | Record::Zero { .. } | Record::ZeroSectors { .. }) => {
                 cx.stats.fenced_writes +=
                     u64::from(matches!(outcome, Outcome::Fenced | Outcome::Forgotten));
             }

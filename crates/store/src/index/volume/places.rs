@@ -3,6 +3,8 @@
 //! No record says that a block is loose. Replay decides that again by these rules, so they are part of
 //! the format.
 
+use std::collections::BTreeMap;
+
 use baton_proto::Version;
 use baton_proto::planted::Bug;
 
@@ -41,6 +43,10 @@ impl Volume {
         layout: Layout,
         garbage: &mut Vec<Garbage>,
     ) {
+        let mut versions = (!self.masks.of(row.extent()).is_empty()).then(BTreeMap::new);
+        let slots = slots.into_iter().inspect(|(block, slot)| {
+            versions.iter_mut().for_each(|it| _ = it.insert(*block, slot.version));
+        });
         self.edit(row, garbage, |extent, damaged, garbage| {
             let (before, mut given) = (extent.row.data, 0);
             let homes = homes.into_iter().inspect(|(at, home)| {
@@ -54,6 +60,9 @@ impl Volume {
                 loosen(extent, extent.row.data & !before);
             }
         });
+        if let Some(versions) = versions {
+            self.unmask(row, |block| versions.get(&block).copied());
+        }
     }
 
     pub fn set_cells(

@@ -19,6 +19,7 @@ impl Volume {
         let Some(oldest) = undone.first() else { return };
         let lowest = self.replica.layers.drop_from(oldest.start);
         let (rows, chunks) = lowest.map(|it| self.map.remove_layers_from(it)).unwrap_or_default();
+        self.masks.remove_from(oldest.start);
         garbage.extend(chunks.into_iter().map(Garbage::Chunk));
         self.follow_snapshots();
         for row in rows {
@@ -40,6 +41,9 @@ impl Volume {
             && !Bug::PatchBringsBackUndone.is_planted()
         {
             patch.to_mut().blocks.retain(|it| !undone.contains(it.version));
+        }
+        if patch.masks.0.iter().any(|it| undone.contains(it.version)) {
+            patch.to_mut().masks.0.retain(|it| !undone.contains(it.version));
         }
         patch
     }

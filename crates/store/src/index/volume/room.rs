@@ -167,7 +167,8 @@ impl Volume {
         let each = COUNTED_EXTENTS.div_ceil(layers().count().max(1));
         let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(each);
         let next = layers().filter_map(too_far).min();
-        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), since.clone());
+        let range = from..next.unwrap_or(Extent::MAX);
+        let extents = self.masks.extents(range.clone(), &since) | self.mapped_extents(range, since);
         (extents.into_iter().map(|it| self.growth_of_extent(it, snapshot, format)).sum(), next)
     }
 
@@ -196,7 +197,7 @@ impl Volume {
     fn growth_of_extent(&self, extent: Extent, snapshot: Index, format: Version) -> i64 {
         let top = self.spans_from(snapshot).last().expect("the last span never ends");
         let copied =
-            self.data(extent, 0..snapshot + 1) & self.held(extent, snapshot + 1..Index::MAX);
+            self.data(extent, 0..snapshot + 1) & self.touched(extent, snapshot + 1..Index::MAX);
         let homed = self.homed(self.row_for(extent, Index::MAX), format);
         room_blocks(copied, homed) as i64 - room_blocks(self.data(extent, top), homed) as i64
     }
