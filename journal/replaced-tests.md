@@ -1462,3 +1462,6 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | `a_target_is_replaced_after_a_short_write_though_trims…`, `a_target_is_replaced_after_more_writes…` | The same, in place of their run at version 21. Their run at version 20 is unchanged. | |
 | `trims_of_sectors_that_a_full_follower_lacks_…` (two), and the judge of refusals | At version 21 no trim may be refused or parked, so each must be answered in 10 s. `…succeed_without_snapshots` runs at 21 only, since it fails at 20 by a stated limit. | |
 | `a_clones_trims_of_sectors_leave_full_nodes_their_last_room` | It runs at version 20 too, where edges still take room. | |
+| `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Model-reviewed: as strict. |
+| `a_late_backup_goes_before_all_later_snapshots…` | Its old backups share data, which ties them together. | Model-reviewed: as strict. |
+| `a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name…` (L465) | It runs at version 20, and demands a refusal at 21. | Not yet reviewed. |

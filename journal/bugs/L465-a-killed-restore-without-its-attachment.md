@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for this release's command line. For that of 0.3.0 or earlier, two cases are left that no controller can tell from a success: see the end.
+Fixed. At version 20, 0.3.0's command line leaves two cases that no controller can tell from a success: see the end. That argument has stood a tester's attack, and is among the limits.
 
 ## How it showed
 
@@ -32,3 +32,5 @@ It closes its NBD connections in the same way after a failure as after a success
 
 - another program sends that very request, with no guard and no `User-Agent`;
 - the command has failed, has deleted its attachment, and is killed or cut off before it has deleted its volumes. If it lives, it names them.
+
+The tester pointed out that only version 20 must let them succeed, for the sake of a rollback. Such a command is known by its first call, so version 21 refuses it there.

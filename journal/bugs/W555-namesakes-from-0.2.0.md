@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, but for repositories that are byte for byte one cluster's: see the end.
+Fixed, but for packs that one cluster could have stored too: see the end. That argument has stood a tester's attack, and is among the limits.
 
 ## How it showed
 
@@ -20,19 +20,19 @@ So two backups that have packs of one run are one cluster's. A disk's untouched 
 
 Guesses from dates and numbers still put old backups in order, for listing and pruning. They no longer show whose a backup is. A new backup names each old one that it is proven to follow, and from then on no map is read.
 
-Nothing ties a `--full` of 0.2.0 to the backups before it. To doubt those everywhere would have refused many single clusters their own restores. So a backup of an unknown cluster raises no doubt on the cluster that has made the newest: that VM is its own.
-
 ## Tests
 
 The backup crate's `tests::order::second_release`. Its stories fail if any run counts as a tie.
 
 ## Cost
 
-After a `--full` of 0.2.0, or a backup that shares no data with the one before, another cluster needs an id. Each backup warns of that until one is made with `--supersedes`.
+After a `--full` of 0.2.0, or a backup that shares no data with the one before, a restore needs an id. Each backup warns of that until one is made with `--supersedes`.
 
 ## What went wrong
 
-Shared runs looked like proof. But under keys that could not delete, 0.2.0 resumed one run in backup after backup, of any cluster, and two VMs from one image then share packs.
+To spare single clusters that cost, the cluster that had made the newest backup was at first exempt from the doubt. A tester restored a lost cluster's VM there, and got the namesake.
+
+Shared runs looked like proof. But 0.2.0 resumed a run whose hold was left: by a backup that was killed as it ended, or by keys that could not delete. Any cluster's backup did so, and two VMs from one image then share packs.
 So a run counts only if one backup has all of its packs, and each other user has provably built on something.
 
-That leaves two VMs from one image under such keys, once pruning has deleted each backup that shows it, and if the remaining packs of one are all among the other's. One cluster could have stored the same packs.
+That leaves two VMs from one image with such a run, once pruning has deleted each backup that shows it, and if the remaining packs of one are all among the other's. One cluster could have stored the same packs.

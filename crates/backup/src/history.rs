@@ -136,15 +136,11 @@ impl History {
     }
 
     /// The backup that comes after all others. It may be one that can't be read.
-    ///
-    /// `here` is the cluster that asks. Its own VM is in no doubt for a backup whose cluster is unknown.
-    pub fn newest(&self, now: Timestamp, here: Option<&str>) -> Result<Option<&Summary>, Doubt> {
+    pub fn newest(&self, now: Timestamp) -> Result<Option<&Summary>, Doubt> {
         let Some(newest) = self.nodes.last() else { return Ok(None) };
         if newest.backup.is_readable() {
             let rank = self.nodes.len() - 1;
-            let is_own = matches!(&newest.maker, Maker::Cluster(it) if Some(&**it) == here);
-            let counts = |it: &&Node| !is_own || matches!(it.maker, Maker::Cluster(_));
-            if let Some(rival) = self.outside(&self.leading_to([rank])).find(counts) {
+            if let Some(rival) = self.outside(&self.leading_to([rank])).next() {
                 return Err(Doubt::Namesakes(newest.backup.id, rival.backup.id));
             }
             self.check_date(rank, now, |_| true)?;

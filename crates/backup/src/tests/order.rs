@@ -20,7 +20,7 @@ async fn new_vm() -> Vm {
 }
 
 async fn newest(vm: &Vm) -> Result<BackupId, Doubt> {
-    vm.history().await.unwrap().newest(now(), None).map(|it| it.unwrap().id)
+    vm.history().await.unwrap().newest(now()).map(|it| it.unwrap().id)
 }
 
 /// Of a volume that is given as `CLUSTER-ID`. It has just been taken.
@@ -224,8 +224,14 @@ async fn a_standby_takes_only_what_is_known_to_be_from_its_cluster() {
 async fn a_late_backup_goes_before_all_later_snapshots_though_they_have_no_identity() {
     for (release, later) in [(Release::Third, 1), (Release::Second, 1), (Release::Second, 3)] {
         let (vm, mut ids) = (new_vm().await, Vec::new());
+        let (mut model, mut parent) = (Model::default(), None);
+        model.write([0]);
         for number in 2..2 + later {
-            ids.push(back_up_as(release, &vm, snapshot(&vm, "a-1", number, number).await).await.id);
+            // Only their data shows that they are one cluster's.
+            let (mut new, data) =
+                (snapshot(&vm, "a-1", number, number).await, model.snapshot(None));
+            (new.parent, new.disks[0].source) = (parent.take(), data.disks[0].source.clone());
+            ids.push(parent.insert(back_up_as(release, &vm, new).await).id);
         }
         let last = *ids.last().unwrap();
         // By the time of the repeat, the cluster has none of their snapshots.
@@ -236,8 +242,7 @@ async fn a_late_backup_goes_before_all_later_snapshots_though_they_have_no_ident
                 Some(Late { kept_names: vec!["disk".into()], successors: vec![] });
             ids.insert(rank, back_up(&vm, first).await.id);
             assert_eq!(vm.backups().await.unwrap(), ids);
-            let history = vm.history().await.unwrap();
-            assert_eq!(history.newest(now(), Some("a")).unwrap().unwrap().id, last);
+            assert_eq!(newest(&vm).await, Ok(last));
             let expired = vm.expiry(LAST_ONE).await.unwrap().expired;
             assert!(!expired.contains(&last), "the newest data is pruned");
         }

@@ -39,7 +39,7 @@ pub async fn choose(
     let id = match (accepted.filter(|&id| !is_passed(id)), applied_id) {
         (Some(id), _) => check_whole(vm.manifest(id).await?)?,
         (None, Some(id)) => history.next_after(id, Timestamp::now()).map_err(|it| stop(vm, it))?.id,
-        (None, None) => first(api, vm, record, &history).await?,
+        (None, None) => first(vm, record, &history).await?,
     };
     let later = history.backups().skip_while(|it| it.id != id);
     if later.into_iter().any(|it| !it.left_out.is_empty()) {
@@ -64,13 +64,8 @@ async fn from_labels(api: &Client, record: &Standby, id: BackupId) -> Result<Sum
 }
 
 /// For a standby that is as of no backup, or that a rebuild of the catalog has left unable to say which.
-async fn first(
-    api: &Client,
-    vm: &Vm,
-    record: &Standby,
-    history: &History,
-) -> Result<BackupId, Error> {
-    let newest = newest(api, vm, history, "Follow one with `--accept ID`").await?;
+async fn first(vm: &Vm, record: &Standby, history: &History) -> Result<BackupId, Error> {
+    let newest = newest(vm, history, "Follow one with `--accept ID`")?;
     let Some(Summary { id, cluster, .. }) = history.last_of_all_disks(newest.id) else {
         return Err(Error::Usage(format!(
             "each backup of {} has only some of its disks",

@@ -264,7 +264,7 @@ async fn check_not_following(api: &Client, vm: &Vm) -> Result<(), Error> {
 }
 
 /// It outlasts a replacement of the authority.
-pub async fn cluster_id(api: &Client) -> Result<String, Error> {
+async fn cluster_id(api: &Client) -> Result<String, Error> {
     Ok(Trust::parse(&api.authority().await?.pem)?.cluster().to_string())
 }
 
@@ -326,7 +326,7 @@ async fn find_base(
 }
 
 /// The snapshot that a backup was made of, if this cluster has it.
-pub async fn snapshot_of(api: &Client, backup: &Summary) -> Result<Option<Snapshot>, Error> {
+async fn snapshot_of(api: &Client, backup: &Summary) -> Result<Option<Snapshot>, Error> {
     let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
     Ok(snapshot.filter(|it| Origin::from(it) == backup.origin))
 }

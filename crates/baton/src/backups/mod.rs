@@ -242,24 +242,11 @@ async fn vms(repository: &Repository, named: Option<String>) -> Result<Vec<Vm>, 
 }
 
 /// The backup that a VM's name stands for. `to_choose` says how to give one by its id.
-async fn newest(
-    api: &Client,
-    vm: &Vm,
-    history: &History,
-    to_choose: &str,
-) -> Result<Summary, Error> {
-    let (here, mut history) = (create::cluster_id(api).await?, history.clone());
-    // A backup of release 0.2.0 is this cluster's if its snapshot is here.
-    let last = history.backups().next_back().filter(|it| it.is_readable() && it.cluster.is_none());
-    if let Some(last) = last.cloned()
-        && create::snapshot_of(api, &last).await?.is_some()
-    {
-        history = history.with(last.or_from(Some(here.clone())));
-    }
-    let newest = history.newest(Timestamp::now(), Some(&here)).map_err(|doubt| {
+fn newest<'a>(vm: &Vm, history: &'a History, to_choose: &str) -> Result<&'a Summary, Error> {
+    let newest = history.newest(Timestamp::now()).map_err(|doubt| {
         Error::Usage(format!("{} has no newest backup, since {doubt}. {to_choose}", vm.name()))
     });
-    Ok(newest?.cloned().ok_or_else(|| vm.has_no_backup())?)
+    Ok(newest?.ok_or_else(|| vm.has_no_backup())?)
 }
 
 fn new_key(file: &Path, out: Output) -> Result<(), Error> {

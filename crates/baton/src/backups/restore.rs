@@ -39,10 +39,7 @@ impl Restore {
     ) -> Result<(), Error> {
         let vm = repository.vm(&self.vm)?;
         let history = vm.history().await?;
-        let id = match self.backup {
-            Some(id) => id,
-            None => self.by_name(api, &vm, &history).await?,
-        };
+        let id = self.backup.map_or_else(|| self.by_name(&vm, &history), Ok)?;
         let (manifest, hold) = vm.hold(id, "restore").await?;
         let lacked = [&manifest.left_out[..], &manifest.never_included].concat();
         if self.only.is_empty() && !lacked.is_empty() {
@@ -55,8 +52,8 @@ impl Restore {
     }
 
     /// The newest, unless that is known to lack a disk which is asked for.
-    async fn by_name(&self, api: &Client, vm: &Vm, history: &History) -> Result<BackupId, Error> {
-        let newest = newest(api, vm, history, "Restore one by its id").await?;
+    fn by_name(&self, vm: &Vm, history: &History) -> Result<BackupId, Error> {
+        let newest = newest(vm, history, "Restore one by its id")?;
         let is_wanted = |name: &&String| self.only.is_empty() || self.only.contains(name);
         let Some(lacked) = newest.left_out.iter().find(is_wanted) else { return Ok(newest.id) };
         let whole = history.last_of_all_disks(newest.id).map(|it| it.id);

@@ -67,6 +67,14 @@ impl Creations {
         if new.unfinished && !is_filler && self.versions.in_force() < Version::RESTORED_VOLUMES {
             return Err(Failure::Unfinalised("marking a volume as unfinished"));
         }
+        // No later call of such a command would tell its success from its failure.
+        if is_filler && !new.unfinished && self.versions.in_force() >= Version::RESTORED_VOLUMES {
+            return Err(Failure::Malformed(
+                "this restore or import is of release 0.3.0 or earlier, which can't mark a volume as \
+                 unfinished. Upgrade `baton` on this machine, and run it again"
+                    .into(),
+            ));
+        }
         let mut transaction = self.catalog.transaction();
         let is_same = |old: &Volume| {
             let creator = old.marked_filler().or(old.creator.as_deref());

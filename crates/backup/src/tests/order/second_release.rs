@@ -58,10 +58,7 @@ async fn no_date_decides_against_a_cluster_whose_backups_are_all_of_the_second_r
             let doubt = Err(Doubt::Namesakes(last, first));
             assert_eq!(newest(&vm).await, doubt, "the name stands for one of two VMs");
             let history = vm.history().await.unwrap();
-            assert!(history.newest(now(), Some("a")).is_err());
             assert_eq!(history.end_of_line(first).unwrap().id, first);
-            let is_known = release != Some(Release::Second);
-            assert_eq!(history.newest(now(), Some("b")).is_ok(), is_known);
         }
     }
 }

@@ -113,7 +113,7 @@ async fn no_restore_or_standby_is_given_a_backup_that_another_has_replaced_or_is
         for step in 0..30 {
             story.step(1 + seed as usize % CLUSTERS).await;
             let history = story.vm.history().await.unwrap();
-            if let Ok(Some(newest)) = history.newest(now(), None) {
+            if let Ok(Some(newest)) = history.newest(now()) {
                 let missed = history.backups().find(|it| !story.is_as_new(newest.id, it.id));
                 assert!(missed.is_none(), "seed {seed}, step {step}: {newest:?} over {missed:?}");
                 standby.get_or_insert(newest.clone());

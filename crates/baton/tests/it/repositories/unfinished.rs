@@ -115,11 +115,12 @@ fn a_killed_restores_volume_stays_guarded_without_its_attachment_at_version_20()
     attach(cluster, "vm", &["new-db", "old-db", "r3-db"]);
 }
 
-/// L400. These are the calls of release 0.3.0, and of any release before version 21.
+/// L400 and L465. These are the calls of release 0.3.0.
 #[test]
-fn a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name() {
-    let cluster = TestCluster::start();
-    let api = &cluster.api;
+fn a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name_and_refused_from_version_21() {
+    let pair = Pair::at_version_19();
+    pair.upgrade();
+    let (cluster, api) = (&pair.second, &pair.second.api);
     for (kind, own_snapshot) in [("restore", 409), ("import", 200)] {
         let run = format!("unfinished-{kind}-0123456789abcdef");
         let snapshot =
@@ -127,10 +128,13 @@ fn a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name() {
         api.post("volumes", json!({ "name": kind, "size_bytes": MIB, "creator": run }))
             .ok::<Value>();
         assert_eq!(snapshot(kind), 409);
-        attach(&cluster, &run, &[kind]);
+        attach(cluster, &run, &[kind]);
         assert_eq!([kind, &format!("{kind}.monday")].map(snapshot), [409, own_snapshot]);
         api.delete(&format!("attachments/{run}")).ok::<Value>();
         assert_eq!(snapshot(kind), 200);
+        let new = json!({ "name": kind, "size_bytes": MIB, "creator": run });
+        let refusal = pair.first.api.post("volumes", new);
+        assert!(refusal.status == 400 && refusal.body.to_string().contains("Upgrade `baton`"));
     }
 }
 
