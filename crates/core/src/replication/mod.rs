@@ -23,7 +23,7 @@ mod target;
 mod vacancy;
 
 use baton_proto::admin::{Busy, Progress, Report, Served, Takeover};
-use baton_proto::peer::{Appended, Body, PeerMessage, Remembered};
+use baton_proto::peer::{Appended, Body, Patch, PeerMessage, Remembered};
 use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
@@ -336,6 +336,14 @@ impl Replica {
             }
         }
         self.settle(cx);
+    }
+
+    /// A member has answered a fetch of single blocks.
+    pub fn handle_patch(&mut self, cx: &mut Context, from: ReplicaId, patch: &Patch) {
+        if let Some(target) = &mut self.target {
+            target.handle_patch(cx, &self.group, from, patch);
+            self.settle(cx);
+        }
     }
 
     pub fn is_fill_stalled(&self, cx: &Context) -> bool {

@@ -55,6 +55,11 @@ impl<S: Store + 'static> Shard<S> {
         {
             self.fills.queue(self.cx.now, volume, want.extent);
         }
+        if let (View::Versions(members), Step::Got(patch)) = (fetch.view, &fetch.step)
+            && patch.want.gaps.is_empty()
+        {
+            self.with(volume, |replica, cx| replica.handle_patch(cx, members.source, patch));
+        }
         self.fetching(volume, |fetcher, env| fetcher.handle_message(env, sender, fetch));
     }
 

@@ -174,6 +174,7 @@ impl<S: Store> Room for Poisonable<S> {
         fn reserve(&mut self, volume: VolumeId, bytes: u64, base: Option<BaseId>, until: Time) -> u64;
         fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
         fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
+        fn blocks_per_allocation(&self, volume: VolumeId) -> u32;
         fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
         fn repairs_in_place(&self, volume: VolumeId, patch: Patch) -> Option<Patch>;
     }

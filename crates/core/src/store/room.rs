@@ -23,6 +23,9 @@ pub trait Room {
     fn has_room_to_fetch(&self, volume: VolumeId, extent: Extent) -> bool;
     /// Whether a write of these blocks, which lie in one extent, would take no more room.
     fn is_overwrite(&self, volume: VolumeId, blocks: Blocks) -> bool;
+    /// On every replica, a block that has been written since the last snapshot has room for so many
+    /// aligned blocks around it.
+    fn blocks_per_allocation(&self, volume: VolumeId) -> u32;
     /// Whether the patch takes no more room, frees more, or may take what it does.
     fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
     /// The part of a patch that replaces damaged blocks and needs no room, if any does. It closes no gap.

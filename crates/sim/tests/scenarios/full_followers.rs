@@ -1,5 +1,7 @@
 //! A burst of writes outruns the room that followers have, while their target has plenty.
 
+use std::ops::Range;
+
 use baton_core::store::prelude::*;
 use baton_proto::VolumeId;
 use baton_proto::peer::Space;
@@ -349,23 +351,29 @@ fn space_of(world: &World, node: Pid) -> Space {
     world.shard(node).expect("it runs").report().health.space
 }
 
+/// Another program takes the nodes' room step by step. Returns what it leaves each of the first three.
+fn make_scarce(world: &mut World, nodes: &[Pid]) -> Verdict<[Ailments; 3]> {
+    let mut ailments = [Ailments::default(); 3];
+    for free_bytes in (0..32).rev().map(|steps| Some(steps << 18)) {
+        for &node in nodes {
+            if space_of(world, node) < Space::Scarce {
+                ailments[node].free_bytes = free_bytes;
+                world.inflict(Fault::Disk(node, ailments[node]), FOREVER);
+            }
+        }
+        world.run_for(ms(1200))?;
+    }
+    assert!(nodes.iter().all(|&node| space_of(world, node) == Space::Scarce));
+    Ok(ailments)
+}
+
 /// W395.
 #[test]
 fn an_overwrite_on_full_nodes_waits_for_slow_flushes() {
     tell_on(3, |world| {
         world.request(Verb::Write, LEAD, 0..128);
         rest(world)?;
-        let mut ailments = [Ailments::default(); 3];
-        for free_bytes in (0..32).rev().map(|steps| Some(steps << 18)) {
-            for node in SOURCES {
-                if space_of(world, node) < Space::Scarce {
-                    ailments[node].free_bytes = free_bytes;
-                    world.inflict(Fault::Disk(node, ailments[node]), FOREVER);
-                }
-            }
-            world.run_for(ms(1200))?;
-        }
-        assert_eq!(SOURCES.map(|node| space_of(world, node)), [Space::Scarce; 3]);
+        let ailments = make_scarce(world, &SOURCES)?;
         for node in [1, 2] {
             world.inflict(
                 Fault::Disk(node, Ailments { delay: ms(1300), ..ailments[node] }),
@@ -439,6 +447,59 @@ fn short_bursts_of_many_volumes_leave_room_on_a_lone_follower() {
         assert_eq!(world.refused_for_space(), refused, "the overwrite was refused");
         Ok(())
     });
+}
+
+/// Node 1 has the first half of each of the lead's extents from 8 to 16. It then fills, and misses an
+/// overwrite of the first four of those and the other halves of all. Then node `dead` dies.
+fn fall_behind_and_lose(world: &mut World, dead: Pid, has_snapshot: bool) -> Verdict {
+    let write = |world: &mut World, extents: Range<u64>, sectors: Range<u64>| {
+        extents.map(|extent| extent * EXTENT_SECTORS).try_for_each(|first| {
+            world.request(Verb::Write, LEAD, first + sectors.start..first + sectors.end);
+            drain(world, STALL_MAX)
+        })
+    };
+    rest(world)?;
+    if has_snapshot {
+        write(world, 8..16, 0..EXTENT_SECTORS)?;
+        take(world, LEAD)?;
+    }
+    write(world, 8..16, 0..EXTENT_SECTORS / 2)?;
+    make_scarce(world, &[1])?;
+    write(world, 8..12, 0..EXTENT_SECTORS / 2)?;
+    write(world, 8..16, EXTENT_SECTORS / 2..EXTENT_SECTORS)?;
+    world.inflict(Fault::Kill(dead), FOREVER);
+    world.run_for(ms(1000))
+}
+
+/// W531.
+#[test]
+fn a_full_follower_that_is_behind_takes_overwrites_of_just_the_blocks_that_it_has() {
+    for (dead, has_snapshot) in [(2, false), (TARGET, true)] {
+        let shape = Shape { size_blocks: EXTENTS * 256, ..shape() };
+        tell_with_and_without_parking(&shape, |world, parked| {
+            fall_behind_and_lose(world, dead, has_snapshot)?;
+            let overwrite_at = |world: &mut World, sectors: Range<u64>, limit| {
+                for first in (8..16).map(|extent| extent * EXTENT_SECTORS) {
+                    world.request(Verb::Write, LEAD, first + sectors.start..first + sectors.end);
+                }
+                drain(world, limit)
+            };
+            let used_bytes = |world: &World| world.store(1).map(|it| it.used_bytes(LEAD));
+            let before = used_bytes(world);
+            overwrite_at(world, 0..EXTENT_SECTORS / 2, STALL_MAX)?;
+            assert_eq!(world.refused_for_space(), 0);
+
+            overwrite_at(world, 1536..1544, ms(10_000) + parked)?;
+            let refused = world.refused_for_space();
+            assert!(
+                refused > 0 && used_bytes(world) == before,
+                "it took blocks that it had missed"
+            );
+            overwrite_at(world, 3..29, STALL_MAX)?;
+            assert_eq!((world.refused_for_space(), space_of(world, 1)), (refused, Space::Scarce));
+            Ok(())
+        });
+    }
 }
 
 /// What the agent does not take waits in the VM's socket.

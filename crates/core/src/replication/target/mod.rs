@@ -11,6 +11,7 @@ mod followers;
 mod holds;
 mod members;
 mod need;
+mod overwrites;
 mod pending;
 mod queries;
 mod shortage;
@@ -24,7 +25,7 @@ use std::time::Duration;
 
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
-use baton_proto::peer::{Body, Envelope};
+use baton_proto::peer::{Body, Envelope, Patch};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, ReplicaId, Request, ShardId,
@@ -225,6 +226,11 @@ impl Target {
         }
     }
 
+    /// A follower has sent some of its blocks.
+    pub fn handle_patch(&mut self, cx: &Context, group: &Group, from: ReplicaId, patch: &Patch) {
+        self.shortage.handle_patch(cx, group, from, patch);
+    }
+
     /// A member follows nobody: it has stopped after a panic, or has been demoted and lost us.
     pub fn handle_resignation(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         self.followers.handle_resignation(cx, group, from);
@@ -335,6 +341,7 @@ impl Target {
         if is_idle {
             group.free_buffers();
             self.pending.free_buffers();
+            self.shortage.free_buffers();
         }
         let current_voters = self.followers.current(cx, group).filter(Member::is_new_voter);
         let are_current = current_voters.count() >= REPLICAS;

@@ -5,11 +5,13 @@
 //! is dropped for its host to repeat. That holds up the host's later writes and trims, so after a few seconds
 //! the answer is `NoSpaceYet`, and the host parks it.
 
-use baton_proto::{Record, Refusal, Time, Version};
+use baton_proto::peer::Patch;
+use baton_proto::{Blocks, Record, Refusal, ReplicaId, Time, Version};
 
 use super::edges;
 use super::followers::Followers;
 use super::need::Need;
+use super::overwrites::Overwrites;
 use super::pending::Pending;
 use crate::context::{Caller, Context};
 use crate::replication::group::Group;
@@ -21,21 +23,75 @@ pub struct Shortage {
     since: [Option<Time>; 2],
     /// The senders of writes that were dropped, and have yet to be told so.
     dropped: Vec<(Caller, Need)>,
+    overwrites: Option<Box<Overwrites>>,
+}
+
+/// Why a record can't be logged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    /// Too few replicas have this.
+    Room(Need),
+    /// It is an overwrite, and a full follower has yet to say whether it has those blocks.
+    Answer,
 }
 
 impl Shortage {
-    /// What the record needs, if too few replicas have that.
-    pub fn unmet_need(
+    pub fn lack(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         group: &Group,
         followers: &Followers,
         record: &Record,
-    ) -> Option<Need> {
+    ) -> Option<Lack> {
         if self.has_room(cx, group, followers, Need::Growth) {
+            self.overwrites = None;
             return None;
         }
-        Need::of(cx, group, record).filter(|&need| !self.has_room(cx, group, followers, need))
+        let need = Need::of(cx, group, record)?;
+        match (need, record) {
+            _ if self.has_room(cx, group, followers, need) => None,
+            (Need::Overwrite, &Record::Write { blocks, .. }) => {
+                self.lack_for_overwrite(cx, group, followers, blocks)
+            }
+            _ => Some(Lack::Room(need)),
+        }
+    }
+
+    /// Only full followers that are behind could make a majority, if any can.
+    fn lack_for_overwrite(
+        &mut self,
+        cx: &mut Context,
+        group: &Group,
+        followers: &Followers,
+        blocks: Blocks,
+    ) -> Option<Lack> {
+        self.overwrites.take_if(|it| !it.is_current(cx, group));
+        let known = self.overwrites.get_or_insert_with(|| Box::new(Overwrites::new(cx, group)));
+        let fits = |unless_known| {
+            let fits_behind = |id| known.fits(id, blocks).unwrap_or(unless_known);
+            is_met(cx, group, followers, Need::Overwrite, fits_behind)
+        };
+        if fits(false) {
+            return None;
+        }
+        let mut is_awaited = false;
+        if fits(true) {
+            for member in Vec::from_iter(followers.full_and_behind(cx, group)) {
+                is_awaited |= known.fits(member.id, blocks).is_none()
+                    && known.ask(cx, group, &member, blocks);
+            }
+        }
+        Some(if is_awaited { Lack::Answer } else { Lack::Room(Need::Overwrite) })
+    }
+
+    pub fn handle_patch(&mut self, cx: &Context, group: &Group, from: ReplicaId, patch: &Patch) {
+        if let Some(overwrites) = &mut self.overwrites {
+            overwrites.handle_patch(cx, group, from, patch);
+        }
+    }
+
+    pub fn free_buffers(&mut self) {
+        self.overwrites = None;
     }
 
     /// Whether a write is dropped, for its host to repeat once a silent peer is back or we have handed over.
@@ -80,9 +136,9 @@ impl Shortage {
         for _ in 0..pending.waiting() {
             let (caller, record) = pending.dequeue(cx.budget_mut()).expect("they were counted");
             let record = edges::to_log(cx, group, record);
-            match self.unmet_need(cx, group, followers, &record) {
-                Some(need) => self.note_dropped(cx, group, caller, need),
-                None => pending.enqueue(cx.budget_mut(), caller, record),
+            match self.lack(cx, group, followers, &record) {
+                Some(Lack::Room(need)) => self.note_dropped(cx, group, caller, need),
+                Some(Lack::Answer) | None => pending.enqueue(cx.budget_mut(), caller, record),
             }
         }
         for (caller, need) in std::mem::take(&mut self.dropped) {
@@ -93,14 +149,28 @@ impl Shortage {
         }
     }
 
-    /// Without a majority in touch, a write waits or is turned away, whatever the room.
+    /// The answer to a write that has found no room, and is dropped no longer.
+    pub fn refusal(
+        &self,
+        cx: &Context,
+        group: &Group,
+        followers: &Followers,
+        (need, record): (Need, &Record),
+    ) -> Refusal {
+        let may_fit = |id| match (&self.overwrites, record) {
+            (Some(known), &Record::Write { blocks, .. }) => known.fits(id, blocks) != Some(false),
+            _ => false,
+        };
+        let may_park = cx.store.version() >= Version::PARKED_WRITES;
+        match may_park && followers.may_yet_have_room(cx, group, need, may_fit) {
+            true => Refusal::NoSpaceYet,
+            false => Refusal::NoSpace,
+        }
+    }
+
+    /// For any blocks.
     fn has_room(&mut self, cx: &Context, group: &Group, followers: &Followers, need: Need) -> bool {
-        let others_have = group.reaches_majority(cx, |peer| need.is_met_at(peer.health().space))
-            && !followers.lean_on_a_full_disk(cx, group, need);
-        // One burst can use up all of the room between two heartbeats.
-        let we_have = need.is_met_at(cx.health().space)
-            && (need == Need::Overwrite || need.is_met_at(cx.store.health(cx.now).space));
-        let has_room = we_have && (others_have || !group.is_in_touch(cx));
+        let has_room = is_met(cx, group, followers, need, |_| false);
         if has_room {
             self.since[..=need as usize].fill(None);
         }
@@ -108,11 +178,19 @@ impl Shortage {
     }
 }
 
-/// The answer to a write that has found no room, and is dropped no longer.
-pub fn refusal(cx: &Context, group: &Group, followers: &Followers, need: Need) -> Refusal {
-    let may_park = cx.store.version() >= Version::PARKED_WRITES;
-    match may_park && followers.may_yet_have_room(cx, group, need) {
-        true => Refusal::NoSpaceYet,
-        false => Refusal::NoSpace,
-    }
+/// Without a majority in touch, a write waits or is turned away, whatever the room. `fits_behind` is
+/// whether a follower that is behind has the blocks of an overwrite.
+fn is_met(
+    cx: &Context,
+    group: &Group,
+    followers: &Followers,
+    need: Need,
+    fits_behind: impl Fn(ReplicaId) -> bool,
+) -> bool {
+    let others_have = group.reaches_majority(cx, |peer| need.is_met_at(peer.health().space))
+        && !followers.lean_on_a_full_disk(cx, group, need, fits_behind);
+    // One burst can use up all of the room between two heartbeats.
+    let we_have = need.is_met_at(cx.health().space)
+        && (need == Need::Overwrite || need.is_met_at(cx.store.health(cx.now).space));
+    we_have && (others_have || !group.is_in_touch(cx))
 }

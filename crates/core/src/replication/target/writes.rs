@@ -3,7 +3,8 @@
 use baton_proto::{Answer, Outcome, Record, Refusal};
 
 use super::queries::Question;
-use super::{Target, edges, shortage};
+use super::shortage::Lack;
+use super::{Target, edges};
 use crate::context::{Caller, Context};
 use crate::flow::Class;
 use crate::replication::group::Group;
@@ -20,27 +21,29 @@ impl Target {
         self.count_request(cx, group);
         cx.stats.writes += 1;
         let record = edges::to_log(cx, group, record);
-        let need = self.shortage.unmet_need(cx, group, &self.followers, &record);
-        match need.filter(|_| self.transfer.is_none()) {
+        let lack = self.shortage.lack(cx, group, &self.followers, &record);
+        match lack.filter(|_| self.transfer.is_none()) {
             None if self.pending.waiting() == 0 && self.may_admit(cx, group, record.weight()) => {
                 self.log_with_credit(cx, group, caller, record)
             }
-            None => self.pending.enqueue(cx.budget_mut(), caller, record),
+            None | Some(Lack::Answer) => self.pending.enqueue(cx.budget_mut(), caller, record),
             Some(_)
                 if matches!(record, Record::Write { writer, .. }
                 if group.state(cx).ownership.has_shut_out(writer)) =>
             {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced))
             }
-            Some(need) if self.shortage.may_end(cx, group, need) => {
+            Some(Lack::Room(need)) if self.shortage.may_end(cx, group, need) => {
                 self.shortage.note_dropped(cx, group, caller, need)
             }
-            Some(need) => match shortage::refusal(cx, group, &self.followers, need) {
-                Refusal::NoSpaceYet if self.leave_for_room(cx, group) => {
-                    self.pending.enqueue(cx.budget_mut(), caller, record)
+            Some(Lack::Room(need)) => {
+                match self.shortage.refusal(cx, group, &self.followers, (need, &record)) {
+                    Refusal::NoSpaceYet if self.leave_for_room(cx, group) => {
+                        self.pending.enqueue(cx.budget_mut(), caller, record)
+                    }
+                    refusal => self.ask(cx, group, caller, Question::Refuse(refusal)),
                 }
-                refusal => self.ask(cx, group, caller, Question::Refuse(refusal)),
-            },
+            }
         }
     }
 
@@ -72,7 +75,7 @@ impl Target {
 
     /// The room for the next record may have gone while it waited. The next alarm then drops it.
     fn still_has_room(&mut self, cx: &mut Context, group: &mut Group) -> bool {
-        let unmet = |record| self.shortage.unmet_need(cx, group, &self.followers, record);
+        let unmet = |record| self.shortage.lack(cx, group, &self.followers, record);
         let has_room = self.pending.next().and_then(unmet).is_none();
         if !has_room {
             group.wake_after(cx, JITTER);

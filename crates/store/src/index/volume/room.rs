@@ -72,6 +72,11 @@ impl Volume {
         (Bits::of_range(&blocks.range(), u64::from(extent) * EXTENT_BLOCKS) & !with_room).is_empty()
     }
 
+    /// The same rule, for a replica whose blocks are known only from a patch.
+    pub fn blocks_per_allocation(&self, format: Version) -> u32 {
+        if self.layout(format) == Layout::Loose { 1 } else { UNIT_BLOCKS as u32 }
+    }
+
     /// Whether a patch's block would take more room, here or in the base.
     pub fn needs_room_for(&self, extent: Extent, it: &PatchBlock, base: Option<&Self>) -> bool {
         let keeper = self.keeper(it, base);

@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use baton_proto::peer::{Health, Space};
-use baton_proto::{Member, is_quorum};
+use baton_proto::{Member, ReplicaId, is_quorum};
 
 use super::{Follower, Followers};
 use crate::context::Context;
@@ -101,25 +101,53 @@ impl Followers {
     }
 
     /// Whether a write could be committed only by a follower that is short of room for it.
-    pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group, need: Need) -> bool {
+    /// `fits_behind` is whether one that is behind has the blocks of an overwrite.
+    pub fn lean_on_a_full_disk(
+        &self,
+        cx: &Context,
+        group: &Group,
+        need: Need,
+        fits_behind: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
         let lacks_room = |it: &Follower| {
-            cx.peers.reach(&it.member).is_some_and(|peer| !it.has_room(group, peer.health(), need))
+            cx.peers
+                .reach(&it.member)
+                .is_some_and(|peer| !it.has_room(group, peer.health(), need, &fits_behind))
         };
         // If none lacks room, a slow or silent follower is a reason to wait and not to refuse.
         self.iter().any(|follower| follower.member.is_voter() && lacks_room(follower))
-            && !self.have_majority_with_room(cx, group, need)
+            && !self.have_majority_with_room(cx, group, need, fits_behind)
+    }
+
+    /// The voters that have room for an overwrite only if they have its blocks.
+    pub fn full_and_behind<'a>(
+        &'a self,
+        cx: &'a Context,
+        group: &'a Group,
+    ) -> impl Iterator<Item = Member> {
+        let is_scarce = |it: &Member| {
+            cx.peers.reach(it).is_some_and(|peer| peer.health().space == Space::Scarce)
+        };
+        let behind = self.iter().filter(|it| !it.is_in_step(group)).map(|it| it.member);
+        behind.filter(move |it| it.is_voter() && is_scarce(it))
     }
 
     /// Whether a majority would have the room, if the members that have lately gone away or stopped
-    /// flushing came back with some. A full one that is behind lacks room even for an overwrite.
-    pub fn may_yet_have_room(&self, cx: &Context, group: &Group, need: Need) -> bool {
+    /// flushing came back with some.
+    pub fn may_yet_have_room(
+        &self,
+        cx: &Context,
+        group: &Group,
+        need: Need,
+        fits_behind: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
         is_quorum(&group.members, |member| match (self.get(member.id), cx.peers.reach(member)) {
             (None, _) => need.is_met_at(cx.health().space.max(cx.store.health(cx.now).space)),
             (Some(_), None) => missed_for(cx, member) < Some(AWAY_FOR_GOOD),
             (Some(follower), Some(peer)) => {
                 let health = peer.health();
                 need.is_met_at(health.space)
-                    && follower.has_room(group, health, need)
+                    && follower.has_room(group, health, need, &fits_behind)
                     && Duration::from_micros(health.flush_us.into()) < AWAY_FOR_GOOD
             }
         })
@@ -140,7 +168,7 @@ impl Followers {
             && !Need::Growth.is_met(cx, group, false);
         if space >= Space::Scarce && !keeps_up {
             let is_needed = follower.member.is_voter()
-                && !self.have_majority_with_room(cx, group, Need::Growth);
+                && !self.have_majority_with_room(cx, group, Need::Growth, |_| false);
             return if is_needed { Standing::Needed } else { Standing::Spared };
         }
         let (path, delay) = (follower.sender.path(), follower.delay(cx, group));
@@ -197,13 +225,19 @@ impl Followers {
     }
 
     /// A disk's last room is not spent for speed, so any majority that is moving at all will do.
-    fn have_majority_with_room(&self, cx: &Context, group: &Group, need: Need) -> bool {
+    fn have_majority_with_room(
+        &self,
+        cx: &Context,
+        group: &Group,
+        need: Need,
+        fits_behind: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
         let is_stalled = |follower: &Follower| {
             follower.progress(group).matched < self.sent_up_to
                 && cx.now - follower.waited_since >= STUCK_AFTER
         };
         let has_room = |follower: &Follower, health: Health| {
-            follower.has_room(group, health, need) && is_flushing(health)
+            follower.has_room(group, health, need, &fits_behind) && is_flushing(health)
         };
         is_quorum(&group.members, |member| match self.get(member.id) {
             Some(follower) => {
@@ -238,8 +272,16 @@ impl Follower {
     }
 
     /// Whether it can take such a write without spending its last room.
-    fn has_room(&self, group: &Group, health: Health, need: Need) -> bool {
-        health.space < Space::Scarce || (need.is_met_at(health.space) && self.is_in_step(group))
+    fn has_room(
+        &self,
+        group: &Group,
+        health: Health,
+        need: Need,
+        fits_behind: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
+        health.space < Space::Scarce
+            || (need.is_met_at(health.space)
+                && (self.is_in_step(group) || fits_behind(self.member.id)))
     }
 }
 
