@@ -317,10 +317,11 @@ pub enum Failure {
     #[error("the nodes of volume {0} are full, and {1}: add drives or nodes, or delete snapshots")]
     FullNodes(String, &'static str),
     #[error(
-        "the revert would copy back {1} MiB more than volume {0} holds now, and its nodes lack room \
-         for that: add drives or nodes, or delete snapshots"
+        "the nodes of volume {volume} are too full to copy its old blocks back, which would take up to \
+         {mib} MiB more than it holds now: add drives or nodes, or delete snapshots. A revert to the \
+         newest snapshot needs no room, so you can also {way_on}"
     )]
-    NoRoomToRevert(String, u64),
+    NoRoomToRevert { volume: String, mib: u64, way_on: &'static str },
     #[error(
         "the clone needs {0} MiB on each of three nodes, and too few can spare that from their \
          guests; the nearest lacks {1} MiB: add drives or nodes, or delete volumes or snapshots"
@@ -537,7 +538,7 @@ impl Failure {
             }
             Busy | TooManyPins(_) => Code::Busy,
             NoRoomToClone(..) => Code::NoRoom,
-            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) | NoRoomToRevert(..) => Code::NoRoom,
+            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) | NoRoomToRevert { .. } => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,
         }

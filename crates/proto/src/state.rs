@@ -7,8 +7,8 @@ use crate::planted::Bug;
 use crate::v18::Ancestor;
 use crate::{
     Base, Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member,
-    MemberRole, Outcome, Ownership, Placement, RackId, Record, ReplicaId, ShardId, Since, Snapshot,
-    SnapshotId, Snapshots, Stamp, Undone, VolumeId, Writer,
+    MemberRole, Outcome, Ownership, Pin, Placement, RackId, Record, ReplicaId, ShardId, Since,
+    Snapshot, SnapshotId, Snapshots, Stamp, Undone, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered even if no member needs them.
@@ -103,6 +103,16 @@ impl State {
 
     pub fn base(&self) -> Option<Base> {
         self.base.0.as_deref().copied()
+    }
+
+    /// Whether deleting the snapshot would free each block that a revert to it copies. It would not if
+    /// that block were also a base's or another snapshot's, or if someone still read it.
+    pub fn would_free_all_of(&self, snapshot: SnapshotId) -> bool {
+        let is_read = |pin: &Pin| pin.snapshot == snapshot || pin.since == Some(snapshot);
+        let reverted_at = self.snapshots.origin().map_or(Index::MAX, |it| it.version);
+        self.snapshots.kept().iter().all(|it| it.id == snapshot || it.index > reverted_at)
+            && !self.snapshots.pins().iter().any(is_read)
+            && self.base().is_none()
     }
 
     pub fn undone(&self) -> &Undone {

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 
+use baton_api::VolumeHealth;
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
@@ -181,6 +182,74 @@ fn a_promoted_standby_frees_the_room_of_an_update_that_would_also_have_zeroed_bl
     let vm: baton_api::Attachment = pair.second.api.post("attachments", vm).ok();
     let (mut disk, whole) = (Client::connect(&vm.exports["disk"]).unwrap(), noise(1, MIB as usize));
     assert!((1..200).all(|at| disk.read(at * MIB, MIB as _).unwrap() == whole));
+}
+
+/// The standby has 40 MiB, and `meanwhile` runs. An update overwrites the last of them, trims the first
+/// `trimmed` bytes, and dies. Then another volume fills the nodes. Returns that one.
+fn fill_up_beside_half_an_update(pair: &Pair, trimmed: u64, meanwhile: impl FnOnce()) -> Client {
+    let api = &pair.second.api;
+    pair.first.api.call("PATCH", "volumes/disk", json!({ "size_bytes": 40 * MIB })).ok::<Value>();
+    crate::room::fill(&mut Client::connect(&pair.live).unwrap(), 0, 40 * MIB);
+    pair.update(1);
+    meanwhile();
+    pair.detach();
+    let name = "standby-0123456789abcdef";
+    let applying = json!({ "backup": "", "volumes": ["disk"], "name": name });
+    save_next(api, pair.record(), "applying", applying);
+    let update = json!({ "name": name, "host": "h1", "volumes": ["disk"] });
+    let update: baton_api::Attachment = api.post("attachments", update).ok();
+    let mut disk = Client::connect(&update.exports["disk"]).unwrap();
+    disk.write(39 * MIB, &[2; MIB as usize]).unwrap();
+    disk.trim(0, trimmed as u32).unwrap();
+    pair.run("volume create probe --size 1M").ok();
+    let other = api.vm("other", "h2", &["other"], 400 * MIB).exports["other"].clone();
+    let mut other = Client::connect(&other).unwrap();
+    // One at a time, so that no replica falls behind.
+    let full = (0..400 * MIB).step_by(MIB as usize / 4).find(|&at| {
+        wait_until("all had it", || api.volume("other").health == VolumeHealth::Healthy);
+        other.write(at, &[3; MIB as usize / 4]).is_err()
+    });
+    assert!(full.is_some());
+    let mut names = (0..).map(|nth| format!("probe-{nth}"));
+    wait_until("the controller knew that the nodes were full", || {
+        api.post("snapshots", json!({ "name": names.next(), "volumes": ["probe"] })).status == 507
+    });
+    other
+}
+
+fn promote_and_see_the_revert_end(pair: &Pair, other: &mut Client) {
+    pair.run("standby promote vm").ok();
+    wait_until("the revert had ended", || {
+        other.write(0, &[4; 4096]).expect("an overwrite was refused");
+        !pair.second.api.volume("disk").filling
+    });
+    let vm = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
+    let vm: baton_api::Attachment = pair.second.api.post("attachments", vm).ok();
+    let mut disk = Client::connect(&vm.exports["disk"]).unwrap();
+    for at in (MIB..40 * MIB).step_by(MIB as usize) {
+        assert!(disk.read(at, MIB as _).unwrap() == noise(at, MIB as usize));
+    }
+}
+
+/// W225.
+#[test]
+fn a_promotion_that_undoes_a_trim_ends_on_full_nodes_before_they_are_finalised() {
+    let pair = Pair::at_version(20, "--capacity 400M");
+    pair.upgrade();
+    let mut other = fill_up_beside_half_an_update(&pair, 3 * MIB, || {});
+    promote_and_see_the_revert_end(&pair, &mut other);
+}
+
+/// W225.
+#[test]
+fn a_promotion_whose_revert_could_never_end_is_refused_and_names_the_way_on() {
+    let small = TestCluster::with(Shape { capacity_bytes: Some(200 * MIB), ..Shape::default() });
+    let pair = Pair::with(small, temporary_folder());
+    let take_another = || drop(pair.second.api.snapshot("later", &["disk"]));
+    let mut other = fill_up_beside_half_an_update(&pair, 38 * MIB, take_another);
+    assert!(pair.run("standby promote vm").stderr.contains("delete its later snapshots"));
+    pair.run("snapshot delete later").ok();
+    promote_and_see_the_revert_end(&pair, &mut other);
 }
 
 /// W145.

@@ -89,18 +89,30 @@ impl Room {
         }
     }
 
-    /// A majority will do, as for a write. The third replica then fills once its node has room.
-    pub async fn reserve_to_revert(&self, volume: &Volume, bytes: u64) -> Result<Reservation<'_>> {
+    /// A majority will do, as for a write. The third replica then fills once its node has room. A revert
+    /// that `may_borrow` frees as much as it takes once it ends. `None` if too few nodes have the room.
+    pub async fn reserve_to_revert(
+        &self,
+        volume: &Volume,
+        bytes: u64,
+        may_borrow: bool,
+    ) -> Result<Option<Reservation<'_>>> {
         let held_bytes = footprint_bytes(&self.targets.describe(volume).await?.description);
         let (mut reservation, mut refusals) = (self.reservation(volume.id, held_bytes, bytes), 0);
         for shard in BTreeSet::from(volume.placement.shards) {
-            refusals += usize::from(reservation.extend_to(shard).await > 0);
+            let lendable = self.lendable_bytes(shard).filter(|_| may_borrow).unwrap_or(0);
+            refusals += usize::from(reservation.extend_to(shard).await > lendable);
             if refusals > REPLICAS / 2 {
                 reservation.release().await;
-                return Err(Failure::NoRoomToRevert(volume.name.clone(), mib(bytes)));
+                return Ok(None);
             }
         }
-        Ok(reservation)
+        Ok(Some(reservation))
+    }
+
+    fn lendable_bytes(&self, shard: ShardId) -> Option<u64> {
+        let is_full = self.fleet.sighting(shard)?.load().cramped;
+        Some(self.account(shard.node)?.lendable_bytes(is_full))
     }
 
     /// By the latest reports. `None` if the node has sent none.
@@ -167,6 +179,6 @@ impl Reservation<'_> {
     }
 }
 
-fn mib(bytes: u64) -> u64 {
+pub fn mib(bytes: u64) -> u64 {
     bytes.div_ceil(1 << 20)
 }

@@ -11,8 +11,8 @@ use baton_proto::admin::Done;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, Version,
-    VolumeId,
+    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, State,
+    Version, VolumeId,
 };
 use futures_util::future::join_all;
 
@@ -25,7 +25,7 @@ use crate::members::{Fleet, Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::remnants::Remnants;
-use crate::room::{Reservation, Room};
+use crate::room::{Reservation, Room, mib};
 use crate::snapshots::holds::Holds;
 use crate::snapshots::keepers::{Keepers, taken};
 
@@ -240,23 +240,39 @@ impl Clones {
         remnants.growth_by_clone(remnant.id(), snapshot).await
     }
 
-    /// Also returns the room that each replica will take.
+    /// For a revert that copies. One that could not end is refused.
     ///
-    /// A revert that takes too long to count goes ahead, or a large volume could never be reverted.
-    /// Its nodes then count at most the whole snapshot as it begins, and its reads need no room in any case.
+    /// A promotion is an emergency, and deletes its snapshot. So it may be reverted on full nodes, and
+    /// borrow the room that its end will free. What takes too long to count may need all of the snapshot.
     async fn reserve(
         &self,
         volume: &Volume,
+        state: &State,
         snapshot: SnapshotId,
-    ) -> Result<(Reservation<'_>, u64)> {
+    ) -> Result<Reservation<'_>> {
         let growth = self.targets.growth_by_revert(volume, snapshot);
-        let (counted, uncounted) = match tokio::time::timeout(COUNT_TIMEOUT, growth).await {
-            Ok(growth) => (growth?, 0),
-            Err(_) => (0, self.targets.growth_by_clone(volume, snapshot).await?),
+        let bytes = match tokio::time::timeout(COUNT_TIMEOUT, growth).await {
+            Ok(growth) => growth?,
+            Err(_) => self.targets.growth_by_clone(volume, snapshot).await?,
         };
-        let reservation = self.room.reserve_to_revert(volume, counted).await?;
-        let bytes = reservation.footprint_bytes().saturating_add(uncounted);
-        Ok((reservation, bytes))
+        let is_promoted = self.is_being_promoted(volume).await?;
+        let may_borrow = is_promoted && state.would_free_all_of(snapshot);
+        let reservation = match is_promoted || !self.keepers.are_full(volume) {
+            true => self.room.reserve_to_revert(volume, bytes, may_borrow).await?,
+            false => None,
+        };
+        reservation.ok_or_else(|| Failure::NoRoomToRevert {
+            volume: volume.name.clone(),
+            mib: mib(bytes),
+            way_on: match (
+                self.versions.in_force() >= Version::REWINDS,
+                state.snapshots.can_rewind_to(snapshot),
+            ) {
+                (true, _) => "delete its later snapshots, and end their exports and clones' fills",
+                (false, true) => "run `baton upgrade finalise`",
+                (false, false) => "run `baton upgrade finalise`, and delete its later snapshots",
+            },
+        })
     }
 
     async fn is_being_promoted(&self, volume: &Volume) -> Result<bool> {
@@ -287,25 +303,14 @@ impl Clones {
         }
         let rewinds = self.versions.in_force() >= Version::REWINDS
             && state.snapshots.can_rewind_to(snapshot.id);
-        let room = async {
-            if rewinds {
-                return Ok((None, None));
-            }
-            self.keepers.check_room(&volume, "the old blocks could not be copied back")?;
-            Ok(match state.snapshots.origin() {
-                None => Some(self.reserve(&volume, snapshot.id).await?).unzip(),
-                Some(_) => (None, None),
-            })
+        if state.snapshots.origin().is_some() {
+            return Err(Failure::Filling(volume.name));
+        }
+        let reservation = match rewinds {
+            true => None,
+            false => Some(self.reserve(&volume, &state, snapshot.id).await?),
         };
-        let (reservation, bytes) = match room.await {
-            // Half an update is of no use. Reads need no room, and the copying waits for some.
-            Err(Failure::FullNodes(..) | Failure::NoRoomToRevert(..))
-                if self.is_being_promoted(&volume).await? =>
-            {
-                (None, None)
-            }
-            room => room?,
-        };
+        let bytes = reservation.as_ref().map(Reservation::footprint_bytes);
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.numbers.above(floor.0).await?);
         volume.highest = generation;

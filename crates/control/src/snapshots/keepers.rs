@@ -53,9 +53,14 @@ impl Keepers {
         Ok(try_join_all(described).await?.into_iter().map(|it| it.description.state).collect())
     }
 
-    pub fn check_room(&self, volume: &Volume, why: &'static str) -> Result<()> {
+    /// Whether most of its replicas are on full nodes.
+    pub fn are_full(&self, volume: &Volume) -> bool {
         let sightings = volume.placement.shards.iter().filter_map(|&it| self.fleet.sighting(it));
-        match sightings.filter(|sighting| sighting.load().cramped).count() > REPLICAS / 2 {
+        sightings.filter(|sighting| sighting.load().cramped).count() > REPLICAS / 2
+    }
+
+    pub fn check_room(&self, volume: &Volume, why: &'static str) -> Result<()> {
+        match self.are_full(volume) {
             true => Err(Failure::FullNodes(volume.name.clone(), why)),
             false => Ok(()),
         }

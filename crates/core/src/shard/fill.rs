@@ -27,6 +27,8 @@ use crate::tuning::{REPLICAS_PER_TURN, STUCK_AFTER};
 /// ask for far more than those can give.
 const WIDTH: usize = 2;
 const QUEUED_MAX: usize = 1024;
+/// How many extents that lack room a revert looks past at a time.
+const PASSED_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Fills {
@@ -139,7 +141,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn fill_next(&mut self, volume: VolumeId) {
         let origin = self.cx.store.state(volume).and_then(|state| state.snapshots.origin());
-        let Some(version) = origin.map(|it| it.version) else {
+        let Some((version, is_revert)) = origin.map(|it| (it.version, it.source.is_none())) else {
             self.fills.next.remove(&volume);
             self.with(volume, Replica::review_copy);
             return self.fills.unschedule(volume);
@@ -162,6 +164,7 @@ impl<S: Store + 'static> Shard<S> {
             Some(extent) if store.has_room_to_fetch(volume, extent) => {
                 self.start_fetch(volume, Need::Extent(extent, Cause::Fill))
             }
+            Some(extent) if is_revert => self.revert_beyond(volume, extent),
             Some(_) => self.with(volume, |replica, cx| replica.lack_room_to_fill(cx)),
             None if self.fetcher.is_done_with_origin(store, volume) => {
                 self.with(volume, Replica::review_copy);
@@ -170,6 +173,23 @@ impl<S: Store + 'static> Shard<S> {
                 }
             }
             None => {}
+        }
+    }
+
+    /// Looks past an extent that lacks room, since a revert's later ones may need none, or free some.
+    fn revert_beyond(&mut self, volume: VolumeId, lacks_room: Extent) {
+        let store = &self.cx.store;
+        let after = |extent: &Extent| store.next_unfilled(volume, extent + 1);
+        let mut later = std::iter::successors(after(&lacks_room), after);
+        match later.by_ref().take(PASSED_MAX).find(|it| store.has_room_to_fetch(volume, *it)) {
+            Some(extent) => {
+                self.fills.next.insert(volume, extent);
+                self.fills.schedule(volume, self.cx.now);
+            }
+            None => {
+                self.fills.next.insert(volume, later.next().unwrap_or(0));
+                self.with(volume, |replica, cx| replica.lack_room_to_fill(cx));
+            }
         }
     }
 }

@@ -68,6 +68,13 @@ impl Account {
         self.settled().used_bytes.saturating_sub(self.reservable_bytes())
     }
 
+    /// How far a copy whose end frees its room may go beyond what can be reserved: to 91%, or to 94% on a
+    /// node that is full already. The node itself lends a little more.
+    pub fn lendable_bytes(&self, is_full: bool) -> u64 {
+        let kept = self.headroom_bytes / 4 * if is_full { 2 } else { 3 };
+        self.capacity_bytes.saturating_sub(kept).saturating_sub(self.reservable_bytes())
+    }
+
     pub fn reserving(self, bytes: u64) -> Self {
         Self { reserved_bytes: self.reserved_bytes.saturating_add(bytes), ..self }
     }

@@ -142,6 +142,11 @@ pub struct History {
 }
 
 impl History {
+    /// All that the volume has, or may grow to.
+    pub fn sectors(&self, volume: VolumeId) -> Range<u64> {
+        self.changes[&volume][0].operation.sectors.clone()
+    }
+
     pub fn add_volume(&mut self, volume: VolumeId, sectors: u64) {
         let operation = Operation { volume, sectors: 0..sectors, ..Operation::default() };
         self.changes.insert(volume, Vec::new());

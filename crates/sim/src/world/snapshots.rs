@@ -147,7 +147,8 @@ impl World {
                 self.logbook.last_id += 1;
                 let (vm, author) =
                     (self.controller.catalog().vm_of(volume), Author { generation, run: 0 });
-                let operation = Operation { vm, volume, sectors: 0..VOLUME_SECTORS, author };
+                let sectors = history.sectors(volume);
+                let operation = Operation { vm, volume, sectors, author };
                 history.begin_revert(self.logbook.last_id, operation, snapshot);
                 self.reverts.insert(generation, Some(self.logbook.last_id));
             }

@@ -70,6 +70,9 @@ pub struct Replica {
     /// The room that it will take once its present gaps are closed.
     expected_bytes: Since<19, Option<u64>>,
     inheritance: Since<19, Option<Box<Inheritance>>>,
+    /// What it held when its latest revert began, unless that was before the store was opened.
+    #[serde(skip)]
+    held_before_revert: u64,
 }
 
 /// An entry that has yet to be applied. A write's data is held apart from it.
@@ -135,6 +138,7 @@ impl Volume {
             layers,
             expected_bytes,
             inheritance,
+            held_before_revert: 0,
         };
         let mut volume = Self::from_parts(replica, Map::default());
         volume.follow_snapshots();
@@ -444,6 +448,7 @@ impl Volume {
                 let snapshot = self.replica.state.snapshots.get(*snapshot).expect("it was found");
                 let changed = self.changed_since(snapshot.index);
                 let most = self.footprint_bytes_max(changed.len());
+                self.replica.held_before_revert = self.held_bytes();
                 self.follow_snapshots();
                 self.replica.missing_blocks.add_gap(version..version + 1, changed);
                 footprint_bytes.0.inspect(|&bytes| self.expect_size(bytes.min(most)));

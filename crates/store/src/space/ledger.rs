@@ -58,6 +58,8 @@ pub const ADMISSION_SLABS: u64 = 3;
 /// the logs' floors. What lies beyond `Scarce` is for writes that a majority can't do without.
 const SCARCE: (u64, u64) = (6, 12);
 const LOW: (u64, u64) = (8, 16);
+/// What a full node lends to nobody, so that it goes on taking overwrites.
+const UNLENT: (u64, u64) = (3, 4);
 /// Free slabs kept for homes on thin devices. A stock runs a few over, and a node that has nothing
 /// else left must still be `Scarce`.
 const STOCK_SLABS: u64 = 8;
@@ -185,6 +187,8 @@ pub struct Outlook {
     /// With the room that large indexes need for their checkpoints.
     pub charged_units: u64,
     pub headroom_units: u64,
+    /// What may be taken for a while, without the node refusing any write that it takes now.
+    pub lendable_units: u64,
     pub reserved_bytes: u64,
     /// The shard's equal part of the spare space.
     pub log_share_slabs: u64,
@@ -497,13 +501,17 @@ impl<D: Device> Ledger<D> {
         let spare_slabs = capacity_units.saturating_sub(data_units) / self.geometry.slab_units();
         let spare_slabs = spare_slabs.min(self.whole_slabs(None));
         let (shards, stock_slabs) = (self.accounts.len() as u64, self.stock_slabs());
+        let space = self.space(None);
+        let kept = if space == Space::Ample { LOW } else { UNLENT };
+        let unlent_units = self.charged_units() + self.margin_units(None, self.floor_slabs(), kept);
         Outlook {
             revision: self.revision,
-            space: self.space(None),
+            space,
             shards,
             capacity_units,
             charged_units: self.charged_units() + self.checkpoint_units(),
             headroom_units: self.headroom_units(),
+            lendable_units: capacity_units.saturating_sub(unlent_units),
             reserved_bytes: self.sum(|it| it.demand.reserved_bytes),
             log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
             free_slabs: self.free_slabs(),

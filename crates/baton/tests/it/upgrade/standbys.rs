@@ -37,10 +37,15 @@ impl Pair {
 
     /// The second cluster runs release 0.2.0.
     pub fn at_version_19() -> Self {
+        Self::at_version(19, "")
+    }
+
+    /// The second cluster runs that version's release, and has been brought up with these options.
+    pub fn at_version(version: u8, options: &str) -> Self {
         let (folder, dir) = (temporary_folder(), temporary_folder());
         let link = folder.path().join("baton");
-        symlink(super::build_for(19), &link).unwrap();
-        let up = format!("{} up --dir {}", link.display(), dir.path().display());
+        symlink(super::build_for(version), &link).unwrap();
+        let up = format!("{} up --dir {} {options}", link.display(), dir.path().display());
         let founder = Background::start(&up, &[]);
         wait_until("the cluster was up", || dir.path().join("cluster.json").exists());
         assert!(founder.end_with(Signal::INT).success());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_proto::limits::{EXTENT_BLOCKS, EXTENT_BYTES};
-use baton_proto::peer::{Content, Patch, PatchBlock};
+use baton_proto::peer::{Content, Patch, PatchBlock, Space};
 use baton_proto::{Blocks, Extent, INHERITED, Index, Version};
 
 use super::{COUNTED_EXTENTS, Layout, Volume};
@@ -119,13 +119,29 @@ impl Volume {
         }
     }
 
-    /// Whether a revert to a snapshot that is now deleted would fill the extent with no more room.
-    pub fn reverts_in_place(&self, extent: Extent) -> bool {
-        let snapshots = &self.replica.state.snapshots;
-        let revert = snapshots.origin().filter(|origin| origin.source.is_none());
-        if revert.is_none_or(|it| snapshots.get(it.snapshot).is_some()) {
+    /// Whether its revert may fill this extent, though copies have no room. It may take back what it has
+    /// freed, and borrow what its end will free. A deleted snapshot is kept until then, so that may be all
+    /// that can make room on a full node. It borrows nothing unless all of the rest fits.
+    pub fn may_revert(&self, extent: Extent, space: Space, lendable_bytes: u64) -> bool {
+        let state = &self.replica.state;
+        let revert = state.snapshots.origin().filter(|origin| origin.source.is_none());
+        let Some(snapshot) = revert.map(|it| it.snapshot) else { return false };
+        let is_deleted = state.snapshots.get(snapshot).is_none();
+        if space > if is_deleted { Space::Scarce } else { Space::Ample } {
             return false;
         }
+        // The count of its growth leaves out a page for each extent.
+        let before = self.replica.held_before_revert;
+        let borrowed_bytes = match () {
+            () if self.reverts_in_place(extent) => return true,
+            () if self.held_bytes() < before + before / EXTENT_BLOCKS => 0,
+            () if is_deleted && state.would_free_all_of(snapshot) => self.reserved_bytes(),
+            () => return false,
+        };
+        borrowed_bytes.max(EXTENT_BYTES as u64) <= lendable_bytes
+    }
+
+    fn reverts_in_place(&self, extent: Extent) -> bool {
         let (version, needed) = self.needed_of_origin(extent);
         let top = self.map.extent(self.row_for(extent, version));
         // Without reading its page, a block is known to have been trimmed since only by these.
