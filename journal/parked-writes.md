@@ -39,4 +39,4 @@ The edge of a trim is a write, and is parked like one. The new answer needs vers
 ## What a tester found
 
 Reads, trims and snapshots passed a parked write at once. A dead guest's parked write landed under the next guest ([W530](bugs/W530-a-dead-guests-parked-write.md)), and no longer does, with a handover in between or without.
-An overwrite is refused needlessly if the full node is behind ([W531](bugs/W531-an-overwrite-beside-a-full-node-that-is-behind.md)).
+An overwrite was refused needlessly if the full node was behind ([W531](bugs/W531-an-overwrite-beside-a-full-node-that-is-behind.md)).

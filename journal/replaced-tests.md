@@ -1465,3 +1465,9 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Model-reviewed: as strict. |
 | `a_late_backup_goes_before_all_later_snapshots…` | Its old backups share data, which ties them together. | Model-reviewed: as strict. |
 | `a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name…` (L465) | It runs at version 20, and demands a refusal at 21. | Not yet reviewed. |
+## Reverts and overwrites on full nodes
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| The simulator's history | A revert covers all of its volume, and not only the first 3 MiB. A larger volume's reverted data was taken for a stale read. | |
+| `an_overwrite_on_full_nodes_waits_for_slow_flushes` | Its way to fill nodes has moved into `make_scarce`, unchanged. | |

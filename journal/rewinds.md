@@ -11,7 +11,7 @@ A standby's promotion can't be refused for that, and always reverts to the newes
 
 | Option | Verdict |
 | --- | --- |
-| Let the copy take a full node's margin | Built, and undone. A trim of 48 MiB filled 7, and gave another volume ENOSPC |
+| Let the copy take a full node's margin | Built, and undone. A trim of 48 MiB filled 7, and gave another volume ENOSPC. A revert that copies [now does so](bugs/W225-a-revert-undoes-a-trim-on-full-nodes.md) if all of it fits |
 | Free each extent's old blocks as soon as it is filled | Not built. Other replicas read the snapshot from this one |
 | Drop the layers above the snapshot | Chosen. It needs no room and no I/O, but only the newest snapshot allows it |
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed in version 21 for a revert to the newest snapshot. Any other revert still copies, and for that it is open. It lost no data, and reads were right.
+Fixed, at versions 20 and 21. It lost no data, and reads were right.
 
 ## How it showed
 
@@ -17,12 +17,23 @@ A revert copies the old blocks into the top layer, and frees nothing until it ha
 
 ## Fix
 
-A revert to the newest snapshot now [drops the layers above it](../rewinds.md). Other reverts copy, and get 507 if they lack the room.
-Only a promotion is let past that check. It still copies if someone has taken a later snapshot of the standby's volumes, and may then wait for room.
+A revert to the newest snapshot now [drops the layers above it](../rewinds.md). Other reverts copy, and so do all at version 20. Four kinds of those were let past the check for room, and could wait for ever.
+
+| Revert | Now |
+| --- | --- |
+| A promotion | It is let past only if it raises no total, or if its end frees all that it copies and that fits under 91%, or under 94% on a node that is full already. Otherwise it gets 507, which names the ways on |
+| One that took over 3 s to count | It reserves the whole snapshot |
+| One that frees as much as it takes, and so reserves nothing | It stopped at its first extent that grew. It now looks past that, and may take back what it has freed |
+| One that came just as an earlier one ended | It gets 503, as it would have a moment sooner |
+
+A node [lends](../../crates/store/src/index/volume/room.rs) a revert room if the snapshot is deleted, nothing else keeps its blocks, and **all of the rest fits**. It lends up to 92% while it has room, and up to 97% once it is full. So it refuses no write that it would have taken.
+That needs no new format. A promotion at version 21 never borrows: it copies only if there is a later snapshot, and that one keeps the same blocks.
+
+A revert that was rightly admitted still waits, as any copy does, if guests take its room and it can't borrow. What it has freed is forgotten at a restart of the node.
 
 Before that, W200's fix took away the usual trigger.
 
-One cure was built, and undone: a revert to a deleted snapshot may take a full node's margin. It was tried with the test below, and with a trim of 48 MiB beside another volume.
+An earlier cure was built, and undone: a revert to a deleted snapshot may take a full node's margin, whether or not all of it fits. It was tried with the test below, and with a trim of 48 MiB beside another volume.
 
 | The revert may go on until the node is | The test's trim of 1.1 MiB | The trim of 48 MiB |
 | --- | --- | --- |
@@ -37,7 +48,9 @@ So it passes the test, but makes a larger trim worse. Two other cures were too l
 
 ## Tests
 
-`a_revert_to_a_deleted_snapshot_ends_on_full_nodes_though_it_undoes_a_trim` fails with a revert that copies.
+`a_revert_to_a_deleted_snapshot_ends_on_full_nodes_though_it_undoes_a_trim` covers a rewind, and `a_revert_that_copies_ends_on_full_nodes_though_it_undoes_a_trim` a copy.
+`a_revert_that_frees_as_much_as_it_takes_ends_where_copies_have_no_room` covers the third row above.
+`a_promotion_that_undoes_a_trim_ends_on_full_nodes_before_they_are_finalised` and `a_promotion_whose_revert_could_never_end_is_refused_and_names_the_way_on` run on real processes.
 `a_full_cluster_reverts_to_the_newest_snapshot_and_so_gains_room_though_it_undoes_a_trim` fails without the fix, on real processes.
 The simulator's `rewinds` stories and the store's model of three replicas each catch a planted bug.
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no data. 0.3.0 has it too.
+Fixed, at versions 20 and 21. It lost no data. 0.3.0 has it.
 
 ## How it showed
 
@@ -13,12 +13,28 @@ The same overwrite succeeded at once after a trim of 64 KiB elsewhere in the vol
 
 ## Cause
 
-`Follower::has_room` lets a full follower take overwrites only while it is in step with the log. By reading, one that waits for room tries to catch up only once the volume has freed some.
+`Follower::has_room` let a full follower take overwrites only while it was in step with the log. One that is behind may have missed the very block, and would then spend its last room. The target could not tell.
+The trim only took that node back under 94%, where any write is sent to it.
 
 ## Fix
 
-None yet. The trim shows that such a follower can take overwrites without the room for all that it has missed. It could be brought in step whenever it is needed for a majority.
+When no majority can be had without such a follower, the target asks it for the blocks first ([`overwrites.rs`](../../crates/core/src/replication/target/overwrites.rs)). It logs the write if all of them come.
+
+| Option | Verdict |
+| --- | --- |
+| Send it every overwrite | Missed blocks would exhaust it, and it would then take no overwrite of any volume |
+| Go by the extents that it has missed | It misses overwrites too, so soon it has missed some of every extent |
+| Log the write, and [withdraw](../withdrawn-writes.md) it if the follower refuses | Each wrong guess costs an epoch, and risks [H216](H216-restart-beside-a-full-and-a-dead-follower.md) |
+| A new message that asks about blocks | It would move no data, but does nothing at version 20 |
+| **An ordinary fetch of those blocks** | Chosen. It costs a read and a round trip for each overwrite, only in this state. Answers are kept for 10 s |
+
+## What is left is a limit
+
+A block that the full node has missed altogether is new data to it, though the guest overwrites. Only one replica in reach has room for that write, and success needs two copies.
+The full node's last 6% could take some such writes. But nothing bounds them by that, and it is what keeps every other volume's overwrites and trims going.
+So that write is [parked](../parked-writes.md), and then gets ENOSPC, as any other that needs room there does.
 
 ## Tests
 
-`an_overwrite_goes_on_beside_a_dead_node_and_a_full_one_that_is_behind` shows it.
+`an_overwrite_goes_on_beside_a_dead_node_and_a_full_one_that_is_behind`, on real processes.
+`a_full_follower_that_is_behind_takes_overwrites_of_just_the_blocks_that_it_has` does it at both versions, with and without a snapshot. It also demands that missed blocks take no room.
