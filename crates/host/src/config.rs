@@ -32,6 +32,13 @@ pub struct Config {
     /// needs neither. Turn it on for hosts that Nova manages (journal/block-devices.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub devices: bool,
+    /// Kubelet's folder, such as `/var/lib/kubelet`. See docs/KUBERNETES.md.
+    ///
+    /// The agent then asks each of KubeVirt's launchers whether its guest has left, without which a busy
+    /// VM can't migrate. It is off since it takes a thread for each VM, and the right to enter that
+    /// folder. Turn it on for hosts that run KubeVirt (journal/kubernetes.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kubelet: Option<PathBuf>,
     /// The longest wait that it spins through, while all of its waits are short. The default is
     /// 200, and with 0 it always sleeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -46,6 +53,8 @@ pub enum ConfigError {
     MetricsPort,
     #[error("`socket_group` needs `sockets` too: a folder that the group can reach")]
     GroupWithoutFolder,
+    #[error("`kubelet` must be an absolute path, such as \"/var/lib/kubelet\"")]
+    RelativeKubelet,
     #[error("`socket_group` is {0:?}, but this machine has no such group")]
     UnknownGroup(String),
 }
@@ -58,6 +67,8 @@ impl Config {
             Err(ConfigError::MetricsPort)
         } else if self.socket_group.is_some() && self.sockets.is_none() {
             Err(ConfigError::GroupWithoutFolder)
+        } else if self.kubelet.as_ref().is_some_and(|it| it.is_relative()) {
+            Err(ConfigError::RelativeKubelet)
         } else {
             self.socket_group_id().map(drop)
         }

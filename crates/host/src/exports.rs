@@ -124,7 +124,8 @@ impl Exports {
             }
             Command::FinishWrites { volume, generation } => {
                 let key = DiskKey { volume, generation };
-                if frontend.has_writes_left(key) {
+                self.sync_device(key, agent);
+                if self.has_writes_left(key, frontend) {
                     agent.lift_limits(key);
                 }
                 let callers = self.finishing.entry((generation, volume)).or_default();
@@ -190,6 +191,7 @@ impl Exports {
 
     #[cold]
     pub fn take_in_news(&mut self, frontend: &mut Frontend) -> io::Result<()> {
+        self.devices.iter_mut().for_each(Devices::take_in_reports);
         while let Some(news) = self.archive.poll_news() {
             match news {
                 News::Listening(generation, listener) => frontend.listen(generation, listener)?,
@@ -249,10 +251,28 @@ impl Exports {
             };
             self.answers.push_back((waiting.caller, result));
         }
-        let finished = self.finishing.extract_if(.., |&(generation, volume), _| {
-            !frontend.has_writes_left(DiskKey { volume, generation })
+        let mut finishing = std::mem::take(&mut self.finishing);
+        let finished = finishing.extract_if(.., |&(generation, volume), _| {
+            !self.has_writes_left(DiskKey { volume, generation }, frontend)
         });
-        self.answers.extend(finished.flat_map(|it| it.1).map(|caller| (caller, Ok(Done::Ok))));
+        let finished = Vec::from_iter(finished.flat_map(|it| it.1));
+        self.answers.extend(finished.into_iter().map(|caller| (caller, Ok(Done::Ok))));
+        self.finishing = finishing;
+    }
+
+    /// Only an owner's. What a held destination has buffered must not land.
+    fn sync_device(&mut self, key: DiskKey, agent: &Agent) {
+        let Some(devices) = &mut self.devices else { return };
+        let export = agent.exported(key.generation).filter(|_| !agent.is_held(key.generation));
+        if let Some(volume) =
+            export.into_iter().flat_map(|it| it.volumes).find(|it| it.id == key.volume)
+        {
+            devices.sync(key, volume.name);
+        }
+    }
+
+    fn has_writes_left(&self, key: DiskKey, frontend: &Frontend) -> bool {
+        frontend.has_writes_left(key) || self.devices.as_ref().is_some_and(|it| it.is_syncing(key))
     }
 
     pub fn poll_answer(&mut self) -> Option<(Caller, Result<Done, CommandError>)> {

@@ -3,7 +3,7 @@
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
 //! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
 //! most of the time: one does all that touches a file (`archive`), one serves metrics, one talks to
-//! `libvirt`, and one may look after the kernel's block devices (`devices`). Those of
+//! each `libvirt`, and one may look after the kernel's block devices (`devices`). Those of
 //! `handover` wait for an order to restart.
 
 mod archive;

@@ -68,6 +68,11 @@ impl Sockets {
         self.folder.join("devices")
     }
 
+    /// The folder in which the CSI driver records which of KubeVirt's launchers has which generation.
+    pub fn launchers(&self) -> PathBuf {
+        self.folder.join("launchers")
+    }
+
     /// The link to one volume's block device.
     pub fn link(&self, generation: Generation, volume: &str) -> PathBuf {
         self.links().join(format!("{generation}.{volume}"))

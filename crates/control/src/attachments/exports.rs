@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_api::MigrationState;
-use baton_proto::admin::{Command, Done, Export, ExportedVolume, HeldExport};
+use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume, HeldExport};
 use baton_proto::{Generation, Grant, HostId, Party};
 use futures_util::future::{join_all, join3};
 
@@ -89,6 +89,18 @@ impl Exports {
         record_sockets(&mut transaction, attachment, &sockets).await?;
         transaction.delete(&Work::Update.on(attachment));
         Ok(transaction.commit().await?)
+    }
+
+    /// Returns once each block device of the volume has the size that its host was last told.
+    pub async fn await_devices(&self, attachment: &str, volume: &Volume) -> Result<()> {
+        let mut exports = self.wanted_exports(&mut self.catalog.transaction(), attachment).await?;
+        exports.retain(|export| export.volumes.iter().any(|it| it.id == volume.id));
+        let ask = async |export: &Export| match self.hosts.device(export.grant, &volume.name).await
+        {
+            Err(Failure::NoDevices(_) | Failure::Command(_, CommandError::Fenced)) => Ok(()),
+            answer => answer.map(drop),
+        };
+        join_all(Vec::from_iter(exports.iter().map(ask))).await.into_iter().collect()
     }
 
     /// Sends the updates that are pending for the host's attachments, or those for all of them.

@@ -120,7 +120,15 @@ impl VolumeChanges {
         transaction.commit().await?;
         if let Some(attachment) = &volume.attachment {
             // The reconciler tells a silent host when it is back. Until then it serves the old size.
-            self.exports.update(attachment).await.map_err(|failure| match failure {
+            let tell = async {
+                self.exports.update(attachment).await?;
+                match size_blocks {
+                    // KubeVirt looks at a device's size just once, when it hears of the growth.
+                    Some(_) => self.exports.await_devices(attachment, &volume).await,
+                    None => Ok(()),
+                }
+            };
+            tell.await.map_err(|failure| match failure {
                 Failure::Silent(host) => Failure::Untold(host),
                 failure => failure,
             })?;
@@ -173,6 +181,7 @@ impl VolumeChanges {
 
 #[cfg(test)]
 mod tests {
+    use baton_proto::admin::Command;
     use serde_json::{from_value, json};
 
     use super::*;
@@ -223,6 +232,27 @@ mod tests {
         let change = from_value(json!({ "size_bytes": 2 << 20 })).unwrap();
         let call = repeat(|| rig.calls.volume_changes.change("disk", &change, &intent));
         assert_no_refusal(deleted_during(&rig, call).await);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_growth_is_answered_only_after_the_devices_on_both_hosts_of_a_migration() {
+        let rig = Rig::new().await;
+        rig.add_volume("disk").await;
+        for host in ["h1", "h2"] {
+            let new =
+                from_value(json!({ "name": host, "attachment": "vm", "host": host })).unwrap();
+            repeat(|| rig.calls.connections.connect("disk", &new)).await.unwrap();
+        }
+        rig.members.lock().commands.clear();
+        let (change, intent) = (from_value(json!({ "size_bytes": 2 << 20 })).unwrap(), intent());
+        repeat(|| rig.calls.volume_changes.change("disk", &change, &intent)).await.unwrap();
+        let commands = rig.members.lock().commands.clone();
+        let order = commands.iter().filter_map(|command| match command {
+            Command::Export(_) => Some("export"),
+            Command::Device { .. } => Some("device"),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(order), ["export", "export", "device", "device"]);
     }
 
     fn assert_no_refusal(answer: Result<api::Volume>) {

@@ -13,13 +13,15 @@
 
 mod kernel;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 use std::{fs, io, iter, thread};
 
+use baton_core::agent::DiskKey;
 use baton_nbd_client::Client;
 use baton_proto::admin::{CommandError, Done, Export};
 use baton_proto::{Generation, Time};
@@ -43,12 +45,14 @@ enum Order<Caller> {
     Locate(Caller, Disk),
     EndStrays(Caller, Vec<Disk>),
     Renew(Generation),
+    Sync(DiskKey, String),
 }
 
 enum Report<Caller> {
     Answer(Answer<Caller>),
     /// The devices that the generation had at an [`Order::Renew`] are disconnected.
     Retired(Generation),
+    Synced(DiskKey),
 }
 
 pub struct Devices<Caller> {
@@ -58,11 +62,13 @@ pub struct Devices<Caller> {
     made_at: BTreeMap<Generation, Time>,
     /// Once for each renewal whose old devices may still be connected.
     retiring: Vec<Generation>,
+    syncing: Vec<DiskKey>,
+    answers: VecDeque<Answer<Caller>>,
 }
 
 impl<Caller: Send + 'static> Devices<Caller> {
     /// `wake` is called whenever there is more for [`poll_answer`](Self::poll_answer).
-    pub fn start(sockets: Sockets, wake: impl Fn() + Send + 'static) -> io::Result<Self> {
+    pub fn start(sockets: Sockets, wake: impl Fn() + Clone + Send + 'static) -> io::Result<Self> {
         let keeper = Keeper::new(sockets)?;
         let inherited = kernel::devices()?.into_keys();
         let inherited = inherited.filter_map(|link| keeper.sockets.generation_at(&link));
@@ -72,7 +78,8 @@ impl<Caller: Send + 'static> Devices<Caller> {
         thread::Builder::new()
             .name("devices".to_owned())
             .spawn(move || keeper.run(&inbox, report))?;
-        Ok(Self { orders, reports, made_at, retiring: Vec::new() })
+        let (retiring, syncing, answers) = Default::default();
+        Ok(Self { orders, reports, made_at, retiring, syncing, answers })
     }
 
     /// Takes in an export whose socket is listening, or its new disks and sizes.
@@ -102,6 +109,19 @@ impl<Caller: Send + 'static> Devices<Caller> {
         &self.retiring
     }
 
+    /// Has the kernel send what it has buffered for the disk. It does so at the last close, but kubelet and
+    /// others keep a device open after its user has gone.
+    pub fn sync(&mut self, key: DiskKey, volume: String) {
+        if !self.is_syncing(key) {
+            self.syncing.push(key);
+            self.send(Order::Sync(key, volume));
+        }
+    }
+
+    pub fn is_syncing(&self, key: DiskKey) -> bool {
+        self.syncing.contains(&key)
+    }
+
     /// Whether nobody can have used the generation's devices before this time.
     pub fn are_made_since(&self, generation: Generation, time: Time) -> bool {
         self.made_at.get(&generation).is_some_and(|made_at| *made_at >= time)
@@ -119,9 +139,14 @@ impl<Caller: Send + 'static> Devices<Caller> {
     }
 
     pub fn poll_answer(&mut self) -> Option<Answer<Caller>> {
-        loop {
-            match self.reports.try_recv().ok()? {
-                Report::Answer(answer) => return Some(answer),
+        self.answers.pop_front()
+    }
+
+    pub fn take_in_reports(&mut self) {
+        while let Ok(report) = self.reports.try_recv() {
+            match report {
+                Report::Answer(answer) => self.answers.push_back(answer),
+                Report::Synced(key) => self.syncing.retain(|it| *it != key),
                 Report::Retired(generation) => {
                     let index = self.retiring.iter().position(|it| *it == generation);
                     self.retiring.remove(index.expect("it was ordered"));
@@ -159,7 +184,11 @@ impl Keeper {
         Ok(Self { kernel: Kernel::open()?, sockets, wanted, ended, renewals, retired, problems })
     }
 
-    fn run<Caller>(mut self, inbox: &Receiver<Order<Caller>>, report: impl Fn(Report<Caller>)) {
+    fn run<Caller>(
+        mut self,
+        inbox: &Receiver<Order<Caller>>,
+        report: impl Fn(Report<Caller>) + Clone + Send + 'static,
+    ) {
         let answer = |answer| report(Report::Answer(answer));
         let mut interval = ROUND_INTERVAL;
         loop {
@@ -177,6 +206,12 @@ impl Keeper {
                         sweeps.push(caller);
                     }
                     Order::Renew(generation) => self.renewals.push(generation),
+                    Order::Sync(key, volume) => {
+                        let report = report.clone();
+                        sync_aside(self.link(&(key.generation, volume)), move || {
+                            report(Report::Synced(key))
+                        });
+                    }
                 }
             }
             interval = ROUND_INTERVAL.min(2 * interval);
@@ -300,4 +335,18 @@ impl Keeper {
     fn link(&self, (generation, volume): &Disk) -> PathBuf {
         self.sockets.link(*generation, volume)
     }
+}
+
+/// Another process does it. A thread that waited for the device could not be ended, so after a crash it would
+/// keep this agent's sockets from the next, which alone could serve it.
+fn sync_aside(link: PathBuf, then: impl FnOnce() + Send + 'static) {
+    thread::spawn(move || {
+        if link.is_symlink() {
+            let ran = Command::new("sync").arg(&link).output();
+            if !ran.as_ref().is_ok_and(|it| it.status.success()) {
+                warn!(link = %link.display(), ?ran, "can't sync a device that is being detached");
+            }
+        }
+        then();
+    });
 }

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use url::Url;
 
-const SYSTEM: &str = "qemu:///system";
-const SESSION: &str = "qemu:///session";
+pub const SYSTEM: &str = "qemu:///system";
+pub const SESSION: &str = "qemu:///session";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Address {

@@ -14,8 +14,21 @@ use baton_proto::{Generation, Time};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::launchers::ITS_OWN;
 use super::rpc::{Connection, Refusal, State, Uuid};
 use crate::sockets::Sockets;
+
+/// A launcher has one. This only bounds what a tenant can make the agent keep.
+const LAUNCHERS_DOMAINS_MAX: usize = 8;
+
+/// Which exports a daemon's domains may have.
+#[derive(Clone)]
+pub enum Scope {
+    /// Those that their XML names.
+    Machine(Sockets),
+    /// Each has [`ITS_OWN`].
+    Launcher,
+}
 
 /// What libvirt says of a guest. If several domains have its disks, the first of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,7 +81,7 @@ pub struct Subscription {
 
 pub struct Domains {
     connection: Connection,
-    sockets: Sockets,
+    scope: Scope,
     /// Those that are active, and those that have ended whose disks are still exported.
     domains: BTreeMap<Uuid, Domain>,
     /// Those that were there at first. They are kept, since a new agent may have yet to get its exports.
@@ -81,12 +94,12 @@ pub struct Domains {
 }
 
 impl Domains {
-    pub fn survey(connection: Connection, sockets: Sockets) -> io::Result<Self> {
-        Self::survey_knowing(BTreeMap::new(), connection, sockets)
+    pub fn survey(connection: Connection, scope: Scope) -> io::Result<Self> {
+        Self::survey_knowing(BTreeMap::new(), connection, scope)
     }
 
-    pub fn resume(subscription: Subscription, sockets: Sockets) -> io::Result<Self> {
-        Self::survey_knowing(subscription.active, Connection::inherit(subscription.stream), sockets)
+    pub fn resume(subscription: Subscription, scope: Scope) -> io::Result<Self> {
+        Self::survey_knowing(subscription.active, Connection::inherit(subscription.stream), scope)
     }
 
     /// It is good until the next call that talks to libvirt.
@@ -101,15 +114,14 @@ impl Domains {
     fn survey_knowing(
         active: BTreeMap<Uuid, Disks>,
         mut connection: Connection,
-        sockets: Sockets,
+        scope: Scope,
     ) -> io::Result<Self> {
         let ((prompts, ends), watched_since) = (Default::default(), baton_net::now());
         let surveyed = connection.domains()?.into_iter().chain(active.keys().copied()).collect();
         let here =
             |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here, has_failed: false });
         let domains = active.into_iter().map(here).collect();
-        let mut this =
-            Self { connection, sockets, domains, surveyed, prompts, ends, watched_since };
+        let mut this = Self { connection, scope, domains, surveyed, prompts, ends, watched_since };
         for uuid in this.surveyed.clone() {
             if let Some(state) = this.connection.state(uuid)? {
                 this.note(uuid, Some(state))?;
@@ -210,7 +222,8 @@ impl Domains {
         while let Some((uuid, state)) = self.connection.poll_event() {
             self.note(uuid, state)?;
         }
-        let is_exported = |generation: &Generation| self.sockets.is_bound(*generation);
+        let Scope::Machine(sockets) = &self.scope else { return Ok(()) };
+        let is_exported = |generation: &Generation| sockets.is_bound(*generation);
         self.domains.retain(|uuid, it| {
             it.sighting == Sighting::Here
                 || self.surveyed.contains(uuid)
@@ -233,17 +246,21 @@ impl Domains {
             state.map_or(known.as_ref().is_some_and(|it| it.has_failed), |it| it == State::Failed);
         let is_start = known.as_ref().is_none_or(|it| it.sighting != Sighting::Here)
             && sighting == Sighting::Here;
-        let disks = match known.map(|it| it.disks) {
+        let disks = match (&self.scope, known.map(|it| it.disks)) {
+            (Scope::Launcher, _) if self.domains.len() >= LAUNCHERS_DOMAINS_MAX => {
+                return Err(io::Error::other("a launcher has too many domains"));
+            }
+            (Scope::Launcher, _) => Disks::Listed([ITS_OWN].into()),
             // By now libvirt may describe the next guest.
-            Some(disks) if state == Some(State::Stopped) => disks,
-            known => {
+            (_, Some(disks)) if state == Some(State::Stopped) => disks,
+            (Scope::Machine(sockets), known) => {
                 let xml = self.connection.xml(uuid)?;
                 let has_gone = matches!(xml, Err(Refusal::NoDomain))
                     || xml.as_ref().is_ok_and(|it| !is_active(it));
                 if is_start && has_gone {
                     self.watched_since = baton_net::now();
                 }
-                self.disks_from(uuid, xml, known)
+                Self::disks_from(uuid, xml, known, sockets)
             }
         };
         match (state, &disks) {
@@ -260,11 +277,16 @@ impl Domains {
         Ok(())
     }
 
-    fn disks_from(&self, uuid: Uuid, xml: Result<String, Refusal>, known: Option<Disks>) -> Disks {
+    fn disks_from(
+        uuid: Uuid,
+        xml: Result<String, Refusal>,
+        known: Option<Disks>,
+        sockets: &Sockets,
+    ) -> Disks {
         match (xml, known) {
             // A definition may have other disks than the guest had.
             (Ok(xml), Some(known)) if !is_active(&xml) => known,
-            (Ok(xml), _) => match generations(&xml, &self.sockets) {
+            (Ok(xml), _) => match generations(&xml, sockets) {
                 Some(generations) => Disks::Listed(generations),
                 None => {
                     let domain = format!("{uuid:032x}");

@@ -1,11 +1,13 @@
 //! Asks this machine's libvirt whether a guest has left, so that its destination may write. At a
 //! destination, hears of each guest that ends, so that its held writes never land.
 //!
-//! libvirt may be absent, restart, or hang for any time. So one thread does all the talking, and the
-//! agent never waits for it. An answer that doesn't come only leaves the destination's writes held.
+//! libvirt may be absent, restart, or hang for any time. So a thread does all the talking to each
+//! daemon, and the agent never waits for it. An answer that doesn't come only leaves the destination's
+//! writes held.
 
 mod address;
 mod domains;
+mod launchers;
 mod rpc;
 #[cfg(test)]
 mod tests;
@@ -13,7 +15,8 @@ mod watcher;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::sync::mpsc::Sender;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use baton_proto::admin::Whereabouts;
@@ -24,8 +27,9 @@ use serde::{Deserialize, Serialize};
 pub use self::address::{Address, addresses};
 pub use self::domains::Subscription;
 use self::domains::{Disks, Sighting};
+use self::launchers::Launchers;
 use self::rpc::Uuid;
-use self::watcher::{Question, Report, Watcher};
+use self::watcher::{Daemon, Outbox, Question, Report, Watcher};
 use crate::handover::{Descriptor, Incoming, Outgoing};
 use crate::sockets::Sockets;
 
@@ -47,6 +51,8 @@ pub enum News<Asker> {
 
 pub struct Libvirt<Asker> {
     watcher: Watcher<Asker>,
+    launchers: Option<Launchers<Asker>>,
+    reports: Receiver<Report<Asker>>,
     /// Who is to be told of post-copy, and when.
     draining: VecDeque<(Time, Asker)>,
     failed: BTreeSet<Generation>,
@@ -79,12 +85,17 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         addresses: Vec<Address>,
         inherited: Option<Subscription>,
         sockets: Sockets,
+        kubelet: Option<&Path>,
         is_connected: Gauge,
-        wake: impl Fn() + Send + 'static,
+        wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let watcher = Watcher::start(addresses, inherited, sockets, is_connected, wake)?;
+        let (outbox, reports) = Outbox::new(wake);
+        let launchers = kubelet.map(|it| Launchers::start(it, sockets.clone(), outbox.clone()));
+        let daemon = Daemon::Machine { addresses, sockets, is_connected };
         Ok(Self {
-            watcher,
+            launchers: launchers.transpose()?,
+            watcher: Watcher::start(daemon, inherited, move |report| outbox.send([report]))?,
+            reports,
             draining: VecDeque::new(),
             failed: BTreeSet::new(),
             pause: Pause::None,
@@ -94,14 +105,23 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
 
     /// There is no answer while libvirt hangs.
     pub fn ask(&mut self, asker: Asker, generation: Generation) {
-        self.unpause();
-        self.watcher.ask(asker, Question::Whereabouts(generation));
+        self.put(asker, generation, Question::Whereabouts(generation));
     }
 
     /// It leads to a [`News::WatchedSince`], unless libvirt hangs.
-    pub fn ask_about_ends(&mut self, asker: Asker) {
-        self.unpause();
-        self.watcher.ask(asker, Question::WatchedSince);
+    pub fn ask_about_ends(&mut self, asker: Asker, generation: Generation) {
+        self.put(asker, generation, Question::WatchedSince);
+    }
+
+    fn put(&mut self, asker: Asker, generation: Generation, question: Question) {
+        let unasked = match &self.launchers {
+            Some(launchers) => launchers.ask(asker, generation, question),
+            None => Some(asker),
+        };
+        if let Some(asker) = unasked {
+            self.unpause();
+            self.watcher.ask(asker, question);
+        }
     }
 
     /// Has the watcher stop reading, until the next question. Says whether it has, and all its news has been taken.
@@ -135,7 +155,7 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         written_at: impl Fn(Generation) -> Time,
         is_open: impl Fn(Generation) -> bool,
     ) -> Option<News<Asker>> {
-        while let Some(report) = self.watcher.poll_report() {
+        while let Ok(report) = self.reports.try_recv() {
             let (asker, generation, sighting) = match report {
                 Report::Prompt(generation) => return Some(News::Prompt(generation)),
                 Report::Ended(generation) => return Some(News::Ended(generation)),

@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -14,6 +16,10 @@ use super::address::Address;
 
 const PROGRAM: u32 = 0x2000_8086;
 const PACKET_BYTES_MAX: usize = 32 << 20;
+/// A launcher is never asked for XML, and has one domain.
+const TENANTS_PACKET_BYTES_MAX: usize = 16 << 10;
+const TENANTS_PACKETS_PER_SECOND: u32 = 1000;
+const TENANTS_EVENTS_MAX: usize = 1000;
 
 const OPEN: u32 = 1;
 const GET_XML: u32 = 14;
@@ -55,8 +61,39 @@ pub enum Refusal {
     Other(String),
 }
 
+/// Who runs the daemon.
+pub enum Trust {
+    Machines,
+    /// Its packets are small and paced, and few of its events may wait. It has sent so many since then.
+    Tenants {
+        packets: u32,
+        since: Instant,
+    },
+}
+
+impl Trust {
+    pub fn tenants() -> Self {
+        Self::Tenants { packets: 0, since: Instant::now() }
+    }
+
+    /// Waits until the next packet may be read, and returns its greatest length.
+    fn admit_packet(&mut self, events: usize) -> io::Result<usize> {
+        let Self::Tenants { packets, since } = self else { return Ok(PACKET_BYTES_MAX) };
+        if events >= TENANTS_EVENTS_MAX {
+            return Err(io::Error::other("it sends events without end"));
+        }
+        *packets += 1;
+        if *packets > TENANTS_PACKETS_PER_SECOND {
+            thread::sleep(Duration::from_secs(1).saturating_sub(since.elapsed()));
+            *self = Self::tenants();
+        }
+        Ok(TENANTS_PACKET_BYTES_MAX)
+    }
+}
+
 pub struct Connection {
     stream: UnixStream,
+    trust: Trust,
     events: VecDeque<Event>,
 }
 
@@ -67,17 +104,20 @@ impl AsFd for Connection {
 }
 
 impl Connection {
-    /// It is subscribed to every domain's events. This, like any call, waits for as long as libvirt hangs.
     pub fn open(address: &Address) -> io::Result<Self> {
+        Self::over(UnixStream::connect(&address.socket)?, address.name, Trust::Machines)
+    }
+
+    /// It is subscribed to every domain's events. This, like any call, waits for as long as libvirt hangs.
+    pub fn over(stream: UnixStream, name: &str, trust: Trust) -> io::Result<Self> {
         let (polkit, read_only) = (2, 1);
         let [lifecycle, device_removed, device_added] = [0, 15, 19];
-        let stream = UnixStream::connect(&address.socket)?;
-        let mut this = Self { stream, events: VecDeque::new() };
+        let mut this = Self { stream, trust, events: VecDeque::new() };
         // By default, polkit lets any user read.
         if this.call(AUTH_LIST, &[])? == words(&[1, polkit]) {
             this.call(AUTH_POLKIT, &[])?;
         }
-        this.call(OPEN, &[words(&[1]), string(address.name), words(&[read_only])].concat())?;
+        this.call(OPEN, &[words(&[1]), string(name), words(&[read_only])].concat())?;
         for kind in [lifecycle, device_removed, device_added] {
             this.call(SUBSCRIBE, &words(&[kind, 0]))?;
         }
@@ -86,7 +126,7 @@ impl Connection {
 
     /// One that [`open`](Self::open) has made, with no call under way and no packet read in part.
     pub fn inherit(stream: UnixStream) -> Self {
-        Self { stream, events: VecDeque::new() }
+        Self { stream, trust: Trust::Machines, events: VecDeque::new() }
     }
 
     pub fn ping(&mut self) -> io::Result<()> {
@@ -157,10 +197,11 @@ impl Connection {
     /// Reads one packet, and returns it if it is an answer.
     fn receive(&mut self) -> io::Result<Option<Result<Bytes, Refusal>>> {
         let (reply, no_domain) = (1, 42);
+        let bytes_max = self.trust.admit_packet(self.events.len())?;
         let mut length = [0; 4];
         self.stream.read_exact(&mut length)?;
         let length = (u32::from_be_bytes(length) as usize).checked_sub(length.len());
-        let length = length.filter(|it| *it <= PACKET_BYTES_MAX);
+        let length = length.filter(|it| *it <= bytes_max);
         let mut packet = vec![0; length.ok_or(io::ErrorKind::InvalidData)?];
         self.stream.read_exact(&mut packet)?;
         let mut packet = Bytes::from(packet);

@@ -1,5 +1,7 @@
 //! A scripted daemon, for the orders of events that a real one can't be made to show.
 
+mod launchers;
+
 use std::io::{Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, Mutex};
@@ -34,6 +36,22 @@ struct Daemon {
 }
 
 impl Daemon {
+    fn run(socket: &Path, disk: String) -> Arc<Mutex<Self>> {
+        let listener = UnixListener::bind(socket).unwrap();
+        let daemon = Arc::new(Mutex::new(Self { state: Some(RUNNING), disk, ..Self::default() }));
+        let shared = daemon.clone();
+        thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                shared.lock().unwrap().client = client.try_clone().ok();
+                let mut call = [0; 256];
+                while client.read(&mut call).is_ok_and(|length| length > 0) {
+                    shared.lock().unwrap().answer(&call);
+                }
+            }
+        });
+        daemon
+    }
+
     fn domain() -> Vec<u8> {
         [string("vm"), words(&[9; 5])].concat()
     }
@@ -80,11 +98,11 @@ fn xml(metadata: &str, devices: &str) -> String {
 }
 
 /// As an agent does when it starts.
-fn watch(folder: &std::path::Path, inherited: Option<Subscription>) -> Libvirt<()> {
+fn watch(folder: &Path, inherited: Option<Subscription>) -> Libvirt<()> {
     let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
     let sockets = Sockets::prepare(folder, "c", None).unwrap();
     sockets.bind(GENERATION).unwrap();
-    Libvirt::start(vec![address], inherited, sockets, Gauge::default(), || {}).unwrap()
+    Libvirt::start(vec![address], inherited, sockets, None, Gauge::default(), || {}).unwrap()
 }
 
 struct Scene {
@@ -106,19 +124,7 @@ impl Scene {
         let folder = tempfile::tempdir().unwrap();
         let sockets = Sockets::prepare(folder.path(), "c", None).unwrap();
         std::fs::create_dir(sockets.links()).unwrap();
-        let listener = UnixListener::bind(folder.path().join("libvirt")).unwrap();
-        let daemon = Daemon { state: Some(RUNNING), disk: disk(&sockets), ..Daemon::default() };
-        let daemon = Arc::new(Mutex::new(daemon));
-        let shared = daemon.clone();
-        thread::spawn(move || {
-            for mut client in listener.incoming().flatten() {
-                shared.lock().unwrap().client = client.try_clone().ok();
-                let mut call = [0; 256];
-                while client.read(&mut call).is_ok_and(|length| length > 0) {
-                    shared.lock().unwrap().answer(&call);
-                }
-            }
-        });
+        let daemon = Daemon::run(&folder.path().join("libvirt"), disk(&sockets));
         let libvirt = watch(folder.path(), None);
         let mut scene = Self { libvirt, daemon, written_at: Time(0), is_open: false, folder };
         assert_ne!(scene.ask(), Whereabouts::Left);
@@ -173,7 +179,7 @@ impl Scene {
 
     /// Whether the guest is said to have ended before the answer, and the answer.
     fn ask_about_ends(&mut self) -> (bool, Option<Time>) {
-        self.libvirt.ask_about_ends(());
+        self.libvirt.ask_about_ends((), GENERATION);
         let mut has_ended = false;
         loop {
             match self.news() {
@@ -362,7 +368,8 @@ fn a_departure_is_found_by_an_agent_that_asks_libvirt_before_it_has_its_exports(
         let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
         let sockets = Sockets::prepare(folder, "c", None).unwrap();
         scene.libvirt =
-            Libvirt::start(vec![address], None, sockets.clone(), Gauge::default(), || {}).unwrap();
+            Libvirt::start(vec![address], None, sockets.clone(), None, Gauge::default(), || {})
+                .unwrap();
         // The daemon serves one client at a time.
         scene.hang_up();
         scene.ask();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::{io, iter, thread};
 
@@ -11,7 +12,8 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tracing::{info, warn};
 
 use super::address::Address;
-use super::domains::{Domains, Sighting, Subscription};
+use super::domains::{Domains, Scope, Sighting, Subscription};
+use super::launchers::Line;
 use super::rpc::Connection;
 use crate::sockets::Sockets;
 
@@ -19,6 +21,7 @@ const REDIAL_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// While libvirt hangs, further questions are dropped. Those that still matter are asked again.
 const QUESTIONS_MAX: usize = 1024;
 
+#[derive(Clone, Copy)]
 pub enum Question {
     Whereabouts(Generation),
     WatchedSince,
@@ -41,38 +44,83 @@ pub enum Report<Asker> {
     WatchedSince(Asker, Option<Time>),
 }
 
+/// Where every watcher's reports go.
+pub struct Outbox<Asker> {
+    reports: Sender<Report<Asker>>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl<Asker> Outbox<Asker> {
+    pub fn new(wake: impl Fn() + Send + Sync + 'static) -> (Self, Receiver<Report<Asker>>) {
+        let (reports, inbox) = mpsc::channel();
+        (Self { reports, wake: Arc::new(wake) }, inbox)
+    }
+
+    pub fn send(&self, reports: impl IntoIterator<Item = Report<Asker>>) {
+        if reports.into_iter().all(|report| self.reports.send(report).is_ok()) {
+            (self.wake)();
+        }
+    }
+}
+
+impl<Asker> Clone for Outbox<Asker> {
+    fn clone(&self) -> Self {
+        Self { reports: self.reports.clone(), wake: self.wake.clone() }
+    }
+}
+
+/// Which libvirt a watcher talks to.
+pub enum Daemon {
+    Machine { addresses: Vec<Address>, sockets: Sockets, is_connected: Gauge },
+    Launcher(Arc<Line>),
+}
+
+impl Daemon {
+    fn scope(&self) -> Scope {
+        match self {
+            Self::Machine { sockets, .. } => Scope::Machine(sockets.clone()),
+            Self::Launcher(_) => Scope::Launcher,
+        }
+    }
+
+    /// Each of its places, with a try to connect there.
+    fn dial(&self) -> Box<dyn Iterator<Item = (String, io::Result<Connection>)> + '_> {
+        match self {
+            Self::Machine { addresses, .. } => Box::new(
+                addresses.iter().map(|it| (it.socket.display().to_string(), Connection::open(it))),
+            ),
+            Self::Launcher(line) => {
+                Box::new(iter::once((format!("pod {}", line.uid()), line.connect())))
+            }
+        }
+    }
+
+    fn show_connected(&self, is_now: bool) {
+        if let Self::Machine { is_connected, .. } = self {
+            is_connected.set(is_now.into());
+        }
+    }
+}
+
 pub struct Watcher<Asker> {
     orders: SyncSender<Order<Asker>>,
     bell: OwnedFd,
-    reports: Receiver<Report<Asker>>,
 }
 
 impl<Asker: Send + 'static> Watcher<Asker> {
     pub fn start(
-        addresses: Vec<Address>,
+        daemon: Daemon,
         inherited: Option<Subscription>,
-        sockets: Sockets,
-        is_connected: Gauge,
-        wake: impl Fn() + Send + 'static,
+        report: impl Fn(Report<Asker>) + Send + 'static,
     ) -> io::Result<Self> {
-        let ((orders, inbox), (outbox, reports)) =
-            (mpsc::sync_channel(QUESTIONS_MAX), mpsc::channel());
+        let (orders, inbox) = mpsc::sync_channel(QUESTIONS_MAX);
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (domains, problem, failed) = Default::default();
-        let link = Link {
-            addresses,
-            sockets,
-            is_connected,
-            bell: bell.try_clone()?,
-            domains,
-            problem,
-            failed,
-        };
-        let report = move |report| drop(outbox.send(report).map(|()| wake()));
+        let link = Link { daemon, bell: bell.try_clone()?, domains, problem, failed };
         thread::Builder::new()
             .name("libvirt".to_owned())
             .spawn(move || link.run(inherited, &inbox, report))?;
-        Ok(Self { orders, bell, reports })
+        Ok(Self { orders, bell })
     }
 
     pub fn ask(&self, asker: Asker, question: Question) {
@@ -93,16 +141,10 @@ impl<Asker: Send + 'static> Watcher<Asker> {
                 .expect("an eventfd can always be written");
         }
     }
-
-    pub fn poll_report(&self) -> Option<Report<Asker>> {
-        self.reports.try_recv().ok()
-    }
 }
 
 struct Link {
-    addresses: Vec<Address>,
-    sockets: Sockets,
-    is_connected: Gauge,
+    daemon: Daemon,
     bell: OwnedFd,
     domains: Option<Domains>,
     /// Why the last try to connect failed, so that it is logged once.
@@ -118,13 +160,13 @@ impl Link {
         inbox: &Receiver<Order<Asker>>,
         report: impl Fn(Report<Asker>),
     ) {
-        self.domains = inherited.and_then(|it| Domains::resume(it, self.sockets.clone()).ok());
-        self.is_connected.set(self.domains.is_some().into());
+        self.domains = inherited.and_then(|it| Domains::resume(it, self.daemon.scope()).ok());
+        self.daemon.show_connected(self.domains.is_some());
         self.pass_on(&report);
         loop {
             if self.domains.is_none() {
                 self.domains = self.connect();
-                self.is_connected.set(self.domains.is_some().into());
+                self.daemon.show_connected(self.domains.is_some());
                 self.pass_on(&report);
             }
             match inbox.try_recv() {
@@ -147,10 +189,8 @@ impl Link {
 
     fn connect(&mut self) -> Option<Domains> {
         let mut problem = None;
-        for address in &self.addresses {
-            let socket = address.socket.display();
-            match Connection::open(address).and_then(|it| Domains::survey(it, self.sockets.clone()))
-            {
+        for (socket, connection) in self.daemon.dial() {
+            match connection.and_then(|it| Domains::survey(it, self.daemon.scope())) {
                 Ok(domains) => {
                     info!(%socket, "watching libvirt");
                     self.problem = None;
@@ -206,7 +246,7 @@ impl Link {
         if let Err(error) = &result {
             warn!(%error, "lost libvirt");
             self.domains = None;
-            self.is_connected.set(0);
+            self.daemon.show_connected(false);
         }
         result.ok()
     }

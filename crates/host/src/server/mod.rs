@@ -101,8 +101,15 @@ impl Server {
 
         let addresses = libvirt::addresses(|key| std::env::var(key).ok());
         let is_connected = metrics.libvirt_connected.clone();
-        let libvirt =
-            Libvirt::start(addresses, subscription, sockets.clone(), is_connected, wake.clone())?;
+        let kubelet = config.kubelet.as_deref();
+        let libvirt = Libvirt::start(
+            addresses,
+            subscription,
+            sockets.clone(),
+            kubelet,
+            is_connected,
+            wake.clone(),
+        )?;
 
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         agent.set_has_devices(config.devices);
@@ -219,7 +226,7 @@ impl Server {
                 self.libvirt.ask(Asker::Source(question), generation)
             }
             agent::Event::AskAboutGuests { generation, question } => {
-                self.libvirt.ask_about_ends(Asker::Destination(generation, question))
+                self.libvirt.ask_about_ends(Asker::Destination(generation, question), generation)
             }
             agent::Event::HeldLong(generation) => warn!(
                 %generation,

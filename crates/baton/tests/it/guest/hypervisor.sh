@@ -60,7 +60,7 @@ put "$a" 0; has "$a" 0
 put "$b" 1; has "$b" 1
 refuse has "$b" 0
 baton volume grow a --size 128M --dir /cluster
-wait_until has_size "$a" $((128 << 20))
+has_size "$a" $((128 << 20))
 
 echo "A write that was sent to an agent that crashed lands, as does one made while it was down"
 exec 3<"$a"
@@ -131,6 +131,16 @@ baton attachment disconnect c on-h2 --dir /cluster
 wait_until are_devices 2
 [ ! -L "$c" ]
 has "$there" 5
+
+echo "A detach saves what the kernel has buffered, though another program keeps the device open"
+c=$(baton attachment connect vm c first --host h2 --device --dir /cluster)
+exec 3<"$c"
+dd if=/records of="$c" bs=64k count=1 conv=notrunc status=none
+baton attachment disconnect c first --dir /cluster
+exec 3<&-
+has "$(connect c h2)" 0
+baton attachment disconnect c on-h2 --dir /cluster
+wait_until are_devices 2
 
 echo "If the kernel knows none of the links, as after a reboot, they are led to new devices"
 crash h2
