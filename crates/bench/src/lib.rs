@@ -14,6 +14,7 @@ mod clock;
 mod error;
 mod history;
 mod http;
+mod image;
 mod protocol;
 mod report;
 mod run;

@@ -63,6 +63,11 @@ pub enum Order {
         per_s: f64,
         place: Place,
     },
+    /// Write a class's images, one to each of these exports.
+    Images {
+        class: usize,
+        exports: Vec<String>,
+    },
     Move {
         vm: usize,
         step: Step,
@@ -84,6 +89,8 @@ pub enum Order {
     Fill,
     Age {
         share: f64,
+        /// Each has draws of its own.
+        round: usize,
     },
     Load {
         span: Range<Micros>,

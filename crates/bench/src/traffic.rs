@@ -9,6 +9,7 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::clock::{Micros, SECOND};
 use crate::history::Kind;
+use crate::image::Image;
 use crate::workload::{BLOCK, Burst, Class, MIB};
 
 pub type Rng = Pcg64Mcg;
@@ -69,27 +70,30 @@ pub struct Access {
 pub struct Mix {
     pub class: Class,
     pub unit: u64,
+    /// One for each disk, if they are clones.
+    pub images: Vec<Image>,
     sizes: Vec<u64>,
     weights: WeightedIndex<f64>,
 }
 
 impl Mix {
-    pub fn new(class: Class) -> Self {
+    pub fn new(class: Class, images: Vec<Image>) -> Self {
         let (sizes, weights): (_, Vec<_>) = class.sizes().unzip();
         let weights = WeightedIndex::new(weights).expect("the workload was checked");
-        Self { unit: class.unit(), class, sizes, weights }
+        Self { unit: class.unit(), class, images, sizes, weights }
     }
 }
 
 /// A permutation of `0..count` that needs no table.
-struct Scatter {
+#[derive(Clone)]
+pub struct Scatter {
     count: u64,
     stride: u64,
     start: u64,
 }
 
 impl Scatter {
-    fn new(count: u64, rng: &mut Rng) -> Self {
+    pub fn new(count: u64, rng: &mut Rng) -> Self {
         fn gcd(a: u64, b: u64) -> u64 {
             if b == 0 { a } else { gcd(b, a % b) }
         }
@@ -98,7 +102,7 @@ impl Scatter {
         Self { count, stride: stride.unwrap_or(1), start: rng.random_range(0..count) }
     }
 
-    fn place(&self, index: u64) -> u64 {
+    pub fn place(&self, index: u64) -> u64 {
         let far = u128::from(index) * u128::from(self.stride) + u128::from(self.start);
         (far % u128::from(self.count)) as u64
     }
@@ -132,6 +136,12 @@ impl Pattern {
             last_end: 0,
             fresh_end: working_bytes,
         }
+    }
+
+    /// With its working set where an image has its data.
+    #[must_use]
+    pub fn placed_by(self, runs: Scatter) -> Self {
+        Self { runs, ..self }
     }
 
     pub fn next(&mut self, mix: &Mix, rng: &mut Rng) -> Access {
@@ -202,7 +212,8 @@ mod tests {
     /// Requests, and the runs of the working set.
     fn draw(keys: &str) -> (Vec<Access>, HashSet<u64>) {
         let text = format!("class='a'\ncount=1\nvolumes_gib=[20]\nworking_set_mib=8\n{keys}");
-        let (mix, rng) = (Mix::new(toml::from_str(&text).unwrap()), &mut stream(1, "test", 0));
+        let (mix, rng) =
+            (Mix::new(toml::from_str(&text).unwrap(), Vec::new()), &mut stream(1, "test", 0));
         let mut pattern = Pattern::new(20 << 30, &mix, rng);
         let runs = (0..8).map(|run| pattern.fill(run).offset / MIB).collect();
         ((0..DRAWS).map(|_| pattern.next(&mix, rng)).collect(), runs)
@@ -240,7 +251,8 @@ mod tests {
     #[test]
     fn ageing_spreads_small_writes_evenly_over_the_working_set_whatever_the_skew() {
         let text = "class='a'\ncount=1\nvolumes_gib=[20]\nworking_set_mib=8\nblock_skew=1";
-        let (mix, rng) = (Mix::new(toml::from_str(text).unwrap()), &mut stream(1, "test", 0));
+        let (mix, rng) =
+            (Mix::new(toml::from_str(text).unwrap(), Vec::new()), &mut stream(1, "test", 0));
         let pattern = Pattern::new(20 << 30, &mix, rng);
         let writes = pattern.age(2.5, &mix.class, rng);
         assert_eq!(writes.len(), 5120);

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::SocketAddrV4;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -142,6 +142,17 @@ impl Process {
         let pid = started.recv().expect("the thread reports before it ends").at(program)?;
         *run = Run { pid, alive: true, dismissed: false, earlier: run.earlier };
         Ok(())
+    }
+
+    /// Has a host agent hand its connections to a new process, which keeps its id.
+    pub fn hand_over(&self) -> Result<(), Error> {
+        let [program, role, _run, options @ ..] = &self.entry.argv[..] else {
+            panic!("it has a role")
+        };
+        let ran = Command::new(program).args([role, "restart"]).args(options).output();
+        let refusal = |it: Output| io::Error::other(String::from_utf8_lossy(&it.stderr).trim());
+        let ran = ran.and_then(|it| if it.status.success() { Ok(()) } else { Err(refusal(it)) });
+        ran.at(Path::new(program))
     }
 
     fn command(&self) -> Result<Command, Error> {

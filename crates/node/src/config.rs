@@ -80,7 +80,7 @@ pub struct Config {
     pub emulate: Option<Emulation>,
 }
 
-/// Each drive's figures, and how many times smaller the caches are.
+/// Each drive's figures, and how many times smaller the caches are, or the caches and the logs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Emulation {
@@ -88,6 +88,7 @@ pub struct Emulation {
     mib_s: Option<NonZeroU32>,
     iops: Option<NonZeroU32>,
     cache_divisor: Option<NonZeroU32>,
+    size_divisor: Option<NonZeroU32>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -135,9 +136,10 @@ impl Config {
     }
 
     pub(crate) fn store(&self, version_if_new: Version) -> baton_store::Config {
-        let divisor = self.emulate.and_then(|it| it.cache_divisor).map_or(1, NonZeroU32::get);
+        let times = |divisor: Option<NonZeroU32>| divisor.map_or(1, |it| it.get().into());
         baton_store::Config { version_if_new, ..Default::default() }
-            .with_caches_divided(divisor.into())
+            .with_caches_divided(times(self.emulate.and_then(|it| it.cache_divisor)))
+            .with_sizes_divided(times(self.emulate.and_then(|it| it.size_divisor)))
     }
 
     pub(crate) fn rating(&self) -> Option<Rating> {

@@ -47,6 +47,8 @@ pub struct Findings {
     pub timed_work: Option<DeviceWork>,
     pub repairs: Vec<Repair>,
     pub peak_disk_bytes: Option<u64>,
+    /// Each node's, before the load and after it.
+    pub full_percent: BTreeMap<String, Vec<u64>>,
     pub balance: Option<Balance>,
 }
 
@@ -113,6 +115,7 @@ pub struct Report {
     fill_drives: Option<Drives>,
     balance: Option<Balance>,
     peak_disk_mib: Option<f64>,
+    full_percent: BTreeMap<String, Vec<u64>>,
     setup_s: f64,
     driver: Driver,
     events: Vec<Event>,
@@ -272,6 +275,7 @@ impl Report {
                 .map(|fill| Device::of(fill, timed_work.unwrap_or(&Default::default()))),
             drives: timed_work.map(Drives::of),
             fill_drives: fill_work.map(Drives::of),
+            full_percent: findings.full_percent.clone(),
             peak_disk_mib: findings.peak_disk_bytes.map(mib),
             setup_s: round(seconds(findings.setup)),
             driver: Driver {

@@ -92,6 +92,7 @@ impl Run {
                 self.snapshots(scene, per_s, Duration::from_secs_f64(keep_s)).await;
             }
             Action::Restart { .. } => self.restart_in_turn(&scene.nodes).await?,
+            Action::RestartAgent { .. } => self.restart_agents(&scene.hosts).await?,
             _ => fault_end = Some(self.inflict(scene).await?),
         }
         happening.to_s = match fault_end {

@@ -3,12 +3,13 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use baton_api::{Exports, MigrationState};
+use baton_api::{Exports, MigrationState, NewVolume};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 
 use super::Run;
+use super::dailies::Kept;
 use super::stage::Stage;
 use super::workers::Workers;
 use crate::protocol::{Order, Place};
@@ -20,6 +21,8 @@ const REPLICAS: usize = 3;
 const DESCRIBE_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Fleet {
+    /// Of all names that the run gives.
+    pub prefix: String,
     pub vms: Vec<Vm>,
     /// For each host, how many drains are emptying it.
     pub draining: RefCell<Vec<usize>>,
@@ -29,7 +32,7 @@ pub struct Fleet {
 pub struct Vm {
     pub id: usize,
     pub name: String,
-    class: usize,
+    pub class: usize,
     pub per_s: f64,
     pub worker: usize,
     pub volumes: Vec<Volume>,
@@ -45,6 +48,7 @@ pub struct Vm {
     pub moves: Cell<usize>,
     /// How many it has now.
     pub snapshots: Cell<usize>,
+    pub dailies: RefCell<Kept>,
 }
 
 #[derive(Default)]
@@ -113,7 +117,7 @@ impl Fleet {
                 });
             }
         }
-        Self { vms, draining: vec![0; stage.hosts.len()].into() }
+        Self { prefix: prefix.into(), vms, draining: vec![0; stage.hosts.len()].into() }
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = &Volume> {
@@ -128,7 +132,10 @@ impl Fleet {
 }
 
 impl Run {
-    async fn for_each_vm(&self, work: impl AsyncFn(&Vm) -> Result<(), Error>) -> Result<(), Error> {
+    pub async fn for_each_vm(
+        &self,
+        work: impl AsyncFn(&Vm) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         self.watch.count_to(self.fleet.vms.len() as u64);
         let results =
             stream::iter(&self.fleet.vms).map(|vm| work(vm)).buffer_unordered(VMS_AT_ONCE);
@@ -154,9 +161,14 @@ impl Run {
 
     pub async fn create_fleet(&self) -> Result<(), Error> {
         self.create_together().await?;
+        self.create_images().await?;
         let api = &self.stage.api;
         self.for_each_vm(async |vm| {
-            let creations = vm.volumes.iter().map(|it| api.create_volume(&it.name, it.size));
+            let create = async |(disk, Volume { name, size, .. }): (usize, &Volume)| {
+                let (name, size_bytes, from) = (name.clone(), Some(*size), self.origin(vm, disk));
+                api.create(&NewVolume { name, size_bytes, from, ..NewVolume::default() }).await
+            };
+            let creations = vm.volumes.iter().enumerate().map(create);
             try_join_all(creations.map(|call| self.call("creating a volume", call))).await?;
             let volumes: Vec<_> = vm.volumes.iter().map(|volume| &volume.name).collect();
             let attach = api.attach(&vm.name, &self.stage.hosts[vm.host.get()], &volumes);
@@ -205,11 +217,13 @@ impl Run {
                 self.call("finishing a move", api.finish_migration(&id)).await?;
             }
             self.call("detaching a VM", api.detach(&vm.name)).await?;
+            self.delete_dailies(vm).await?;
             for volume in &vm.volumes {
                 self.call("deleting a volume", api.delete_volume(&volume.name)).await?;
             }
             Ok(())
         })
-        .await
+        .await?;
+        self.delete_images().await
     }
 }

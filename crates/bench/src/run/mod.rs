@@ -8,11 +8,13 @@
 
 mod balance;
 mod cpus;
+mod dailies;
 mod devices;
 mod events;
 mod faults;
 mod fleet;
 mod holds;
+mod images;
 mod lag;
 mod libvirt;
 mod maintenance;
@@ -60,6 +62,7 @@ use workers::Workers;
 const PATIENCE: Micros = 25 * SECOND;
 /// Time for every worker to hear when the load begins.
 const NOTICE: Micros = SECOND / 5;
+const STATUS_TIME: Duration = Duration::from_secs(5);
 
 /// How many failures are printed as they happen. The report has them all.
 const FAILURES_TOLD_MAX: usize = 10;
@@ -182,7 +185,7 @@ impl Run {
         self.create_fleet().await?;
         self.findings.borrow_mut().setup = self.clock.now() - began;
 
-        let is_filled = self.fill().await? && self.age().await?;
+        let is_filled = self.fill().await? && self.age().await? && self.take_past_dailies().await?;
         if is_filled {
             self.describe_fleet().await?;
         }
@@ -223,7 +226,7 @@ impl Run {
             return Ok(true);
         }
         self.watch.phase("ageing the working sets");
-        self.prepare(Order::Age { share: self.workload.age }).await
+        self.prepare(Order::Age { share: self.workload.age, round: 0 }).await
     }
 
     async fn prepare(&self, order: Order) -> Result<bool, Error> {
@@ -237,6 +240,7 @@ impl Run {
 
     /// The warm-up and the timed part. Returns whether every request was answered.
     async fn load(&self) -> Result<bool, Error> {
+        self.note_fullness().await;
         self.watch.phase("warming up");
         let (warmup, duration) = (micros(self.workload.warmup_s), micros(self.workload.duration_s));
         let mut start = self.clock.now() + NOTICE;
@@ -271,14 +275,31 @@ impl Run {
             self.findings.borrow_mut().timed_work = work;
             self.watch.phase("waiting for the last events and answers");
         };
-        self.watching(async { tokio::join!(timing, self.play_events(&old_disks)) }).await?;
+        self.watching(async {
+            tokio::join!(timing, self.play_events(&old_disks), self.roll_dailies())
+        })
+        .await?;
         self.settle().await
     }
 
     async fn read_back(&self) -> Result<bool, Error> {
+        self.note_fullness().await;
         self.watch.phase("reading everything back");
         self.workers.order_all(Order::ReadBack).await?;
         self.settle().await
+    }
+
+    /// Only for the reader of the report, so a status that is slow to come is left out.
+    async fn note_fullness(&self) {
+        if self.workload.cluster.capacity_bytes().is_some()
+            && let Ok(Ok(status)) = tokio::time::timeout(STATUS_TIME, self.stage.api.status()).await
+        {
+            let fullness = &mut self.findings.borrow_mut().full_percent;
+            for node in status.nodes.into_iter().filter(|it| it.up && it.capacity_bytes > 0) {
+                let percent = 100 * node.used_bytes / node.capacity_bytes;
+                fullness.entry(node.name).or_default().push(percent);
+            }
+        }
     }
 
     async fn judge_histories(&self, ended: Micros) -> Result<(), Error> {

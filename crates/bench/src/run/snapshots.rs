@@ -17,6 +17,12 @@ use crate::clock::{Micros, micros};
 use crate::protocol::{Answer, Order};
 use crate::traffic::Rng;
 
+pub struct Taken {
+    pub name: String,
+    /// By the clock of the VM's worker.
+    call: Range<Micros>,
+}
+
 impl Run {
     pub async fn snapshots(&self, mut scene: Scene<'_>, per_s: f64, keep: Duration) {
         let for_s = scene.event.for_s.unwrap_or(self.workload.duration_s - scene.event.at_s);
@@ -25,13 +31,16 @@ impl Run {
             async move {
                 let Some(vm) = self.draw_subject(&mut rng) else { return };
                 let name = format!("{}-s{event}.{number}", vm.name);
-                vm.snapshots.update(|count| count + 1);
-                let checked = self.snapshot(vm, &name, keep, &mut rng).await;
-                self.note_failure(&format!("snapshotting {}", vm.name), checked);
-                let deleted =
-                    self.call("deleting a snapshot", self.stage.api.delete_snapshot(&name));
-                self.note_failure(&format!("deleting {name}"), deleted.await);
-                vm.snapshots.update(|count| count - 1);
+                let checked = async {
+                    let Some(taken) = self.take_snapshot(vm, &name).await? else { return Ok(()) };
+                    tokio::time::sleep(keep).await;
+                    self.check_snapshot(vm, &taken, &mut rng).await
+                };
+                self.note_failure(&format!("snapshotting {}", vm.name), checked.await);
+                self.note_failure(
+                    &format!("deleting {name}"),
+                    self.delete_snapshot(vm, &name).await,
+                );
             }
         };
         self.spread((per_s * for_s).ceil() as usize, micros(for_s), start).await;
@@ -45,29 +54,37 @@ impl Run {
         loaded.filter(|vm| has_room(vm) && self.holds.is_host_up(vm.host.get())).choose(rng)
     }
 
-    async fn snapshot(
-        &self,
-        vm: &Vm,
-        name: &str,
-        keep: Duration,
-        rng: &mut Rng,
-    ) -> Result<(), Error> {
+    /// `None` if a fault has made it impossible.
+    pub async fn take_snapshot(&self, vm: &Vm, name: &str) -> Result<Option<Taken>, Error> {
+        vm.snapshots.update(|count| count + 1);
         let volumes: Vec<_> = vm.volumes.iter().map(|volume| &volume.name).collect();
         let (start, began) = (self.time_at(vm).await?, self.clock.now());
         let taken = self.call("taking a snapshot", self.stage.api.take_snapshot(name, &volumes));
         match taken.await {
             // Its agent has gone for good, and only that can mark several disks at one instant.
-            Err(Error::GaveUp(_)) if self.has_suffered(vm.host.get(), began) => return Ok(()),
+            Err(Error::GaveUp(_)) if self.has_suffered(vm.host.get(), began) => return Ok(None),
             taken => taken?,
         };
-        self.findings.borrow_mut().snapshot_us.record(self.clock.now() - began);
-        let call = start..self.time_at(vm).await?;
-        tokio::time::sleep(keep).await;
-        while !self.read_sample(vm, name, &call, rng).await? {}
+        // Those of the past days come before the timed part is set.
+        if !self.timed().is_empty() {
+            self.findings.borrow_mut().snapshot_us.record(self.clock.now() - began);
+        }
+        Ok(Some(Taken { name: name.into(), call: start..self.time_at(vm).await? }))
+    }
+
+    /// Has the VM's worker read a sample of it, for the verdict.
+    pub async fn check_snapshot(&self, vm: &Vm, taken: &Taken, rng: &mut Rng) -> Result<(), Error> {
+        while !self.read_sample(vm, &taken.name, &taken.call, rng).await? {}
         Ok(())
     }
 
-    fn has_suffered(&self, host: usize, since: Micros) -> bool {
+    pub async fn delete_snapshot(&self, vm: &Vm, name: &str) -> Result<(), Error> {
+        let deleted = self.call("deleting a snapshot", self.stage.api.delete_snapshot(name)).await;
+        vm.snapshots.update(|count| count - 1);
+        deleted
+    }
+
+    pub fn has_suffered(&self, host: usize, since: Micros) -> bool {
         self.faults.outages().iter().any(|it| it.hosts.contains(&host) && it.span.end >= since)
     }
 

@@ -22,6 +22,7 @@ use super::wires::Wires;
 use crate::check::{self, Context};
 use crate::clock::{Micros, SECOND};
 use crate::history::{Kind, Purpose, Snapshot};
+use crate::image::Image;
 use crate::protocol::{Answer, Call, Order, Plan, ProcessState, Progress};
 use crate::stamp::Stamper;
 use crate::tally::Tally;
@@ -88,7 +89,8 @@ pub fn start(plan: Plan, answers: Answers) -> io::Result<Handle> {
         engine: handle.clone(),
         runtime: tokio::runtime::Handle::current(),
     };
-    let mixes = plan.classes.iter().cloned().map(Mix::new).map(Arc::new).collect();
+    let mix = |class: usize| Mix::new(plan.classes[class].clone(), Image::all_of(&plan, class));
+    let mixes = (0..plan.classes.len()).map(mix).map(Arc::new).collect();
     let engine = Engine {
         plan,
         mixes,
@@ -205,6 +207,16 @@ impl Engine {
                 self.vms.entry(id).or_insert(vm).boot(call, place, &mut self.wires);
                 return None;
             }
+            Order::Images { class, exports } => {
+                let (mix, answers) = (self.mixes[class].clone(), self.wires.answers.clone());
+                self.wires.runtime.spawn_blocking(move || {
+                    let written =
+                        mix.images.iter().zip(&exports).try_for_each(|(it, to)| it.write_to(to));
+                    let failed = |error: baton_nbd_client::Error| Answer::Failed(error.to_string());
+                    drop(answers.send((call, written.map_or_else(failed, |()| Answer::Done))));
+                });
+                return None;
+            }
             Order::Move { vm, step } => {
                 let (vm, wires) = self.vm(vm);
                 vm.step(call, step, wires);
@@ -217,11 +229,11 @@ impl Engine {
                 return None;
             }
             Order::Fill => self.plan_sweep(SWEEP_DEPTH, |vm, disk| {
-                let runs = 0..vm.mix.class.working_set_mib;
+                let runs = 0..if vm.mix.class.cloned { 0 } else { vm.mix.class.working_set_mib };
                 runs.map(|run| vm.disks[disk].pattern.fill(run)).collect()
             }),
-            Order::Age { share } => {
-                let seed = self.plan.seed;
+            Order::Age { share, round } => {
+                let seed = self.plan.seed.wrapping_add((round as u64) << 32);
                 self.plan_sweep(AGE_DEPTH, |vm, disk| {
                     let rng = &mut traffic::stream(seed, "age", (vm.id << 16) + disk);
                     vm.disks[disk].pattern.age(share, &vm.mix.class, rng)
@@ -259,8 +271,8 @@ impl Engine {
         let samples: Vec<_> = disks
             .map(|(history, disk)| Sample::of(history, disk.tag, &snapshot.call, rng))
             .collect();
-        let (engine, answers) = (wires.engine.clone(), wires.answers.clone());
-        wires.runtime.spawn_blocking(move || match sample::read(&samples, &exports) {
+        let (engine, answers, mix) = (wires.engine.clone(), wires.answers.clone(), vm.mix.clone());
+        wires.runtime.spawn_blocking(move || match sample::read(&samples, &mix.images, &exports) {
             Ok(sample) => {
                 snapshot.sample = sample;
                 engine.send(Input::Sampled { vm: id, call, snapshot });

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 
 use crate::clock::Micros;
 use crate::history::{DiskHistory, Kind, Op, Seen};
+use crate::image::{self, Image};
 use crate::stamp::Stamper;
 use crate::traffic::Rng;
 
@@ -46,13 +47,21 @@ impl Sample {
 }
 
 /// Blocks until it has each unit's disk, number and value.
-pub fn read(samples: &[Sample], exports: &[String]) -> Result<Vec<(usize, u64, Seen)>, Error> {
+pub fn read(
+    samples: &[Sample],
+    images: &[Image],
+    exports: &[String],
+) -> Result<Vec<(usize, u64, Seen)>, Error> {
     let (stamper, mut found) = (Stamper::new(), Vec::new());
     for (disk, (Sample { tag, unit, units }, uri)) in samples.iter().zip(exports).enumerate() {
         let mut export = Client::connect(uri)?;
         for &number in units {
             let data = export.read(number * unit, *unit as u32)?;
-            found.push((disk, number, stamper.read(&data, number * unit, *tag)));
+            found.push((
+                disk,
+                number,
+                image::judge(&stamper, images.get(disk), &data, number * unit, *tag),
+            ));
         }
     }
     Ok(found)

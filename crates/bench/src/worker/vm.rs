@@ -12,6 +12,7 @@ use super::moving::Goal;
 use super::wires::{Request, Wires};
 use crate::clock::{Micros, NEVER};
 use crate::history::{DiskHistory, History, Kind, Outcome, Path, Purpose, Tenure};
+use crate::image;
 use crate::protocol::{Call, Place, ProcessState};
 use crate::traffic::{Access, Arrivals, Mix, Pattern, Rng};
 
@@ -61,12 +62,15 @@ impl Seat {
 impl Vm {
     /// A VM with no seat yet. Its disks' tags start at `tag`.
     pub fn new(id: usize, class: usize, mix: Arc<Mix>, per_s: f64, tag: u64, mut rng: Rng) -> Self {
-        let disk = |(size, index)| Disk {
-            tag: tag.wrapping_add(index),
-            pattern: Pattern::new(size, &mix, &mut rng),
-            waiting: VecDeque::new(),
+        let disk = |(index, size)| {
+            let pattern = Pattern::new(size, &mix, &mut rng);
+            let pattern = match mix.images.get::<usize>(index) {
+                Some(image) => pattern.placed_by(image.scatter.clone()),
+                None => pattern,
+            };
+            Disk { tag: tag.wrapping_add(index as u64), pattern, waiting: VecDeque::new() }
         };
-        let disks = mix.class.volumes().zip(0..).map(disk).collect();
+        let disks = mix.class.volumes().enumerate().map(disk).collect();
         let arrivals = Arrivals::new(per_s, mix.class.burst, &mut rng);
         let probe_rng = rand::SeedableRng::from_rng(&mut rng);
         Self {
@@ -205,7 +209,7 @@ impl Vm {
     ) {
         let Connection { disk, path, .. } = wires.connections[link];
         let (history, tag) = (&mut self.history.disks[disk], self.disks[disk].tag);
-        let mut answered = Vec::new();
+        let (image, mut answered) = (self.mix.images.get(disk), Vec::new());
         let open = wires.connections[link].receive(scratch, is_closing, |reply, data| {
             let (index, unit) = (reply.cookie as usize, history.unit);
             let op = &mut history.ops[index];
@@ -217,7 +221,8 @@ impl Vm {
             };
             let units =
                 data.chunks_exact(unit as usize).zip((op.access.offset..).step_by(unit as usize));
-            history.saw(index, units.map(|(unit, offset)| wires.stamper.read(unit, offset, tag)));
+            history
+                .saw(index, units.map(|(it, at)| image::judge(&wires.stamper, image, it, at, tag)));
             answered.push(index);
         });
         for index in answered {

@@ -113,6 +113,9 @@ pub enum Action {
     KillAgent {
         hosts: usize,
     },
+    RestartAgent {
+        hosts: usize,
+    },
     KillControl {},
     Pileup {
         #[serde(default)]
@@ -221,6 +224,7 @@ impl Event {
             Action::Restart { .. } | Action::FailDrive { .. } => {
                 has_no_length.and(touches(nodes > 0))
             }
+            Action::RestartAgent { .. } => has_no_length.and(touches(hosts > 0)),
             Action::KillControl {} => Ok(()),
             Action::Pileup { republish, ownership: 0 } => has_no_length.and(touches(republish > 0)),
             Action::Pileup { .. } => has_no_length.and(may_move()),
@@ -243,6 +247,7 @@ impl Action {
             | Self::Cut { hosts, .. }
             | Self::Loss { hosts, .. }
             | Self::SlowCpu { hosts, .. }
+            | Self::RestartAgent { hosts }
             | Self::KillAgent { hosts } => hosts,
             _ => 0,
         }

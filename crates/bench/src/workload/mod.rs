@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
+use baton_proto::limits::SNAPSHOTS_MAX;
 use serde::{Deserialize, Serialize};
 
 pub use self::event::{Action, Disk, Event, Operations, Pick};
@@ -15,7 +16,7 @@ pub const SECTOR: u64 = 512;
 pub const BLOCK: u64 = 4096;
 pub const MIB: u64 = 1 << 20;
 const REQUEST_BYTES_MAX: u64 = 32 * MIB;
-const EMULATED: [&str; 4] = ["latency_us", "mib_s", "iops", "cache_divisor"];
+const EMULATED: [&str; 5] = ["latency_us", "mib_s", "iops", "cache_divisor", "size_divisor"];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,10 +34,23 @@ pub struct Workload {
     #[serde(default)]
     pub rest_s: f64,
     pub duration_s: f64,
+    pub dailies: Option<Dailies>,
     pub cluster: Shape,
     pub vms: Vec<Class>,
     #[serde(default)]
     pub events: Vec<Event>,
+}
+
+/// Rolling snapshots of each VM that has a working set.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dailies {
+    /// So many are taken before the load.
+    pub keep: usize,
+    /// After each of those, this share of each working set is overwritten.
+    pub change: f64,
+    /// How long a day lasts in the timed part.
+    pub every_s: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -102,6 +116,18 @@ pub struct Class {
     /// Its volumes are created on the first three nodes.
     #[serde(default)]
     pub together: bool,
+    /// Its disks are clones of images, which hold their working sets.
+    #[serde(default)]
+    pub cloned: bool,
+    #[serde(default)]
+    pub front_end: FrontEnd,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FrontEnd {
+    #[default]
+    Nbd,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -149,6 +175,12 @@ impl Workload {
             let known = format!("emulate has no {key}, only {}", EMULATED.join(", "));
             require(EMULATED.contains(&key.as_str()), &known)?;
             require(*value > 0, &format!("emulate's {key} must be more than 0"))?;
+        }
+        if let Some(Dailies { keep, change, every_s }) = workload.dailies {
+            let most = SNAPSHOTS_MAX / 2;
+            require((1..=most).contains(&keep), &format!("dailies keep 1 to {most}"))?;
+            amount("change", change).and(amount("every_s", every_s))?;
+            require(every_s >= 0.1, "dailies' every_s must be at least 0.1")?;
         }
         amount("rest_s", workload.rest_s)?;
         amount("warmup_s", workload.warmup_s)?;
@@ -207,6 +239,7 @@ impl Class {
         share("sequential_share", self.sequential_share)?;
         share("fresh_share", self.fresh_share)?;
         require(self.depth > 0, "depth must be at least 1")?;
+        require(!self.cloned || !self.together, "give cloned or together, not both")?;
         let smallest = self.volumes().min().unwrap_or(0);
         require(smallest >= 2 * MIB, "volumes_gib must list disks of 2 MiB or more")?;
         require(self.working_set_mib <= smallest / MIB, "the working set must fit on each disk")?;

@@ -98,6 +98,11 @@ fn a_restarted_agent_carries_on_and_its_old_writes_never_land_late() {
 }
 
 #[test]
+fn agents_restart_in_order_under_clones_with_rolling_snapshots() {
+    survives("agents-restarted", 0..=0);
+}
+
+#[test]
 fn every_move_ends_whatever_step_the_controller_dies_at() {
     assert!(survives("control-killed", 0..=0).get("moves/aborted") > 0.0);
 }
