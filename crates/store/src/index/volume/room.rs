@@ -158,11 +158,12 @@ impl Volume {
         let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(COUNTED_EXTENTS);
         let next = self.replica.layers.within(after.clone()).filter_map(too_far).min();
         let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), after.clone());
-        let freed = |extent| {
-            let room = |span: &Range<Index>| self.room_once_merged(extent, span.clone());
-            (room(&before) + room(&after)).saturating_sub(room(&(before.start..after.end)))
+        let room = |span: Range<Index>| -> u64 {
+            extents.iter().map(|extent| self.room_once_merged(extent, span.clone())).sum()
         };
-        (extents.into_iter().map(freed).sum(), next)
+        // Some extents may grow, since loose blocks that come together can count as a home.
+        let merged = room(before.start..after.end);
+        ((room(before) + room(after)).saturating_sub(merged), next)
     }
 
     /// The blocks that an extent's rows in these spans would take as one row, with a page if any has one.
