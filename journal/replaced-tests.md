@@ -1471,3 +1471,9 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | --- | --- | --- |
 | The simulator's history | A revert covers all of its volume, and not only the first 3 MiB. A larger volume's reverted data was taken for a stale read. | |
 | `an_overwrite_on_full_nodes_waits_for_slow_flushes` | Its way to fill nodes has moved into `make_scarce`, unchanged. | |
+
+## Drives that garble their labels
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| Five tests of blocks that are "taken for damaged" in the store's `garbled.rs` (W601) | Their drive spares its label, since blocks are otherwise no longer marked, and the tests would not reach what they are for. Their assertions are unchanged. Two new tests have the old drive. | Not yet reviewed. |

@@ -48,7 +48,7 @@ use crate::drive::Queue;
 use crate::engine::{Engine, Source};
 use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, is_base, within};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{BOTTOM, EXTENT_UNITS, ExtentKey, Location, RowId, header};
+use crate::layout::{BOTTOM, DriveNumber, EXTENT_UNITS, ExtentKey, Location, RowId, header};
 use crate::space::DriveLabel;
 use crate::sums::{Sum, SumKey};
 
@@ -157,10 +157,10 @@ enum Fetch {
         pointer: PagePointer,
         failures: Failures,
     },
-    /// Between two wrong reads of a page, the label of its drive.
+    /// Between two wrong reads, a copy of their drive's label.
     DriveLabel {
-        pointer: PagePointer,
-        failures: Failures,
+        copy: usize,
+        then: Reread,
     },
     Blocks {
         job: u64,
@@ -170,6 +170,12 @@ enum Fetch {
         job: u64,
         read: usize,
     },
+}
+
+#[derive(Clone, Copy)]
+enum Reread {
+    Page { pointer: PagePointer, failures: Failures },
+    Block { job: u64, at: usize },
 }
 
 pub struct Jobs {
@@ -262,13 +268,16 @@ impl Jobs {
     }
 
     pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, number: usize, done: Finished) {
-        let data = done.into_data();
+        let (drive, data) = (done.drive, done.into_data());
         match self.fetches.remove(number) {
             Fetch::Page { pointer, failures } => self.take_page(engine, pointer, data, failures),
             // A drive that garbles its label too says nothing of what it stores.
-            Fetch::DriveLabel { pointer, mut failures } => {
-                failures.differ |= data.is_none_or(|it| !DriveLabel::is_in(&it));
-                self.read_page(engine, pointer, failures);
+            Fetch::DriveLabel { copy, then } => {
+                let is_garbled = data.is_none_or(|it| !DriveLabel::is_in(&it));
+                match is_garbled && copy + 1 < header::LABELS.len() {
+                    true => self.read_label(engine, drive, copy + 1, then),
+                    false => self.reread(engine, then, is_garbled),
+                }
             }
             Fetch::Blocks { job, which } => self.take_blocks(engine, job, which, data),
             Fetch::Prefetch { job, read } => self.count_read(engine, job, |job| {
@@ -464,6 +473,37 @@ impl Jobs {
         engine.io_mut().read(Purpose::Job(number), pointer.location(), 1);
     }
 
+    fn read_label<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        drive: DriveNumber,
+        copy: usize,
+        then: Reread,
+    ) {
+        let number = self.fetches.insert(Fetch::DriveLabel { copy, then });
+        engine.io_mut().read(
+            Purpose::Job(number),
+            Location { drive, block: header::LABELS[copy] },
+            1,
+        );
+    }
+
+    fn reread<Q: Queue>(&mut self, engine: &mut Engine<Q>, what: Reread, is_label_garbled: bool) {
+        match what {
+            Reread::Page { pointer, mut failures } => {
+                failures.differ |= is_label_garbled;
+                self.read_page(engine, pointer, failures);
+            }
+            Reread::Block { job: id, at } => {
+                let Some(mut job) = self.reading.remove(&id) else { return };
+                job.reads -= 1;
+                job.blocks[at].failures.differ |= is_label_garbled;
+                self.read_run(engine, id, &mut job, at..at + 1);
+                self.reading.insert(id, job);
+            }
+        }
+    }
+
     fn take_page<Q: Queue>(
         &mut self,
         engine: &mut Engine<Q>,
@@ -476,9 +516,12 @@ impl Jobs {
             if data.is_none() || failures.differ {
                 return self.read_page(engine, pointer, failures);
             }
-            let number = self.fetches.insert(Fetch::DriveLabel { pointer, failures });
-            let label = Location { block: header::LABELS[0], ..pointer.location() };
-            return engine.io_mut().read(Purpose::Job(number), label, 1);
+            return self.read_label(
+                engine,
+                pointer.unit.drive,
+                0,
+                Reread::Page { pointer, failures },
+            );
         }
         if let Some(page) = &page {
             self.cache(engine, pointer, page.clone());
@@ -890,12 +933,19 @@ impl Jobs {
             block.take(engine.sum_key(), found.clone());
             // One bad sector fails a whole read, and bits can flip on their way from the drive.
             let has_failed = block.data.is_none() && !block.is_marked;
+            let is_first_wrong = found.is_some() && block.failures.crc.is_none();
             let reads_again = has_failed && block.failures.add(found.as_deref());
             block.is_unreadable = has_failed && (found.is_none() || block.failures.differ);
             if let Some(at) = block.location().filter(|_| block.is_unreadable) {
                 engine.io_mut().note_misread(at.drive);
             }
-            if reads_again {
+            // A drive may give the same wrong bytes, such as zeros, for all that it is asked.
+            if let Some(Location { drive, .. }) =
+                block.location().filter(|_| reads_again && is_first_wrong)
+            {
+                job.reads += 1;
+                self.read_label(engine, drive, 0, Reread::Block { job: id, at });
+            } else if reads_again {
                 self.read_run(engine, id, &mut job, at..at + 1);
             }
         }

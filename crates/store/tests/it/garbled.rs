@@ -10,7 +10,7 @@ use baton_proto::Blocks;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Content, PatchBlock, Want};
 use baton_store::drive::Operation;
-use baton_store::{Config, DriveState, Lack, Pool, Replayed, Roster};
+use baton_store::{Config, DriveState, LABEL_BLOCKS, Lack, Pool, Replayed, Roster};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
@@ -24,9 +24,17 @@ fn stick_a_bit(drive: &mut Drive) {
     drive.garbles = Some(Box::new(flip));
 }
 
+/// The same, but its label reads right. So whatever else is read passes for rotten.
+fn feign_rot(drive: &mut Drive) {
+    drive.garbles = Some(Box::new(|numbers, data| {
+        let blocks = numbers.zip(data.chunks_mut(BLOCK_BYTES));
+        blocks.filter(|(at, _)| !LABEL_BLOCKS.contains(at)).for_each(|(_, it)| it[40] ^= 8)
+    }));
+}
+
 fn with_a_block_in_the_log_taken_for_damaged() -> Rig {
     let mut rig = with_two_writes().lose_power();
-    stick_a_bit(&mut rig.drive());
+    feign_rot(&mut rig.drive());
     assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
     rig
 }
@@ -46,7 +54,7 @@ fn a_block_that_was_taken_for_damaged_is_read_as_soon_as_it_reads_right() {
         let mut rig = with_two_writes();
         rig.rest(seconds);
         let mut rig = rig.lose_power();
-        stick_a_bit(&mut rig.drive());
+        feign_rot(&mut rig.drive());
         (0..2).for_each(|_| assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete)));
         rig.drive().garbles = None;
         assert!(!rig.store.is_sound(VOLUME));
@@ -99,6 +107,14 @@ fn read_right_again(rig: &mut Rig) {
 #[test]
 fn a_drain_waits_for_a_block_in_the_log_that_reads_wrong_for_a_time() {
     assert_drain_loses_nothing(with_a_block_in_the_log_taken_for_damaged(), read_right_again);
+}
+
+#[test]
+fn a_drain_waits_for_a_drive_that_reads_everything_wrong_for_a_time() {
+    let mut rig = with_two_writes().lose_power();
+    stick_a_bit(&mut rig.drive());
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
+    assert_drain_loses_nothing(rig, read_right_again);
 }
 
 #[test]
@@ -306,7 +322,7 @@ fn a_page_outlasts_a_repair_that_has_only_damage_where_its_own_blocks_have_read_
     pass_a_checkpoint(&mut rig);
     let mut rig = rig.lose_power();
     assert!(rig.read(VOLUME, FIRST).is_ok());
-    stick_a_bit(&mut rig.drive());
+    feign_rot(&mut rig.drive());
     let all = Vec::from_iter(Some(1..rig.next_index(VOLUME)));
     let mut patch = rig.gather(VOLUME, Want { extent: 0, gaps: all, ..Want::default() });
     assert!(patch.blocks.iter().all(|it| it.content == Content::Damaged));
@@ -315,7 +331,7 @@ fn a_page_outlasts_a_repair_that_has_only_damage_where_its_own_blocks_have_read_
 
     let mut rig = rig.restart(|drive| drive.garbles = None).unwrap();
     let one = Want { extent: 0, damaged: vec![1], ..Want::default() };
-    stick_a_bit(&mut rig.drive());
+    feign_rot(&mut rig.drive());
     rig.gather(VOLUME, one.clone());
     patch.want = rig.store.next_missing_block(VOLUME, 0).unwrap();
     assert!(!patch.want.gaps.is_empty(), "the page does not seem rotten");

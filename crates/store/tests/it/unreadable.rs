@@ -216,6 +216,31 @@ fn a_drive_counts_as_out_while_it_fails_every_read_and_not_for_a_bad_sector() {
     assert!(is_out_after_a_read(&mut rig), "it gives other bytes each time");
 }
 
+/// W601.
+#[test]
+fn a_drive_that_reads_as_zeros_throughout_is_out_and_none_of_its_blocks_is_taken_for_rotten() {
+    let mut rig = with_two_writes();
+    rig.drive().garbles = Some(Box::new(|_, bytes| bytes.fill(0)));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
+    assert!(rig.store.may_yet_read(VOLUME, 0), "the read would be refused");
+    rig.rest(40);
+    assert!(rig.store.has_unread(VOLUME, 0) && rig.store.usage().has_lapsed_drive);
+    assert_eq!(rig.store.stats().damaged_blocks, 0);
+    rig.drive().garbles = None;
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+    assert_eq!(rig.store.incomplete_extents(VOLUME), 0);
+}
+
+#[test]
+fn rot_is_known_for_that_though_one_copy_of_the_label_is_rotten_too() {
+    let mut rig = with_two_writes();
+    let rotten = [rig.drive().find(&block(11))[0], LABEL_BLOCKS[0]];
+    rotten.iter().for_each(|at| rig.drive().platter.blocks.get_mut(at).unwrap().fill(1));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Incomplete));
+    assert_eq!((rig.store.stats().damaged_blocks, rig.store.has_unread(VOLUME, 0)), (1, false));
+}
+
 #[test]
 fn a_block_is_waited_for_however_long_its_neighbour_has_been_unreadable() {
     let mut rig = with_unreadable_block();
