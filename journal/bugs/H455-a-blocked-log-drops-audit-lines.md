@@ -20,3 +20,7 @@ The calls that are running may each add two lines more. Lines that still wait wh
 ## Tests
 
 `a_blocked_log_keeps_the_audit_line_of_a_change`, and `a_controller_whose_log_is_blocked_refuses_changes_and_loses_no_audit_line`.
+
+## What a tester found
+
+A log that failed, and did not block, still lost its lines: see [H640](H640-a-failing-log-drops-audit-lines.md).

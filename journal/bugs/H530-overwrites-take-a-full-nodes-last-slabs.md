@@ -18,3 +18,7 @@ While no slab is spare, write-back tries those segments again whenever the log b
 ## Tests
 
 `a_stream_of_overwrites_leaves_an_exhausted_store_able_to_commit`, and that scenario.
+
+## What a tester found
+
+It was not attacked by itself. Runs of overwrites and trims of sectors on full nodes, with crashes and power cuts, left no volume without a target.

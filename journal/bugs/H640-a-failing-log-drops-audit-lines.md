@@ -19,3 +19,7 @@ A write that has audit lines is repeated until it succeeds, so they wait as they
 ## Tests
 
 `a_log_that_fails_gets_each_audit_line_once_it_recovers`.
+
+## What a tester found
+
+With the log on a full disk for 41 changes, or under `BATON_LOG=warn`, each change was logged.

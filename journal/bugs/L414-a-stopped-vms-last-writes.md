@@ -25,3 +25,7 @@ To attach the volumes for their snapshot would have kept the VM from starting if
 ## Cost
 
 One incremental backup for each stop. A VM with a schedule of its own is still not backed up while detached, but is reported as failing and overdue.
+
+## What a tester found
+
+A stopped VM's last backup could hold another VM's volume: see [W600](W600-a-stopped-vm-takes-a-strangers-disk.md).

@@ -19,3 +19,7 @@ An agent gives the name of the attachment or snapshot as the export's NBD descri
 ## Cost
 
 One more handshake for each command. An agent of 0.3.0 gives no description, and is believed as before. So is a copy's snapshot of the same name and generation, which is only read.
+
+## What a tester found
+
+It was only read. Each command that writes asks, and its attachment's name is random.

@@ -34,3 +34,7 @@ A cluster that is not finalised at 21 has no message for this. That is in the li
 ## Cost
 
 A node that starts without a drive stays down until the other copies of its volumes have been read, which is up to twice its data, spread over the cluster. It used to take a second. That was not measured at scale.
+
+## What a tester found
+
+A block rotted on two nodes under load, on real processes, and the third started without its drives. It was not written off: not with the block in a snapshot, nor in a clone's image while the survivors restarted. A rebuild refused to expel it for a snapshot whose volume had gone. With `--accept-data-loss` the block was lost, as it should be.

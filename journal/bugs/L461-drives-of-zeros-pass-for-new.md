@@ -28,3 +28,7 @@ One case is past telling: the catalog is lost too, and no other node is up to sh
 ## Tests
 
 `a_node_without_its_data_folder_writes_nothing_to_drives_that_read_as_zeros` and `a_blank_block_device_is_used_at_once_by_a_new_node_but_not_by_one_that_has_had_replicas`.
+
+## What a tester found
+
+It was only read, and no way was found to label a drive that may hide a pool. Block devices were not tried.

@@ -24,3 +24,7 @@ No command reads blocks back from a written-off drive yet.
 ## Tests
 
 `a_written_off_drive_is_not_emptied_unasked_while_no_node_has_its_blocks`.
+
+## What a tester found
+
+It was only read. A written-off block device that reads as zeros at the moment of `drive add` counts as blank, and nothing can tell it from one.

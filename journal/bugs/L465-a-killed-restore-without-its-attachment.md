@@ -34,3 +34,7 @@ It closes its NBD connections in the same way after a failure as after a success
 - the command has failed, has deleted its attachment, and is killed or cut off before it has deleted its volumes. If it lives, it names them.
 
 The tester pointed out that only version 20 must let them succeed, for the sake of a rollback. Such a command is known by its first call, so version 21 refuses it there.
+
+## What a tester found
+
+The argument stands for a controller that lets 0.3.0's command succeed. Its only later sign of success is a bare `GET`, which its `volume show` sends too. But its first call gives it away, so version 21 can refuse it, and now does.

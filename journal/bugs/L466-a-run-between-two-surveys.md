@@ -25,3 +25,10 @@ An attach reads two more rows, and writes one more if a schedule covers the VM.
 ## Tests
 
 `a_run_between_two_surveys_is_owed_a_backup` fails without the fix.
+
+## What a tester found
+
+Twelve VMs started, wrote, gained disks and stopped at random beside two workers, while the controller was killed. Two edges showed:
+
+- A VM that stops between a worker's claim and its snapshot fails that backup. Its last one waits for the retry, and `status` says so.
+- A disk that is unplugged gets no last backup. If a backup falls between that and the VM's stop, the VM's last backup lacks the disk.

@@ -58,3 +58,7 @@ The simulator's `rewinds` stories and the store's model of three replicas each c
 
 Two volumes' scattered writes filled the nodes to 92%. A revert of one let the other write again within 2 s, also with a node away, or after all had restarted.
 In [runs under faults](../loose-blocks.md#what-a-tester-found), no undone block came back. But a replica that misses over 256 rewinds is set aside, which can stop its volume ([H595](H595-too-many-missed-rewinds.md)).
+
+## What a tester found later
+
+Of 24 more reverts, at 80 to 92% full and at both versions, 13 got 507 and the rest ended within 40 s, with the right data. No overwrite of a neighbour failed. Promotions were not tried.

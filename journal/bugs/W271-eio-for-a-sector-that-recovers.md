@@ -54,3 +54,7 @@ What was left at those versions has ended, since [no member serves at them](../o
 ## What a reader of the argument found
 
 It holds for one sector, but not for its own test, in which the drive fails every read. The store probed a drive only by writing. See [the attacks](../attacks-on-limits.md).
+
+## What a tester found
+
+On real processes, drives failed every read for 42 s, or gave other bytes each time. Reads waited, and were then right: with the fault on all three nodes, on the only good copy, and on a clone's source. A drive that read as zeros gave EIO at once, which was W601.

@@ -22,3 +22,7 @@ It was first only narrowed, by a discard granularity of 4 KiB. That stays, since
 
 `trims_of_sectors_that_a_full_follower_lacks_succeed_without_snapshots` and `trims_of_sectors_go_on_under_a_snapshot_and_in_a_clone_on_full_nodes` fail without the fix. `a_full_cluster_trims_sectors_under_a_snapshot…` has real processes. The simulator's judge no longer accepts ENOSPC for any trim at version 21.
 The store's model of three replicas makes masks among snapshots, reverts, rewinds, gaps, rot and power cuts. It catches two planted bugs, and the simulator's seeds catch one of them.
+
+## What a tester found
+
+On real processes, most requests were trims and writes of sectors in a few hundred blocks. They ran beside snapshots, clones, reverts, migrations, incremental backups and a standby, while nodes were killed and cut off. Every read was right, and at 92% full no trim got ENOSPC. Salvages were not tried.

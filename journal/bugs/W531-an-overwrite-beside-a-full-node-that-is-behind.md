@@ -38,3 +38,8 @@ So that write is [parked](../parked-writes.md), and then gets ENOSPC, as any oth
 
 `an_overwrite_goes_on_beside_a_dead_node_and_a_full_one_that_is_behind`, on real processes.
 `a_full_follower_that_is_behind_takes_overwrites_of_just_the_blocks_that_it_has` does it at both versions, with and without a snapshot. It also demands that missed blocks take no room.
+
+## What a tester found
+
+The limit stands. What the full node has missed is bounded only by the others' room, and to refuse writes once one node is full would waste that.
+On real processes 1,440 overwrites of held blocks all succeeded: in a plain volume, under a snapshot, after its deletion, in a clone and after a rewind. Those queued behind a missed block waited 3 s. The data was right after the target had died.

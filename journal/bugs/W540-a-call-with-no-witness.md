@@ -24,3 +24,7 @@ The test showed a second way. A repeat at another controller has nothing to comm
 ## Tests
 
 `no_controller_confirms_a_call_that_two_racks_are_up_to_witness_and_do_not`.
+
+## What a tester found
+
+The fix was only read. No way was found to a confirmed call without its witnesses while two racks are up.

@@ -36,3 +36,7 @@ Shared runs looked like proof. But 0.2.0 resumed a run whose hold was left: by a
 So a run counts only if one backup has all of its packs, and each other user has provably built on something.
 
 That leaves two VMs from one image with such a run, once pruning has deleted each backup that shows it, and if the remaining packs of one are all among the other's. One cluster could have stored the same packs.
+
+## What a tester found
+
+Two clusters of 0.2.0 each made three backups of one name, from one image. A restore by name was refused. The first fix still gave the asking cluster its own namesake, with exit 0, and that exemption has gone.

@@ -23,3 +23,7 @@ The volume's history has the same fact, but only in the words of an event, and b
 ## Tests
 
 `a_stopped_vms_last_backup_has_no_disk_that_another_vm_has_had_since`, and the end of `a_run_between_two_surveys_is_owed_a_backup`.
+
+## What a tester found
+
+The tester's case passes on real processes.

@@ -24,3 +24,7 @@ A rotten block takes one more read, beside its eight.
 
 `a_drive_that_reads_as_zeros_throughout_is_out_and_none_of_its_blocks_is_taken_for_rotten`, and `a_read_waits_for_drives_that_take_writes_and_garble_every_read_for_long` in the simulator.
 Five tests in `garbled.rs` made blocks pass for rotten by a drive that garbled everything. It now [spares its label](../replaced-tests.md).
+
+## What a tester found
+
+Drives read as zeros for 36 s: on all nodes, beside writes, under a filling clone, and on the only good copy. Each read waited, and was right.
