@@ -31,6 +31,10 @@ const CONNECT_PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// The wait doubles from nothing, since a dying process may still accept the first dial.
 const BACKOFF_MIN: Duration = Duration::from_millis(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(128);
+/// A shard that has refused so many dials in a row, which takes about 10 s, is dialled only once in
+/// [`REST`]. It dials its peers itself when it is back, and a host [hastens](Dials::hasten) a dial that it needs.
+const REFUSALS_MAX: u32 = 80;
+const REST: Duration = Duration::from_secs(2);
 /// No I/O waits for a controller, and thousands of machines dial one that is down.
 const CONTROLLER_BACKOFF_MAX: Duration = Duration::from_millis(512);
 /// After a refusal that only an operator can mend.
@@ -64,6 +68,8 @@ struct Dial {
     state: State,
     /// Attempts since the last connection was up.
     failures: u32,
+    /// Dials in a row that were refused, and not hastened.
+    refusals: u32,
     /// Connections in a row that were up only briefly.
     flaps: u32,
     /// Its last connect had no answer.
@@ -111,7 +117,15 @@ impl Dials {
             let state = State::Waiting { until: Time(0) };
             self.dials.insert(
                 goal,
-                Dial { state, failures: 0, flaps: 0, silent: false, overdue: None, ticket: None },
+                Dial {
+                    state,
+                    failures: 0,
+                    refusals: 0,
+                    flaps: 0,
+                    silent: false,
+                    overdue: None,
+                    ticket: None,
+                },
             );
             self.next = Time(0);
         }
@@ -159,13 +173,24 @@ impl Dials {
         due
     }
 
-    /// Addresses have been learnt: tries again those that were waiting for one.
+    /// Addresses have been learnt: tries again those that were waiting for one, or resting.
     pub fn wake(&mut self) {
         for dial in self.dials.values_mut() {
-            if let State::Waiting { until: until @ NEVER } = &mut dial.state {
+            if let State::Waiting { until } = &mut dial.state
+                && (*until == NEVER || dial.refusals >= REFUSALS_MAX)
+            {
                 (*until, self.next) = (Time(0), Time(0));
             }
         }
+    }
+
+    /// Something waits for this goal. If it is resting, it is dialled now, and often for about a second.
+    pub fn hasten(&mut self, goal: Goal) {
+        let Some(dial) = self.dials.get_mut(&goal) else { return };
+        if let (State::Waiting { until }, REFUSALS_MAX..) = (&mut dial.state, dial.refusals) {
+            (*until, self.next) = (Time(0), Time(0));
+        }
+        dial.refusals = dial.refusals.min(REFUSALS_MAX - REFUSALS_MAX / 10);
     }
 
     pub fn started(&mut self, now: Time, goal: Goal, token: Token, stream: TcpStream) {
@@ -204,12 +229,16 @@ impl Dials {
     }
 
     pub fn failed(&mut self, now: Time, goal: Goal, error: &io::Error) -> Connect {
-        self.back_off(now, goal, Duration::ZERO);
-        if error.kind() == ErrorKind::ConnectionRefused {
-            Connect::Refused
-        } else {
-            Connect::Failed
+        let is_refused = error.kind() == ErrorKind::ConnectionRefused;
+        let mut at_least = Duration::ZERO;
+        if let (Goal::Shard(_), Some(dial)) = (goal, self.dials.get_mut(&goal)) {
+            dial.refusals = if is_refused { dial.refusals.saturating_add(1) } else { 0 };
+            if dial.refusals >= REFUSALS_MAX {
+                at_least = REST;
+            }
         }
+        self.back_off(now, goal, at_least);
+        if is_refused { Connect::Refused } else { Connect::Failed }
     }
 
     /// This connection is up, whoever dialled it, so any attempt of ours can end.
@@ -229,7 +258,7 @@ impl Dials {
     ) {
         if let (Some(dial), Some(span)) = (self.dials.get_mut(&goal), was_up_for) {
             dial.flaps = if span < STEADY { dial.flaps.saturating_add(1) } else { 0 };
-            dial.failures = dial.flaps;
+            (dial.failures, dial.refusals) = (dial.flaps, 0);
         }
         self.back_off(now, goal, if misconduct { MISCONDUCT_BACKOFF } else { Duration::ZERO });
     }
@@ -292,5 +321,45 @@ impl State {
             State::Waiting { until } | State::Connecting { until, .. } => *until,
             State::Open(_) => NEVER,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::NodeId;
+
+    use super::*;
+
+    const GOAL: Goal = Goal::Shard(ShardId { node: NodeId(1), index: 0 });
+
+    /// Refuses each dial for this long, and counts them.
+    fn refuse(dials: &mut Dials, now: &mut Time, span: Duration) -> usize {
+        let (until, mut count) = (*now + span, 0);
+        while *now < until {
+            for goal in dials.take_due(*now) {
+                dials.failed(*now, goal, &ErrorKind::ConnectionRefused.into());
+                count += 1;
+            }
+            *now = *now + BACKOFF_MIN;
+        }
+        count
+    }
+
+    /// T201.
+    #[test]
+    fn a_long_dead_shard_is_dialled_seldom_unless_it_is_needed_or_there_is_news() {
+        let (mut dials, mut now, second) = (Dials::new(), Time(1), Duration::from_secs(1));
+        dials.add(GOAL);
+        assert!(refuse(&mut dials, &mut now, 15 * second) >= REFUSALS_MAX as usize);
+        assert!((4..=7).contains(&refuse(&mut dials, &mut now, 10 * second)));
+        dials.wake();
+        assert_eq!(refuse(&mut dials, &mut now, BACKOFF_MIN), 1);
+        dials.hasten(GOAL);
+        assert_eq!(refuse(&mut dials, &mut now, BACKOFF_MIN), 1);
+        for _ in 0..20 {
+            assert!(refuse(&mut dials, &mut now, 2 * BACKOFF_MAX) >= 1);
+            dials.hasten(GOAL);
+        }
+        assert!(refuse(&mut dials, &mut now, 10 * second) <= 15);
     }
 }

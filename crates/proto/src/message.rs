@@ -146,7 +146,8 @@ pub enum Output {
     /// Keep a connection to this shard from now on, redialling as needed.
     Connect(ShardId),
     /// This shard has fallen silent. A new connection takes the place of the present one if the shard
-    /// answers it within [`REDIAL_TIME`](crate::limits::REDIAL_TIME).
+    /// answers it within [`REDIAL_TIME`](crate::limits::REDIAL_TIME). If it has been refusing connections,
+    /// the next dial is hastened.
     Redial(ShardId),
     /// Stop redialling this shard.
     Forget(ShardId),

@@ -82,9 +82,11 @@ impl Endpoint {
     }
 
     /// Opens a second line beside one that is up. `dials` learns of it only if it comes up too.
+    /// With none up, it only hastens the next dial.
     #[cold]
     pub(super) fn redial(&mut self, shard: ShardId) {
         let goal = Goal::Shard(shard);
+        self.dials.hasten(goal);
         if self.dials.connection(goal).is_some_and(|token| self.lines[&token].party().is_some())
             && let Some(address) = self.directory.as_ref().and_then(|known| known.address(shard))
             && let Ok((token, stream)) =
