@@ -108,6 +108,10 @@ impl Job {
 
     /// Notes that its VM is detached. Returns whether the last writes have yet to be backed up.
     pub fn stop(&mut self) -> bool {
+        if self.stop.0.is_none() {
+            // A try may have failed for the detach itself.
+            self.failure = None;
+        }
         !self.is_resting() && *self.stop.0.get_or_insert(Stop::Owed) != Stop::Made
     }
 
