@@ -26,7 +26,7 @@ Only the last was built.
 It lasts five to ten minutes, in which:
 
 - a lack of CPU condemns only after 30 s, unless a request would wait 3 s, its time in the queue included;
-- a silent peer gets four times the longest pause seen, between 0.4 and 2 s. A sick peer had 2 s already. Pauses in a row get 3 s in all.
+- a silent peer that has itself been starved gets four times its longest pause, between 0.4 and 2 s. So do all, once two nodes and a tenth of them have been ([T200](bugs/T200-one-pause-slows-every-failover.md)). A sick peer had 2 s already. Pauses in a row get 3 s in all.
 
 A pause is a gap in the times that a peer's heartbeats bear. A lost connection leaves one too, so the gap counts only if the peer's latency has risen with it. That needs no new message.
 

@@ -1477,3 +1477,8 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | Five tests of blocks that are "taken for damaged" in the store's `garbled.rs` (W601) | Their drive spares its label, since blocks are otherwise no longer marked, and the tests would not reach what they are for. Their assertions are unchanged. Two new tests have the old drive. | Not yet reviewed. |
+## Patience for suspects (T200)
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_node_that_stays_starved_or_is_otherwise_sick…`, `pauses_with_no_calm_between_them…`, `starvation_that_keeps_a_queue_waiting…` | A rack of two nodes, and not one node, first makes the fleet patient. One node no longer would, and they would then pass with no patience to end. | Not yet reviewed. |

@@ -8,7 +8,7 @@
 //! | No time at all | Its port refuses connections |
 //! | 115 ms or more without a word | Another peer is still heard, and heartbeats have been [punctual](crate::silence) |
 //! | [`SILENCE`] without a round trip | Nothing else applies |
-//! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, this shard is itself erratic, or nodes have lately been starved of CPU |
+//! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, this shard is itself erratic, or it or many nodes have lately been starved of CPU |
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -70,6 +70,8 @@ pub struct Peer {
     reviewed_latency: Duration,
     link: LinkMonitor,
     stutter: Stutter,
+    /// What its node has of [`Starvation::leeway`](crate::health::Starvation::leeway), as of the last heartbeat.
+    leeway: Option<Duration>,
     /// Its last heartbeat, to be echoed.
     to_echo: Option<Heard>,
     /// When a replica here last had it as a member, and when it last asked for heartbeats.
@@ -184,8 +186,7 @@ impl Peer {
             _ if now - self.spoke_at < HICCUP => SLACK_MAX / 2,
             _ => Duration::ZERO,
         };
-        let for_starvation = monitor.starvation().leeway().unwrap_or_default();
-        let leeway = leeway.max(for_starvation.min(self.stutter.leeway_left()));
+        let leeway = leeway.max(self.leeway.unwrap_or_default().min(self.stutter.leeway_left()));
         if silence >= SILENCE + slack.max(leeway) {
             Touch::Lost
         } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
@@ -313,6 +314,7 @@ impl Peers {
         let (old_life, old_touch, old_verdict) = (peer.life, peer.touch, peer.verdict);
         let was_stuck_for = peer.stuck_seconds();
         peer.is_gone = false;
+        self.monitor.hear(heartbeat.hearsay.0);
         peer.link.count(heartbeat.segments);
         peer.note_resends(now, heartbeat.segments);
         let heard = Heard { life, sent: heartbeat.sent, arrived: now };
@@ -323,7 +325,7 @@ impl Peers {
             let was_lost = old_life == Some(life) && old_touch == Touch::Lost;
             let may_recur = was_lost || heartbeat.is_overloaded;
             let gap = heard.sent - old.sent;
-            self.monitor.note_gap(gap, latency, may_recur);
+            self.monitor.note_gap(shard.node, gap, latency, may_recur);
             // One that is late only through its own work would take that along to the next target.
             let is_busy = heartbeat.is_overloaded && !heartbeat.verdict.is_slow();
             peer.stutter.note_gap(gap, is_busy);
@@ -426,6 +428,7 @@ impl Peers {
             self.review_the_sick();
         }
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.touch != Touch::Lost) {
+            peer.leeway = self.monitor.starvation().leeway(shard.node);
             let touch = peer.judge(now, &self.monitor);
             match (std::mem::replace(&mut peer.touch, touch), touch) {
                 (_, Touch::Lost) => self.changed.push(*shard),
@@ -455,13 +458,12 @@ impl Peers {
     /// everything nobody is heard at first, and then a heartbeat is late.
     fn lose_the_mute(&mut self, now: Time) {
         self.mute_at = None;
-        if self.monitor.starvation().is_recent() {
-            return;
-        }
         let bystander = |peer: &Peer| Bystander::new(now, peer.last_word_at(), peer.resent_at);
         let best = self.peers.values().map(bystander).max().unwrap_or(Bystander::Unheard);
         let Some(patience) = self.punctuality.patience(best, self.monitor.slack()) else { return };
-        let is_prompt = |peer: &Peer| peer.touch > Touch::Lost && !peer.verdict.is_sick();
+        let is_prompt = |peer: &Peer| {
+            peer.touch > Touch::Lost && !peer.verdict.is_sick() && peer.leeway.is_none()
+        };
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| is_prompt(peer)) {
             let mut due = peer.last_word_at() + patience;
             if due <= now {

@@ -85,6 +85,20 @@ pub struct Heartbeat {
     pub needed: bool,
     /// How many small requests a volume may keep in flight, while busy ones crowd the sender's CPU.
     pub share: crate::Since<19, Option<u16>>,
+    pub hearsay: crate::Since<21, Hearsay>,
+}
+
+/// What the sender of a heartbeat has seen of third nodes' starvation. Each heartbeat tells of one in turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hearsay {
+    /// Version 20 has none.
+    #[default]
+    Unsaid,
+    Calm,
+    Starved {
+        node: crate::NodeId,
+        pause_ms: u16,
+    },
 }
 
 /// What the sender of a heartbeat knows of its receiver.

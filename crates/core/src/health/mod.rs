@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::{HICCUP, REPLICAS};
+use baton_proto::peer::Hearsay;
 use baton_proto::{NodeId, Time};
 
 pub use self::cpu::CpuMonitor;
@@ -34,8 +35,7 @@ pub use self::judge::{FAR_SLOWER, is_far_slower};
 use self::judge::{Judge, Norm};
 pub use self::link::LinkMonitor;
 use self::load::LoadMonitor;
-use self::starvation::Starvation;
-pub use self::starvation::Stutter;
+pub use self::starvation::{Starvation, Stutter};
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
 
@@ -171,13 +171,18 @@ impl Monitor {
         self.latency.add(latency.total());
         self.jitter.add(latency.jitter().min(ANSWER_TIME + JITTER));
 
-        self.starvation.pass(elapsed);
         let is_starved =
             |verdict| matches!(verdict, Verdict::Sick(it) if it.symptom == Symptom::Cpu);
-        let is_our_turn = self.starvation.is_recent() && self.judge.is_starved();
-        if is_our_turn || peers.iter().any(|peer| is_starved(peer.verdict)) {
-            self.starvation.note_starved_node();
+        for peer in peers.iter().filter(|peer| is_starved(peer.verdict)) {
+            self.starvation.note_starved_peer(peer.node);
         }
+        if lateness >= ANSWER_TIME {
+            self.starvation.note_own(lateness);
+        }
+        if self.judge.is_starved() {
+            self.starvation.note_own(Duration::ZERO);
+        }
+        self.starvation.tick(elapsed, || count_nodes(peers));
 
         self.unjudged += elapsed;
         let whole = norm(peers, |it| it.latency.max(it.best_links), LinkMonitor::worst_latency);
@@ -206,10 +211,14 @@ impl Monitor {
 
     /// A peer's heartbeats have had this gap by its own clock, and it now advertises this `latency`. Those
     /// that were lost with a connection leave a gap too, but only a pause shows in the latency.
-    pub fn note_gap(&mut self, gap: Duration, latency: Duration, may_recur: bool) {
+    pub fn note_gap(&mut self, node: NodeId, gap: Duration, latency: Duration, may_recur: bool) {
         if gap <= 2 * Envelope::RISE * latency {
-            self.starvation.note_pause(gap, may_recur);
+            self.starvation.note_pause(node, gap, may_recur);
         }
+    }
+
+    pub fn hear(&mut self, hearsay: Hearsay) {
+        self.starvation.hear(hearsay);
     }
 
     pub fn starvation(&self) -> &Starvation {
@@ -272,6 +281,10 @@ fn norm(
     Some(Norm { typical, common: common_latency(peers, lately) })
 }
 
+fn count_nodes(peers: &[PeerSample]) -> usize {
+    BTreeSet::from_iter(peers.iter().map(|peer| peer.node)).len()
+}
+
 /// The median. Of two peers it is the slower, since a commit without this shard needs both.
 fn typical_latency(mut latencies: Vec<Duration>) -> Option<Duration> {
     latencies.sort_unstable();
@@ -281,7 +294,7 @@ fn typical_latency(mut latencies: Vec<Duration>) -> Option<Duration> {
 /// The worst that more than half of the peers have each had at some time lately. Fewer than three
 /// nodes show no pattern, since each may take a bad link to this shard for its own.
 fn common_latency(peers: &[PeerSample], lately: fn(&LinkMonitor) -> Duration) -> Duration {
-    if BTreeSet::from_iter(peers.iter().map(|peer| peer.node)).len() < REPLICAS {
+    if count_nodes(peers) < REPLICAS {
         return Duration::ZERO;
     }
     let mut worst: Vec<_> = peers.iter().map(|peer| lately(peer.link)).collect();

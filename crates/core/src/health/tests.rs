@@ -150,7 +150,7 @@ fn hiccups_are_forgiven_unless_they_fill_a_third_of_the_time() {
 #[test]
 fn starvation_is_excused_only_until_it_has_kept_a_queue_waiting() {
     let (mut rig, starved) = (Rig::default(), Conditions { lateness: ms(40), ..calm() });
-    rig.monitor.note_gap(ms(1000), ms(1000), true);
+    rig.monitor.note_gap(NodeId(0), ms(1000), ms(1000), true);
     rig.run(2 * LASTING, starved);
     rig.monitor.note_backlog(RECENT);
     assert_eq!(rig.run(RECENT, starved), Verdict::Suspect, "that queue was older than the trouble");

@@ -95,6 +95,7 @@ impl<S: Store + 'static> Shard<S> {
             segments,
             needed: peer.is_needed(),
             share: Since(cx.sharing.share()),
+            hearsay: Since(monitor.starvation().tell(to.node)),
         };
         // An echo has room for one mark. The peer reads them all before anything else of ours.
         if let Some(echo) = &heartbeat.echo {

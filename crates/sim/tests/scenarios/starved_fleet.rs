@@ -234,6 +234,28 @@ fn pauses_that_go_round_move_only_the_first_racks_targets() -> Verdict {
         .try_for_each(|((lasts, every), seed)| goes_round(seed, Fault::Pause, lasts, every))
 }
 
+/// T200.
+#[test]
+fn one_nodes_pause_slows_no_later_failover_of_other_nodes() -> Verdict {
+    let stall = |is_paused: bool| -> Verdict<Duration> {
+        let mut fleet = Fleet::new(0)?;
+        if is_paused {
+            fleet.world.inflict(Fault::Pause(0), ms(600));
+        }
+        fleet.write_for(ms(12_000))?;
+        let (rack, rest): (Vec<_>, Vec<_>) =
+            fleet.world.everyone().into_iter().partition(|it| rack(1).contains(it));
+        fleet.world.partition(&rack, &rest, FOREVER);
+        fleet.longest_wait = Duration::ZERO;
+        fleet.write_for(ms(2500))?;
+        Ok(fleet.longest_wait)
+    };
+    let (calm, after_a_pause) = (stall(false)?, stall(true)?);
+    println!("a silent rack stalls for {calm:?}, and for {after_a_pause:?} after a pause");
+    assert!(after_a_pause <= calm + ms(50));
+    Ok(())
+}
+
 #[test]
 fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_targets_once() -> Verdict
 {
@@ -247,7 +269,9 @@ fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_target
     ];
     faults.into_iter().try_for_each(|(fault, within)| {
         let mut fleet = Fleet::light(0)?;
-        fleet.world.inflict(Fault::Starve(0, ms(1000)), ms(4000));
+        rack(0)
+            .into_iter()
+            .for_each(|it| fleet.world.inflict(Fault::Starve(it, ms(1000)), ms(4000)));
         fleet.write_for(ms(20_000))?;
         fleet.world.inflict(fault, FOREVER);
         fleet.write_for(within)?;
@@ -255,7 +279,7 @@ fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_target
         let world = &mut fleet.world;
         world.volumes().into_iter().for_each(|volume| world.request(Verb::Write, volume, 0..8));
         world.run_for(ms(1000))?;
-        fleet.assert_only_slowed(&[0, SICK]);
+        fleet.assert_only_slowed(&[rack(0), vec![SICK]].concat());
         let world = &fleet.world;
         let stays = |volume: &VolumeId| world.targets(*volume).last() == Some(&SICK);
         assert_eq!(world.volumes().into_iter().find(stays), None);
@@ -263,7 +287,7 @@ fn a_node_that_stays_starved_or_is_otherwise_sick_in_a_shortage_loses_its_target
     })
 }
 
-/// T87. One pause makes the fleet patient. In the story another node is then starved, and one of its
+/// T87. A rack's pause makes the fleet patient. In the story another node is then starved, and one of its
 /// volumes has a long queue.
 fn is_not_waited_out(story: impl Fn(&mut Fleet, Pid) -> Verdict) -> Verdict {
     const SICK: Pid = 2;
@@ -271,7 +295,7 @@ fn is_not_waited_out(story: impl Fn(&mut Fleet, Pid) -> Verdict) -> Verdict {
         world.volumes().into_iter().find(|volume| world.targets(*volume).last() == Some(&SICK))
     };
     let mut fleet = Fleet::light(0)?;
-    fleet.world.inflict(Fault::Pause(0), ms(1000));
+    rack(0).into_iter().for_each(|node| fleet.world.inflict(Fault::Pause(node), ms(1000)));
     fleet.write_for(ms(15_000))?;
     let busy = served(&fleet.world).expect("each node has targets");
     let queue = fleet.queues.entry(busy).or_default();
@@ -281,7 +305,7 @@ fn is_not_waited_out(story: impl Fn(&mut Fleet, Pid) -> Verdict) -> Verdict {
     // A target shows only by serving.
     fleet.queues.values_mut().for_each(|queue| queue.unanswered += 1);
     story(&mut fleet, SICK)?;
-    fleet.assert_only_slowed(&[0, SICK]);
+    fleet.assert_only_slowed(&[rack(0), vec![SICK]].concat());
     assert_eq!(served(&fleet.world), None, "the starved node has kept a target");
     Ok(())
 }
