@@ -13,7 +13,7 @@ use crate::{ReplicaId, Reply, Request, Salvaged, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     Replica(Envelope),
     /// A request from someone who can't reach the target.
     Relay {

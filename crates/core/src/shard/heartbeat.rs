@@ -104,10 +104,13 @@ impl<S: Store + 'static> Shard<S> {
                     Some(Echo { mark: Some(mark), sent: MORE_MARKS, ..*echo }),
                     Default::default(),
                 );
-                cx.send_peer(to, PeerMessage::Heartbeat(Heartbeat { echo, segments, ..heartbeat }));
+                cx.send_peer(
+                    to,
+                    PeerMessage::Heartbeat(Heartbeat { echo, segments, ..heartbeat }.into()),
+                );
             }
         }
-        cx.send_peer(to, PeerMessage::Heartbeat(heartbeat));
+        cx.send_peer(to, PeerMessage::Heartbeat(heartbeat.into()));
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: ShardId, heartbeat: &Heartbeat) {

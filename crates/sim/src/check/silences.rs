@@ -66,11 +66,9 @@ impl Silences {
         let was_silent = match input {
             // That lasts until the next answer.
             Input::Link(_) => is_hasty && self.answers.remove(&(to, from)).is_some(),
-            Input::Message(Message::Peer(PeerMessage::Heartbeat(Heartbeat {
-                boot,
-                echo: Some(echo),
-                ..
-            }))) => {
+            Input::Message(Message::Peer(PeerMessage::Heartbeat(heartbeat)))
+                if let Heartbeat { boot, echo: Some(echo), .. } = &**heartbeat =>
+            {
                 let answer = Answer {
                     boots: [echo.boot, *boot],
                     asked: echo.sent,

@@ -53,7 +53,7 @@ impl Run {
             let mark = Some(Mark { run: 1, boot, position: Position(1) });
             let heartbeat =
                 Heartbeat { boot, disk, sent: self.1, mark, health, ..Heartbeat::default() };
-            let message = Message::Peer(PeerMessage::Heartbeat(heartbeat));
+            let message = Message::Peer(PeerMessage::Heartbeat(heartbeat.into()));
             self.0.handle_message(self.1, Party::Shard(shard(peer)), message);
         }
     }
