@@ -41,6 +41,7 @@ use crate::numbers::Numbers;
 use crate::reception::Reception;
 use crate::reception::history::Takeovers;
 use crate::reception::joins::Admissions;
+use crate::reception::relay::Relay;
 use crate::reception::testimony::Testimony;
 use crate::recovery::Rebuilder;
 use crate::recovery::v18::OldRebuilds;
@@ -422,8 +423,10 @@ impl Controller {
         let takeovers = Takeovers::new(&catalog, &targets, &fleet);
         let admissions = Admissions::new(&catalog, &links, &fleet, &registrar, &keys, &exports);
         let testimony = Testimony::new(&catalog, &links, &fleet, &marks);
+        let relay = Relay::new(&links, &fleet, &versions, &write_offs);
         let reception = Reception::new(
             &testimony,
+            &relay,
             &links,
             &fleet,
             &registrar,

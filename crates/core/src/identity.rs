@@ -78,6 +78,37 @@ impl Notes {
     }
 }
 
+/// All that an [`Identity`] has left on its disk.
+pub struct Saved {
+    notes: Option<Notes>,
+    final_answers: BTreeMap<VolumeId, Remembered>,
+    unshown: BTreeMap<DiskId, Vec<Mark>>,
+}
+
+impl Saved {
+    pub fn read(bytes: &[u8]) -> Self {
+        let (notes, rest) = postcard::take_from_bytes::<Notes>(bytes).ok().unzip();
+        let (final_answers, rest) =
+            rest.and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
+        let unshown = postcard::from_bytes(rest).unwrap_or_default();
+        Self { notes, final_answers, unshown }
+    }
+
+    pub fn disk(&self) -> Option<DiskId> {
+        self.notes.as_ref().map(|it| it.disk)
+    }
+
+    pub fn final_answer(&self, volume: VolumeId) -> Option<&Remembered> {
+        self.final_answers.get(&volume)
+    }
+
+    /// Those that it would show that disk.
+    pub fn marks_of(&self, disk: DiskId) -> Vec<Mark> {
+        let highest = self.notes.as_ref().and_then(|it| it.witnessed.get(&disk));
+        self.unshown.get(&disk).into_iter().flatten().chain(highest).copied().collect()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Witness {
     Catalog,
@@ -120,10 +151,7 @@ impl Identity {
         spare: DiskId,
         bookmark: Option<Bookmark>,
     ) -> Self {
-        let (found, rest) = postcard::take_from_bytes::<Notes>(store.notes()).ok().unzip();
-        let (final_answers, rest) =
-            rest.and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
-        let unshown = postcard::from_bytes(rest).unwrap_or_default();
+        let Saved { notes: found, final_answers, unshown } = Saved::read(store.notes());
         let fresh = found.is_none();
         let mut notes = found.unwrap_or(Notes { disk: spare, ..Notes::default() });
         notes.begin_run(boot, store.flushed());
@@ -201,6 +229,10 @@ impl Identity {
 
     pub fn doubts(&self, volume: VolumeId) -> bool {
         self.notes.in_doubt.contains(&volume)
+    }
+
+    pub fn doubts_after(&self, volume: VolumeId) -> impl Iterator<Item = VolumeId> {
+        self.notes.in_doubt.range(volume..).copied().filter(move |it| *it > volume)
     }
 
     pub fn has_doubts(&self) -> bool {

@@ -34,4 +34,5 @@ mod rereads;
 pub mod shard;
 mod silence;
 pub mod store;
+pub mod transcript;
 mod tuning;

@@ -1,8 +1,10 @@
-//! Asking the controllers to approve a write-off, for a node that has yet to start its shards.
+//! Asking the controllers to approve a write-off, for a node that has yet to start its shards. Meanwhile
+//! it tells them what it can, so that its volumes go on without it.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use baton_core::transcript::Transcripts;
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, now, until};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, WriteOff};
 use baton_proto::gateway::{ControlMessage, Forwarded};
@@ -11,6 +13,7 @@ use baton_proto::{Link, Message, Party, Time};
 use mio::{Events, Poll};
 
 use crate::Config;
+use crate::catalog_marks::CatalogMarks;
 use crate::deposits::Deposits;
 
 /// The node speaks as a shard that no node has, so that nothing meant for a real one waits for it.
@@ -19,6 +22,8 @@ const NO_SHARD: u16 = u16::MAX;
 pub struct Approval {
     me: Party,
     wanted: WriteOff,
+    transcripts: Transcripts,
+    catalog_marks: CatalogMarks,
     poll: Poll,
     endpoint: Endpoint,
     directory: Directory,
@@ -27,7 +32,12 @@ pub struct Approval {
 }
 
 impl Approval {
-    pub fn ask(config: &Config, credentials: &Credentials, wanted: WriteOff) -> io::Result<Self> {
+    pub fn ask(
+        config: &Config,
+        credentials: &Credentials,
+        wanted: WriteOff,
+        transcripts: Transcripts,
+    ) -> io::Result<Self> {
         let (poll, place) =
             (Poll::new()?, Place { address: config.address, listen: None, shard: 0 });
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
@@ -36,6 +46,8 @@ impl Approval {
         Ok(Self {
             me: credentials.identity().party(NO_SHARD),
             wanted,
+            transcripts,
+            catalog_marks: CatalogMarks::open(&config.data),
             poll,
             endpoint,
             directory,
@@ -78,6 +90,17 @@ impl Approval {
                         _ if approves => Ok(Done::Drives(Vec::new())),
                         Command::Roster(command) => self.directory.obey(command),
                         Command::Deposit(command) => self.deposits.obey(command),
+                        // A controller that has rebooted may need this node's word to use its catalog.
+                        Command::CatalogMark => {
+                            Ok(Done::CatalogMark(self.directory.catalog_mark()))
+                        }
+                        Command::FlushedCatalogMarks => {
+                            Ok(Done::CatalogMarks(self.catalog_marks.list()))
+                        }
+                        Command::FlushCatalogMark(mark) => self.catalog_marks.flush(mark),
+                        Command::AnswerQuestions(it) => {
+                            Ok(Done::Answers(self.transcripts.answer(it)))
+                        }
                         _ => Err(CommandError::Late),
                     };
                     self.send(from, AdminMessage::Done { tag, result });

@@ -12,6 +12,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use baton_core::store::prelude::*;
+use baton_core::transcript::Transcripts;
 use baton_net::{Credentials, entropy, now};
 use baton_proto::Since;
 use baton_proto::admin::WriteOff;
@@ -48,8 +49,9 @@ pub fn open(
         let found = Finding::new(&replayed, &mut drives);
         cleared.retain(|name| found.drives.get(name).is_none_or(Option::is_none));
         if found.wanted.is_some() && !approved.as_ref().is_some_and(|it| it.covers(&found)) {
+            let transcripts = Replayed::transcripts(&replayed, drives.are_all_in_place());
             drop((replayed, drives));
-            approved = match wait(config, credentials, stamp, &cleared, &found)? {
+            approved = match wait(config, credentials, stamp, &cleared, &found, transcripts)? {
                 true => Some(found.and(approved)),
                 false => None,
             };
@@ -94,6 +96,7 @@ fn wait(
     stamp: Stamp,
     cleared: &BTreeSet<String>,
     asked: &Finding,
+    transcripts: Transcripts,
 ) -> Result<bool, Error> {
     let wanted = WriteOff { id: entropy(), ..asked.wanted.clone().expect("it lacks something") };
     let what = &wanted.what;
@@ -107,7 +110,7 @@ fn wait(
         ),
     }
     baton_daemon::announce_start();
-    let mut approval = Approval::ask(config, credentials, wanted)?;
+    let mut approval = Approval::ask(config, credentials, wanted, transcripts)?;
     let (mut replay_at, mut last) = (now(), None);
     let mut has_changed = |mut drives: Drives| {
         let start = now();

@@ -643,6 +643,12 @@ pub enum Command {
     /// To a shard: like `Copies`, but its replica counts as being verified until it has been read through.
     /// That begins with the first of these commands for each `cause`. Since version 21.
     Reread { volume: VolumeId, cause: u64 },
+    /// To a shard: what its replicas in doubt have yet to hear from this node, a page at a time. Since version 21.
+    OpenQuestions { to: NodeId, after: VolumeId },
+    /// To a node that can't start. It leaves out those that its drives can't answer. Since version 21.
+    AnswerQuestions(Vec<crate::relay::Question>),
+    /// To the shard that asked. Since version 21.
+    TakeAnswers(Vec<crate::relay::Answer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -690,6 +696,8 @@ pub enum Done {
     Reaches(bool),
     StrayDevices(Vec<(Generation, String)>),
     CatalogMarks(Vec<CatalogMark>),
+    Questions(Vec<crate::relay::Question>),
+    Answers(Vec<crate::relay::Answer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -58,6 +58,7 @@ pub enum Bug {
     BaseGoesWithAnyHeir,
     BasesAreConfused,
     RebootIsTrusted,
+    AbsentLogIsDestroyed,
     BookmarkIsIgnored,
     WitnessesAreIgnored,
     DemotionNotJoint,

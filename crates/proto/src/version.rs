@@ -58,6 +58,8 @@ impl Version {
     pub const REREADS: Self = Self(21);
     /// A node can ask whether it is new, and be told to add a drive only if that is blank.
     pub const BLANK_DRIVES: Self = Self(21);
+    /// A node that waits for a write-off answers replicas in doubt, through a controller.
+    pub const RELAYED_RECALLS: Self = Self(21);
     /// A store keeps the scattered blocks of snapshots and clones in cells of 4 KiB.
     pub const LOOSE_BLOCKS: Self = Self(21);
     /// The edge of a trim can be logged as a mask of zeroed sectors, which needs no room.

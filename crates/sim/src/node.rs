@@ -10,6 +10,7 @@ use std::io;
 use baton_core::shard::{Bookmark, Memory, Shard};
 use baton_core::store::prelude::*;
 use baton_core::store::{Incomplete, Store, StoreEvent};
+use baton_core::transcript::Transcripts;
 use baton_proto::admin::HeldReplica;
 use baton_proto::health::TcpSample;
 use baton_proto::planted::Tripwire;
@@ -92,6 +93,8 @@ pub struct Node {
     before_write_off: Option<(Roster, Vec<u64>)>,
     /// What it has listed in its request, while it stays down for a write-off.
     held: Option<Vec<HeldReplica>>,
+    /// What it tells replicas in doubt meanwhile.
+    transcripts: Transcripts,
     next_bay: Bay,
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
@@ -150,6 +153,7 @@ impl Node {
             has_lost_roster: false,
             before_write_off: None,
             held: None,
+            transcripts: Transcripts::default(),
             next_bay: drives.count,
             flushed: Vec::new(),
             work: Work::default(),
@@ -211,7 +215,8 @@ impl Node {
         approval: Approval,
         dice: &mut Dice,
     ) -> Verdict<Option<Vec<ShardStore<SimQueue>>>> {
-        let (listed, mut held) = (self.held.take(), None);
+        let (listed, mut held, mut transcripts) = (self.held.take(), None, Transcripts::default());
+        self.transcripts = Transcripts::default();
         let has_all_drives = self.roster != Roster::default()
             && self.drives().all(|it| !it.is_unplugged() && !it.is_dead());
         let mut open = || -> Result<_, Box<dyn Error>> {
@@ -225,6 +230,7 @@ impl Node {
             if writes_off && approval != Approval::Given {
                 held = Replayed::held(&shards, has_all_drives);
                 if approval == Approval::Refused || held != listed {
+                    transcripts = Replayed::transcripts(&shards, has_all_drives);
                     return Ok(None);
                 }
             }
@@ -243,7 +249,7 @@ impl Node {
                 Ok(Some(stores))
             }
             Ok(None) => {
-                self.held = held;
+                (self.held, self.transcripts) = (held, transcripts);
                 Ok(None)
             }
             Err(_) if self.drives().any(|drive| drive.is_unplugged()) => Ok(None),
@@ -318,7 +324,7 @@ impl Node {
             drive.advance(now);
             if loses_power { drive.lose_power() } else { drive.abandon() }
         }
-        (self.pool, self.before_write_off) = (None, None);
+        (self.pool, self.before_write_off, self.transcripts) = Default::default();
         if loses_power {
             self.bookmarks.fill(None);
         }
@@ -559,6 +565,10 @@ impl Node {
 
     pub fn held(&self) -> Option<&[HeldReplica]> {
         self.held.as_deref()
+    }
+
+    pub fn transcripts(&self) -> &Transcripts {
+        &self.transcripts
     }
 
     pub fn wants_write_off(&self) -> bool {

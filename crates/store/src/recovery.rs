@@ -11,8 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
+use baton_core::transcript::{LogEnd, Transcript, Transcripts};
 use baton_proto::admin::HeldReplica;
 use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::planted::Bug;
 use baton_proto::{Position, UnknownVersion, Version};
 use bytes::Bytes;
 
@@ -198,7 +200,7 @@ impl<D: Device> Replayed<D> {
     /// As in [`baton_proto::admin::WriteOff`]. If `has_all_drives`, no drive is away: each is in its
     /// place, though it may be empty or old. What those lack is then destroyed, and not at stake.
     pub fn held(shards: &[Self], has_all_drives: bool) -> Option<Vec<HeldReplica>> {
-        let is_final = has_all_drives && !shards.iter().any(Self::has_failed_reads);
+        let is_final = Self::is_loss_final(shards, has_all_drives);
         let mut held = Vec::new();
         for shard in shards {
             if !is_final && !shard.has_whole_log() {
@@ -216,6 +218,31 @@ impl<D: Device> Replayed<D> {
             }
         }
         Some(held)
+    }
+
+    /// What each shard can tell replicas in doubt before it starts. `has_all_drives` is as for [`Self::held`].
+    pub fn transcripts(shards: &[Self], has_all_drives: bool) -> Transcripts {
+        let is_final =
+            Self::is_loss_final(shards, has_all_drives) || Bug::AbsentLogIsDestroyed.is_planted();
+        let transcribe = |shard: &Self| {
+            let end = match shard.has_whole_log() {
+                true => LogEnd::Read,
+                false => is_final.then_some(LogEnd::Destroyed)?,
+            };
+            let index = &shard.index;
+            let mut transcript = Transcript::new(index.notes(), end, index.tombstones().clone());
+            for (volume, copy) in index.copies() {
+                let replica = copy.replica();
+                let unapplied = Vec::from_iter(replica.unapplied.iter().map(|it| &it.entry));
+                transcript.add_copy(volume, &replica.state, replica.vote, &unapplied);
+            }
+            Some(transcript)
+        };
+        Transcripts::new(shards.iter().map(transcribe).collect())
+    }
+
+    fn is_loss_final(shards: &[Self], has_all_drives: bool) -> bool {
+        has_all_drives && !shards.iter().any(Self::has_failed_reads)
     }
 
     /// Whether it lacks something that a drive has failed to read, and may yet give.

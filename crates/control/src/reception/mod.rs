@@ -5,6 +5,7 @@
 
 pub mod history;
 pub mod joins;
+pub mod relay;
 pub mod testimony;
 
 use std::collections::HashMap;
@@ -19,6 +20,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use self::history::Takeovers;
 use self::joins::{Admissions, HostAdmission, NodeAdmission, NodeJoins};
+use self::relay::Relay;
 use self::testimony::Testimony;
 use crate::keys::Keys;
 use crate::members::{
@@ -45,6 +47,7 @@ struct Machines {
 part! {
     pub struct Reception {
         testimony: Arc<Testimony>,
+        relay: Arc<Relay>,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
@@ -124,6 +127,7 @@ impl Reception {
                 if let Some(admission) = machines.nodes.get(&shard.node) {
                     let report = Arc::from(report);
                     self.testimony.hear(shard, &report);
+                    self.relay.hear(shard, &report);
                     self.takeovers.record(shard, &report);
                     admission.handle_report(shard, report);
                 }

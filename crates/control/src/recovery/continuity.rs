@@ -10,7 +10,7 @@ use baton_daemon::ClusterVersion;
 use baton_plan::rebuild::continuity::{Poll, bears};
 use baton_proto::admin::{AdminMessage, CatalogMark, Command, Done};
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{Identity, NodeId, Role, Version};
+use baton_proto::{Identity, NodeId, Party, Role, Version};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -157,7 +157,9 @@ impl Continuity {
             true => self.poll().await?,
             false => Default::default(),
         };
-        let of_heard = heard.iter().map(|(name, _)| self.with_flushed_marks(name, None));
+        let of_heard = heard.iter().map(|(name, _)| {
+            self.with_flushed_marks(name, Machine::Node(NodeId::named(name)).party(), None)
+        });
         let of_heard = join_all(Vec::from_iter(of_heard)).await;
         marks.extend(heard.iter().filter_map(|(name, mark)| Some((name.clone(), (*mark)?))));
         marks.extend(of_heard.into_iter().flatten().flatten());
@@ -243,11 +245,13 @@ impl Continuity {
     async fn poll(&self) -> Result<(Poll, Vec<(String, CatalogMark)>)> {
         let mut nodes = self.catalog.all::<Node>("").await?;
         nodes.retain(|node| node.mode != NodeMode::Removed);
+        // One that waits for a write-off answers too.
+        let reached = self.links.nodes();
         let ask = async |node: &Node| {
-            let party = Machine::Node(node.id()).party();
+            let party = *reached.get(&node.id())?;
             match self.links.command_if_alive(party, Command::CatalogMark).await {
                 Some(Ok(Done::CatalogMark(mark))) => {
-                    self.with_flushed_marks(&node.name, mark).await
+                    self.with_flushed_marks(&node.name, party, mark).await
                 }
                 _ => None,
             }
@@ -272,11 +276,11 @@ impl Continuity {
     async fn with_flushed_marks(
         &self,
         name: &str,
+        party: Party,
         shown: Option<CatalogMark>,
     ) -> Option<Vec<(String, CatalogMark)>> {
         let mut marks = Vec::from_iter(shown);
         if self.version.get() >= Version::FLUSHED_MARKS {
-            let party = Machine::Node(NodeId::named(name)).party();
             match self.links.command_if_alive(party, Command::FlushedCatalogMarks).await {
                 Some(Ok(Done::CatalogMarks(flushed))) => marks.extend(flushed),
                 _ => return None,

@@ -14,6 +14,8 @@
 //! Answers only ever hold a replica back, so one from a member that is in doubt itself, or whose
 //! disk is known to be old, is as welcome as any. `journal/bugs/L1-old-disks.md` has the argument.
 //!
+//! A node that waits for a write-off answers [through a controller](crate::transcript).
+//!
 //! For a member that a salvage has frozen, its shard repeats its final answer. Nobody can catch up
 //! with that one, so if its log is the longest, only an operator's word ends the doubt.
 
@@ -21,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::Progress;
 use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
+use baton_proto::relay::Question;
 use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
 use baton_proto::{Index, ReplicaId, Succession, VolumeId, is_quorum};
 
@@ -110,14 +113,8 @@ impl Doubt {
         if self.ask_at <= cx.now {
             self.ask_at = cx.now + backoff(ANSWER_TIME, self.tries);
             self.tries += 1;
-            let own = group.remembered(cx);
-            let survey = self.survey(&own);
-            let (boot, is_second) = (cx.identity.boot, self.is_second_round);
-            let recall = Recall { boot, is_second, last: own.last, applied: survey.applied };
-            let members = survey.members.iter().chain(&survey.pending).map(|it| it.shard);
-            let others = self.callers.iter().chain(self.witnessed.keys().flatten());
-            let shards = members.chain(group.placed).chain(others.copied());
-            for shard in BTreeSet::from_iter(shards) {
+            let (recall, shards) = self.round(cx, group);
+            for shard in shards {
                 cx.need_peer(shard);
                 // A peer that is in touch has had its chance to condemn the disk.
                 if cx.peers.touch(shard) > Touch::Lost {
@@ -126,6 +123,29 @@ impl Doubt {
             }
         }
         group.wake_by(cx, self.ask_at);
+    }
+
+    /// This round's question, and whom it is for.
+    fn round(&self, cx: &Context, group: &Group) -> (Recall, BTreeSet<ShardId>) {
+        let own = group.remembered(cx);
+        let survey = self.survey(&own);
+        let (boot, is_second) = (cx.identity.boot, self.is_second_round);
+        let recall = Recall { boot, is_second, last: own.last, applied: survey.applied };
+        let members = survey.members.iter().chain(&survey.pending).map(|it| it.shard);
+        let others = self.callers.iter().chain(self.witnessed.keys().flatten());
+        (recall, members.chain(group.placed).chain(others.copied()).collect())
+    }
+
+    /// What a controller may carry to shards that can't start. A shard that runs would keep a mark of
+    /// our run, for the sake of any copy of this disk. Here the catalog must.
+    pub fn open_questions(&self, cx: &Context, group: &Group) -> Vec<Question> {
+        if self.is_informed() || !cx.identity.is_vouched_for_by_catalog() {
+            return Vec::new();
+        }
+        let (recall, mut shards) = self.round(cx, group);
+        shards.retain(|it| *it != cx.id && !self.answers.contains_key(it));
+        let (volume, from, disk) = (group.volume, group.me, cx.disk());
+        shards.into_iter().map(|to| Question { volume, from, disk, to, recall }).collect()
     }
 
     pub fn handle_answer(
@@ -444,7 +464,7 @@ pub fn answer(cx: &Context, volume: VolumeId, recall: Recall, copy: Option<Remem
     Body::Recalled(Box::new(Recalled { boot, is_second, disk, tombstone, copy }))
 }
 
-fn remembered<'a>(
+pub fn remembered<'a>(
     state: &State,
     vote: Vote,
     unapplied: impl Iterator<Item = &'a Entry>,

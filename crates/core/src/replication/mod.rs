@@ -24,12 +24,13 @@ mod vacancy;
 
 use baton_proto::admin::{Busy, Progress, Report, Served, Takeover};
 use baton_proto::peer::{Appended, Body, Patch, PeerMessage, Remembered};
+use baton_proto::relay::{Answer, Question};
 use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
 use self::demotion::Reinstatement;
 use self::doubt::Doubt;
-pub use self::doubt::answer_without_replica;
+pub use self::doubt::{answer_without_replica, remembered};
 use self::election::Election;
 use self::group::Group;
 use self::intake::Intake;
@@ -273,6 +274,21 @@ impl Replica {
     pub fn handle_progress(&mut self, cx: &mut Context, progress: Progress) {
         if let Some(doubt) = &mut self.doubt {
             doubt.handle_progress(cx, &mut self.group, progress);
+        }
+    }
+
+    pub fn open_questions(&self, cx: &Context) -> Vec<Question> {
+        self.doubt.iter().flat_map(|doubt| doubt.open_questions(cx, &self.group)).collect()
+    }
+
+    /// It may have been long on its way, so it counts only if its question is still open.
+    pub fn handle_relayed_answer(&mut self, cx: &mut Context, answer: Answer) {
+        let key = |it: &Question| (it.from, it.to, it.recall.boot, it.recall.is_second);
+        if self.open_questions(cx).iter().any(|it| key(it) == key(&answer.question))
+            && let Some(doubt) = &mut self.doubt
+        {
+            doubt.handle_answer(cx, &mut self.group, answer.question.to, answer.recalled);
+            self.review_doubt(cx, Doubt::weigh);
         }
     }
 

@@ -123,6 +123,10 @@ impl<S: Store + 'static> Shard<S> {
                 let until = self.cx.now + AWAY_FOR_GOOD;
                 return Ok(Done::Lacks(self.cx.store.reserve(volume, bytes, base, until)));
             }
+            Command::OpenQuestions { to, after } => {
+                return Ok(Done::Questions(self.open_questions(to, after)));
+            }
+            Command::TakeAnswers(answers) => answers.into_iter().for_each(|it| self.take_answer(it)),
             Command::Expelled(members) => self.cx.absences.note_expelled(members),
             question => return self.inventory(&question).ok_or(CommandError::Unsupported),
         }

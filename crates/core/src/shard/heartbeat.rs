@@ -19,7 +19,7 @@ const MORE_MARKS: baton_proto::Time = baton_proto::Time(0);
 impl<S: Store + 'static> Shard<S> {
     /// Gives the disk a new identity, because it has lost some of what it once held. Its replicas
     /// cease to be members, and their data is kept for their successors to start from.
-    fn quarantine(&mut self) {
+    pub(super) fn quarantine(&mut self) {
         self.report_loss();
         self.cx().renew_identity();
         self.load_all();

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use baton_core::store::prelude::*;
 use baton_plan::release::{AtStake, Others, Wait, may_release};
-use baton_proto::admin::HeldReplica;
+use baton_proto::admin::{AdminMessage, Command, HeldReplica};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Member, State, Time, VolumeCopy, VolumeId};
+use baton_proto::{Member, Message, State, Time, Version, VolumeCopy, VolumeId};
 
 use super::World;
 use crate::check::Verdict;
@@ -47,6 +48,19 @@ impl World {
                 self.nodes[node].write_off();
                 self.note_write_off(node);
             }
+        }
+    }
+
+    /// The nodes that wait to start answer at once. Only the way back takes time.
+    pub(super) fn relay_questions(&mut self, asker: Pid, message: &Message) {
+        let Message::Admin(AdminMessage::Report(report)) = message else { return };
+        let Some(shard) = self.shard(asker).filter(|_| report.in_doubt.count > 0) else { return };
+        let answers = Vec::from_iter(self.node_pids().flat_map(|node| {
+            let questions = shard.open_questions(self.layout.shard_of(node).node, VolumeId(0));
+            self.node(node).transcripts().answer(questions)
+        }));
+        if !answers.is_empty() && shard.store().version() >= Version::RELAYED_RECALLS {
+            self.tell(asker, Command::TakeAnswers(answers));
         }
     }
 

@@ -310,6 +310,70 @@ fn a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk(
     }
 }
 
+/// Each VM has a volume on one of `NODE` and `SPARE`, but the last, which has one on both.
+fn tell_of_two_nodes(story: impl Fn(&mut World) -> Verdict) {
+    let vms = vec![vec![[TARGET, NODE, 2]], vec![[SPARE, TARGET, 2]], vec![[TARGET, NODE, SPARE]]];
+    tell_in(&Shape { drives: Drives { count: 3, are_thick: false }, vms, ..shape() }, |world| {
+        fill(world)?;
+        rest(world)?;
+        world.leave_write_offs_to_the_leader();
+        story(world)
+    });
+}
+
+/// T202. One drive has the log, and the other has not.
+#[test]
+fn a_blackout_that_empties_a_drive_on_two_nodes_holds_only_the_volume_that_is_on_both() {
+    tell_of_two_nodes(|world| {
+        cut_all_power(world);
+        world.wipe_drive(NODE, 0, ms(100));
+        world.wipe_drive(SPARE, 1, ms(100));
+        world.run_for(ms(200))?;
+        for verb in [Verb::Read, Verb::Write] {
+            [LEAD, VolumeId(2)].into_iter().for_each(|it| world.request(verb, it, 0..8));
+            drain(world, ms(9000))?;
+        }
+        assert!(world.shard(NODE).is_none() && world.shard(SPARE).is_none());
+        world.write_off(SPARE);
+        Ok(())
+    });
+}
+
+/// Only `NODE` has a write that the target has forgotten, and it waits for a drive that is away.
+fn forget_a_write_beside_a_node_that_cannot_start(bay: Bay) {
+    tell_of_two_nodes(|world| {
+        world.inflict(Fault::PowerOff(SPARE), ms(15_000));
+        world.inflict(Fault::Kill(CONTROLLER), ms(100));
+        world.inflict(Fault::PowerOff(2), ms(200));
+        let backup = world.back_up(TARGET).expect("it has reported");
+        world.request(Verb::Write, LEAD, 800..808);
+        drain(world, ms(100))?;
+        world.inflict(Fault::PowerOff(SOURCE), ms(100));
+        world.inflict(Fault::PowerOff(NODE), ms(100));
+        let away = Ailments { is_unplugged: true, ..Ailments::default() };
+        world.inflict(Fault::Drive(NODE, bay, away), ms(12_000));
+        world.go_back(&backup, true, ms(100));
+        world.run_for(ms(3000))?;
+        world.request(Verb::Read, LEAD, 800..808);
+        world.run_for(ms(8000))?;
+        assert!(world.shard(NODE).is_none(), "it has started");
+        drain(world, ms(10_000))
+    });
+}
+
+/// With its log on that drive it can say nothing, and with its log read it must tell of the write.
+#[test]
+fn a_node_that_cannot_start_clears_no_old_disk_of_a_write_that_only_it_has() {
+    [0, 1].into_iter().for_each(forget_a_write_beside_a_node_that_cannot_start);
+}
+
+#[test]
+#[should_panic = "FreshReads"]
+fn a_log_that_is_away_and_passes_for_destroyed_is_caught() {
+    Bug::plant_in_thread(Some(Bug::AbsentLogIsDestroyed));
+    forget_a_write_beside_a_node_that_cannot_start(0);
+}
+
 /// Drive 0 of every node, which has its first shard's log and homes.
 fn strike_everywhere(world: &mut World, ailments: Ailments, restart: bool) -> Verdict {
     let before = disks(world);

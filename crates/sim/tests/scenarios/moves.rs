@@ -320,9 +320,9 @@ fn with_two_drives() -> Shape {
     Shape { drives: Drives { count: 2, ..Drives::ONE }, ..between_racks() }
 }
 
+/// T173.
 #[test]
 fn a_destinations_write_off_and_a_reboot_do_not_wait_for_each_other() {
-    baton_known_bug::known_bug!("T173" fails with "still unanswered after 10s");
     tell_in(&with_two_drives(), |world| {
         reboot_beside_an_emptied_voter_and_destination(world)?;
         drain(world, ms(10_000))

@@ -62,6 +62,10 @@ impl Index {
         &self.notes
     }
 
+    pub fn tombstones(&self) -> &BTreeMap<VolumeId, ReplicaId> {
+        &self.tombstones
+    }
+
     pub fn tombstone(&self, volume: VolumeId) -> ReplicaId {
         self.tombstones.get(&volume).copied().unwrap_or_default()
     }
