@@ -25,6 +25,9 @@ use crate::{Config, Error};
 const CHANGES_FILE: &str = "drives.toml";
 const ROSTER_FILE: &str = "roster";
 const MOUNTS_FILE: &str = "mounts";
+/// A start goes on without a drive that takes longer for one operation. A node that runs takes as long
+/// to ask for a write-off.
+const HANG_LIMIT: Duration = Duration::from_secs(15);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Its methods may wait for a drive, so no shard calls them.
@@ -129,6 +132,16 @@ impl Drives {
 
     pub fn pool(&self) -> &Pool<FileDevice> {
         &self.pool
+    }
+
+    /// Whether one has hung since it was opened. What the start has made of it since counts for nothing.
+    pub fn has_any_hung(&self) -> bool {
+        self.list.devices().any(FileDevice::has_hung)
+    }
+
+    /// From now on the shards watch for a drive that hangs.
+    pub fn end_start(&self) {
+        self.list.devices().for_each(FileDevice::end_limit);
     }
 
     /// Drives that the shards know of, in case the roster is lost or old.
@@ -286,7 +299,7 @@ impl Drives {
     }
 
     fn admit(&mut self, path: &Path, contents: Contents) -> Result<(), CommandError> {
-        let device = open_device(path, &self.list.data)
+        let device = open_device(path, &self.list.data, None)
             .map_err(|error| refusal(format!("drive {} can't be used: {error}", path.display())))?;
         self.list.set(path, Ok(device));
         let entry = self.list.entries.iter().find(|entry| entry.path == path);
@@ -369,7 +382,9 @@ impl List {
             has_data_drive_failed: false,
             unsaved_since: None,
         };
-        let devices = side_by_side(&paths, |path| open_device(path, &config.data));
+        // There is nothing to go on with beside an only drive.
+        let limit = (paths.len() > 1).then_some(HANG_LIMIT);
+        let devices = side_by_side(&paths, |path| open_device(path, &config.data, limit));
         for ((path, device), number) in paths.iter().zip(devices).zip(1..) {
             let opened = match device {
                 Err(error) if paths.len() == 1 && has_lost_a_file(path, &error) => {
@@ -395,6 +410,10 @@ impl List {
             list.spare.save(&saved);
         }
         Ok(list)
+    }
+
+    fn devices(&self) -> impl Iterator<Item = &FileDevice> {
+        self.entries.iter().filter_map(|entry| entry.device.as_ref().ok())
     }
 
     /// One that could not be opened.
@@ -516,20 +535,24 @@ fn mount_of<'a>(path: &Path, mountinfo: &'a str) -> Option<(&'a str, &'a str)> {
 }
 
 /// A folder elsewhere that is missing is most likely on a file system that is not mounted.
-fn open_device(path: &Path, data: &Path) -> io::Result<FileDevice> {
+fn open_device(path: &Path, data: &Path, limit: Option<Duration>) -> io::Result<FileDevice> {
     if path.starts_with(data) && !path.exists() {
         baton_daemon::create_folder(path)?;
     }
-    FileDevice::open(path)
+    limit.map_or_else(|| FileDevice::open(path), |limit| FileDevice::open_within(path, limit))
 }
 
 /// Such a drive is most likely sound, and soon to be had, so it is not worth a rebuild. The
 /// kernel keeps a killed process's locks for as long as its last writes take. And after a power cut, every
 /// node may be late to mount a folder's file system.
 fn is_withheld(path: &Path, error: &io::Error) -> bool {
-    use ErrorKind::{PermissionDenied, ResourceBusy, WouldBlock};
-    let is_unmounted = !path.starts_with("/dev") && path.try_exists().is_ok_and(|exists| !exists);
-    is_unmounted || matches!(error.kind(), WouldBlock | ResourceBusy | PermissionDenied)
+    use ErrorKind::{PermissionDenied, ResourceBusy, TimedOut, WouldBlock};
+    match error.kind() {
+        WouldBlock | ResourceBusy | PermissionDenied => true,
+        // To look for it might hang too.
+        TimedOut => false,
+        _ => !path.starts_with("/dev") && path.try_exists().is_ok_and(|exists| !exists),
+    }
 }
 
 fn has_lost_a_file(path: &Path, error: &io::Error) -> bool {

@@ -46,6 +46,9 @@ pub fn open(
     loop {
         let mut drives = Drives::open(config, stamp, &cleared)?;
         let replayed = replay(drives.pool()).map_err(Error::Store)?;
+        if drives.has_any_hung() {
+            continue;
+        }
         let found = Finding::new(&replayed, &mut drives);
         cleared.retain(|name| found.drives.get(name).is_none_or(Option::is_none));
         if found.wanted.is_some() && !approved.as_ref().is_some_and(|it| it.covers(&found)) {
@@ -68,7 +71,11 @@ pub fn open(
         }
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
         let shards = replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?;
-        let stores = Replayed::open_all(shards).map_err(Error::Store)?;
+        let stores = Replayed::open_all(shards);
+        if drives.has_any_hung() {
+            continue;
+        }
+        let stores = stores.map_err(Error::Store)?;
         let is_needed =
             |(store, index): &(&Store, u16)| *index < config.cores || !store.volumes().is_empty();
         let needed =
@@ -79,6 +86,7 @@ pub fn open(
         let pool = drives.pool();
         let must_keep_all = needed == pool.shards() || needed < drives.saved_shards();
         if must_keep_all || std::mem::replace(&mut has_dropped, true) {
+            drives.end_start();
             return Ok((drives, stores));
         }
         tracing::info!(from = pool.shards(), to = needed, "dropping the shards that have retired");

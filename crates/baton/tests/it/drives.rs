@@ -1,5 +1,7 @@
 //! A node as operators build one: several drives in a pool, which come, go and fail while it serves.
 
+mod blackouts;
+mod hangs;
 mod images;
 mod overwritten;
 mod small_files;

@@ -3,6 +3,7 @@
 mod alarm;
 mod files;
 mod lockstep;
+mod patience;
 mod queue;
 mod rating;
 mod ring;
