@@ -4,7 +4,7 @@ A tester of the promises found it. Release 0.2.0 has it too.
 
 ## Status
 
-Open. No data is lost.
+Fixed.
 
 ## How it showed
 
@@ -16,8 +16,9 @@ A volume has one origin, and a revert kept it until every member in touch had fi
 
 ## Fix
 
-One was built: once a majority has filled and is whole, a revert waits only 3 s for a member that is full or can't flush. It is not in this release, since it gives up that member's own source of the blocks, and no tester had tried it.
+Once a majority has been filled and whole for 3 s, a revert ends without a member that is full or can't flush. The next revert then waits for no member at all, as in [H446](H446-a-clone-waits-for-a-dead-node.md).
+That member gives up its own source of the blocks, and fetches them from two copies that have just been made from checked data.
 
 ## Tests
 
-`one_full_node_does_not_bar_a_second_revert` and `one_hung_drive_does_not_bar_a_second_revert` are expected to fail.
+`one_full_node_does_not_bar_a_second_revert` and `one_hung_drive_does_not_bar_a_second_revert`.

@@ -4,7 +4,7 @@ A tester of the promises found it. Release 0.2.0 has it too.
 
 ## Status
 
-Open. No data is lost.
+Fixed.
 
 ## How it showed
 
@@ -17,11 +17,14 @@ A volume has one origin, and a clone keeps it until every member has filled, eve
 
 ## Fix
 
-Two cures were considered, and neither was built:
+| Option | Verdict |
+| --- | --- |
+| Excuse a demoted member | That ends the pin of every such clone, so a deleted image's copies are erased while the clone has only two. |
+| Let a revert have an origin beside the clone's | That changes the volume's state, and how the store tells which origin a gap belongs to. |
+| **End the fill when a revert comes,** if a majority has been filled and whole for 3 s | Chosen. Only a clone that is reverted lets go early, and it then has two fresh copies, as any write does that is made meanwhile. |
 
-- Excuse a demoted member. That ends the pin, so a deleted image's copies are erased while the clone has only two. The one on the absent node may be all that could mend rot in those.
-- Let a revert have an origin beside the clone's, and keep the pin. That changes the volume's state, and how the store tells which origin a gap belongs to.
+The controller reserves no room for such a revert, since it saw a fill under way. Its copying waits for room, as any does.
 
 ## Tests
 
-`a_clone_that_a_dead_node_has_never_filled_can_be_reverted` is expected to fail.
+`a_clone_that_a_dead_node_has_never_filled_can_be_reverted`.

@@ -153,6 +153,9 @@ impl Target {
     }
 
     fn propose(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
+        if matches!(record, Record::Revert { .. }) {
+            self.make_way_for_revert(cx, group);
+        }
         let is_placement = matches!(record, Record::Place(_));
         let index = group.propose(cx, record);
         if is_placement {
