@@ -51,7 +51,7 @@ fn wait_until_status_says_why(cluster: &TestCluster) {
             it.message.contains("n1 rebooted")
                 && it.message.ends_with(": disk")
                 && it.advice.contains("baton node trust-disks")
-        })
+        }) && problems.iter().all(|it| !it.advice.contains("baton volume salvage"))
     });
 }
 

@@ -101,13 +101,14 @@ impl Doubts {
                 "Start the nodes, or run `baton catalog trust`. Then ask again: they may need no more.",
             )];
         }
+        let advice = format!(
+            "Bring back {}, and they go on by themselves. If it is gone, or waits for a write-off of a \
+             drive that is dead,",
+            self.absent_nodes()
+                .map_or("the absent node".into(), |it| format!("the absent node ({it})"))
+        );
         let (absent, frozen) = tokio::join!(
-            self.doubt_problem(
-                &for_now,
-                "only an absent node has",
-                "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
-                 write-off of a drive that is dead,",
-            ),
+            self.doubt_problem(&for_now, "only an absent node has", &advice),
             self.doubt_problem(
                 &for_good,
                 "the third replica had, before it was frozen as a remnant or erased",
@@ -142,8 +143,9 @@ impl Doubts {
                  lost writes that {cause}: {names}{clones}"
             ),
             format!(
-                "{advice} `baton node trust-disks` says what it risks, and lets them go on with \
-                 their VMs attached."
+                "{advice} `baton node trust-disks --accept-data-loss` lets them go on with their VMs \
+                 attached. That loses acknowledged writes only if a rebooted disk has lost its last \
+                 ones, as a drive that ignores flushes or a restored backup does."
             ),
         ))
     }
@@ -169,6 +171,14 @@ impl Doubts {
         }
         names.sort();
         Ok(Some(names))
+    }
+
+    /// Those that the shards in doubt miss, if any.
+    fn absent_nodes(&self) -> Option<String> {
+        let (roster, doubtful) = (self.fleet.roster(), self.doubtful_shards());
+        let missed = doubtful.iter().flat_map(|(_, it)| &it.report.missed.0);
+        let names = BTreeSet::from_iter(missed.map(|&(shard, _)| roster.node_name(shard)));
+        (!names.is_empty()).then(|| list(&Vec::from_iter(names)))
     }
 
     fn node_names(&self, shards: &[(ShardId, Sighting)]) -> Vec<String> {

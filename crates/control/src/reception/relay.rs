@@ -50,11 +50,13 @@ impl Relay {
 
     /// Returns the page's last volume, if it has any.
     async fn carry_page(&self, asker: ShardId, via: ShardId, after: VolumeId) -> Option<VolumeId> {
-        let ask = async |shard, it| self.links.command_if_alive(Party::Shard(shard), it).await?.ok();
+        let ask =
+            async |shard, it| self.links.command_if_alive(Party::Shard(shard), it).await?.ok();
         let page = ask(asker, Command::OpenQuestions { to: via.node, after }).await?;
         let Done::Questions(questions) = page else { return None };
         let last = questions.last()?.volume;
-        let Done::Answers(mut answers) = ask(via, Command::AnswerQuestions(questions)).await? else {
+        let Done::Answers(mut answers) = ask(via, Command::AnswerQuestions(questions)).await?
+        else {
             return None;
         };
         // A node speaks only for itself.

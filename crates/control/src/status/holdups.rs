@@ -133,7 +133,9 @@ impl Holdups {
             format!(
                 "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
                  If it has a copy from before a salvage, it needs its drives or your word. \
-                 To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
+                 To go on without that data: `baton node drive write-off {name} --accept-data-loss`. \
+                 Blocks that no other replica has then get EIO, and a volume that has lost two replicas \
+                 needs a salvage."
             ),
         )
     }

@@ -70,12 +70,23 @@ impl VolumeProblems {
         // Those that wait for a frozen replica have no node to bring back, and a problem of their own.
         if unavailable.count > reports.by_replicas(|report| &report.in_doubt_for_good.0).count() {
             let (count, names) = (unavailable.count, list(&unavailable.first));
-            problems.push(critical(
-                format!("{count} volumes have no majority, and their I/O is held: {names}"),
-                "Bring their nodes back, with the disks that they had: a machine that was replaced can \
+            let remedy = "Bring their nodes back, with the disks that they had: a machine that was replaced can \
                  join again. If two or more of a volume's three disks are gone or written off, \
                  `baton volume salvage` makes a new one from the best copy that is left, which may lack acknowledged \
-                 writes, and needs a second node in another rack.",
+                 writes, and needs a second node in another rack.";
+            let advice = match self.count_held_up(reports) {
+                0 => remedy.into(),
+                held_up if held_up >= count => {
+                    "Another problem here says what they wait for. Follow its advice: they need no salvage.".into()
+                }
+                held_up => format!(
+                    "Another problem here says what {held_up} of them wait for, and those need no salvage. \
+                     As for the rest: {remedy}"
+                ),
+            };
+            problems.push(critical(
+                format!("{count} volumes have no majority, and their I/O is held: {names}"),
+                advice,
             ));
         }
         if unreadable.count > 0 {
@@ -120,6 +131,15 @@ impl VolumeProblems {
             ));
         }
         problems
+    }
+
+    /// The volumes that have two replicas running, and wait after a reboot or for a vote.
+    fn count_held_up(&self, reports: &Reports) -> u64 {
+        let (in_doubt, sightings) =
+            (reports.by_replicas(|it| &it.in_doubt), self.fleet.sightings());
+        let awaited = sightings.iter().flat_map(|(_, it)| &it.report.awaited_voters.0);
+        let volumes = BTreeSet::from_iter(awaited.flat_map(|it| &it.members).map(|it| it.0));
+        Tally::from(volumes).without(&in_doubt).count() + in_doubt.count()
     }
 
     /// Which of the `degraded` volumes are stranded. Only the listed ones are asked, so the count is
