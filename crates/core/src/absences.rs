@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{ReplicaId, ShardId, Time, VolumeId};
+use baton_proto::{NodeId, ReplicaId, ShardId, Time, VolumeId};
 
 use crate::tuning::AWAY_FOR_GOOD;
 
@@ -17,17 +17,44 @@ const CHANGE_INTERVAL: Duration = Duration::from_micros(100);
 pub struct Absences {
     /// How long a voter must have been away to lose its vote.
     demote_after: Duration,
+    /// A reboot of this shard waits for no member that is away.
+    trusts_flushes: bool,
     missed: BTreeMap<ShardId, Duration>,
     counted_at: Time,
     next_change: Time,
     /// The members that an operator has expelled. A controller tells each run anew.
     expelled: BTreeSet<(VolumeId, ReplicaId)>,
+    /// The nodes that the roster shuts out.
+    expelled_nodes: BTreeSet<NodeId>,
 }
 
 impl Absences {
     pub fn new(now: Time) -> Self {
-        let (missed, expelled) = Default::default();
-        Self { demote_after: AWAY_FOR_GOOD, missed, counted_at: now, next_change: now, expelled }
+        Self {
+            demote_after: AWAY_FOR_GOOD,
+            trusts_flushes: false,
+            missed: BTreeMap::new(),
+            counted_at: now,
+            next_change: now,
+            expelled: BTreeSet::new(),
+            expelled_nodes: BTreeSet::new(),
+        }
+    }
+
+    pub fn trusts_flushes(&self) -> bool {
+        self.trusts_flushes
+    }
+
+    pub fn set_trusts_flushes(&mut self, trusts_flushes: bool) {
+        self.trusts_flushes = trusts_flushes;
+    }
+
+    pub fn set_expelled_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.expelled_nodes = nodes;
+    }
+
+    pub fn is_node_expelled(&self, node: NodeId) -> bool {
+        self.expelled_nodes.contains(&node)
     }
 
     pub fn demote_after(&self) -> Duration {
@@ -82,8 +109,6 @@ impl Absences {
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::NodeId;
-
     use super::*;
 
     const PEER: ShardId = ShardId { node: NodeId(1), index: 0 };

@@ -83,6 +83,7 @@ pub struct Saved {
     notes: Option<Notes>,
     final_answers: BTreeMap<VolumeId, Remembered>,
     unshown: BTreeMap<DiskId, Vec<Mark>>,
+    trusting: BTreeSet<DiskId>,
 }
 
 impl Saved {
@@ -90,8 +91,9 @@ impl Saved {
         let (notes, rest) = postcard::take_from_bytes::<Notes>(bytes).ok().unzip();
         let (final_answers, rest) =
             rest.and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
-        let unshown = postcard::from_bytes(rest).unwrap_or_default();
-        Self { notes, final_answers, unshown }
+        let (unshown, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let trusting = postcard::from_bytes(rest).unwrap_or_default();
+        Self { notes, final_answers, unshown, trusting }
     }
 
     pub fn disk(&self) -> Option<DiskId> {
@@ -121,9 +123,12 @@ pub struct Identity {
     /// follow the notes, if there are any.
     final_answers: BTreeMap<VolumeId, Remembered>,
     /// Marks that a peer's word has outranked. An old disk may have got that higher mark from a witness
-    /// that knew no better, so it must still be shown these. On the disk they come last, in every
+    /// that knew no better, so it must still be shown these. On the disk they come next, in every
     /// version: a build of version 18 reads the notes, and ignores what follows them.
     unshown: BTreeMap<DiskId, Vec<Mark>>,
+    /// The disks whose shards have last said that they trust flushes. On the disk they come last, if there
+    /// are any. That takes version 21.
+    trusting: BTreeSet<DiskId>,
     /// When this run first sent each disk all of those.
     shown_at: BTreeMap<DiskId, Time>,
     pub boot: BootId,
@@ -151,7 +156,7 @@ impl Identity {
         spare: DiskId,
         bookmark: Option<Bookmark>,
     ) -> Self {
-        let Saved { notes: found, final_answers, unshown } = Saved::read(store.notes());
+        let Saved { notes: found, final_answers, unshown, trusting } = Saved::read(store.notes());
         let fresh = found.is_none();
         let mut notes = found.unwrap_or(Notes { disk: spare, ..Notes::default() });
         notes.begin_run(boot, store.flushed());
@@ -173,6 +178,7 @@ impl Identity {
             notes,
             final_answers,
             unshown,
+            trusting,
             shown_at: BTreeMap::new(),
             boot,
             durable_at: Position(0),
@@ -205,6 +211,12 @@ impl Identity {
     pub fn save(&mut self, store: &mut dyn Store) -> Position {
         self.is_unsaved = false;
         let bytes = match self.final_answers.is_empty() {
+            _ if !self.trusting.is_empty() => postcard::to_stdvec(&(
+                &self.notes,
+                &self.final_answers,
+                &self.unshown,
+                &self.trusting,
+            )),
             _ if !self.unshown.is_empty() => {
                 postcard::to_stdvec(&(&self.notes, &self.final_answers, &self.unshown))
             }
@@ -381,6 +393,18 @@ impl Identity {
             self.shown_at.remove(&disk);
             self.unshown.remove(&disk);
         }
+    }
+
+    pub fn note_trust(&mut self, disk: DiskId, trusts_flushes: bool) {
+        match trusts_flushes {
+            true => self.trusting.insert(disk),
+            false => self.trusting.remove(&disk),
+        };
+    }
+
+    /// It is remembered across restarts, since that disk may be away.
+    pub fn is_trusting(&self, disk: DiskId) -> bool {
+        self.trusting.contains(&disk)
     }
 
     pub fn testimony(&self, disk: DiskId) -> Option<Mark> {

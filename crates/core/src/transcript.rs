@@ -33,7 +33,8 @@ impl Transcripts {
     }
 
     pub fn answer(&self, questions: Vec<Question>) -> Vec<Answer> {
-        let answer = |it: Question| Some(self.0.get(usize::from(it.to.index))?.as_ref()?.answer(it));
+        let answer =
+            |it: Question| Some(self.0.get(usize::from(it.to.index))?.as_ref()?.answer(it));
         questions.into_iter().filter_map(answer).collect()
     }
 }

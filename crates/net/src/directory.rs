@@ -195,6 +195,14 @@ impl Directory {
     }
 
     /// Whom to refuse, by a gateway's word and by what peers have proved.
+    /// Those that are revoked, too.
+    pub fn expelled_nodes(&self) -> BTreeSet<NodeId> {
+        let members = self.enforced().members.into_iter();
+        let out =
+            members.filter(|(it, entry)| it.role == baton_proto::Role::Node && !entry.is_in());
+        out.map(|(it, _)| NodeId::named(&it.name)).collect()
+    }
+
     pub(crate) fn enforced(&self) -> Roster {
         self.contents().rosters.enforced()
     }

@@ -86,6 +86,8 @@ pub struct Heartbeat {
     /// How many small requests a volume may keep in flight, while busy ones crowd the sender's CPU.
     pub share: crate::Since<19, Option<u16>>,
     pub hearsay: crate::Since<21, Hearsay>,
+    /// After a reboot it goes on without members that are away.
+    pub trusts_flushes: crate::Since<21, bool>,
 }
 
 /// What the sender of a heartbeat has seen of third nodes' starvation. Each heartbeat tells of one in turn.

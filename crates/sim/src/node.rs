@@ -70,6 +70,8 @@ pub struct Machine(Vec<Option<Bookmark>>);
 pub struct Settings {
     pub demote_after: Option<std::time::Duration>,
     pub trusts_flushes: bool,
+    /// The node that the roster shuts out.
+    pub expelled: Option<NodeId>,
 }
 
 /// Its methods name a shard by its index.
@@ -207,6 +209,7 @@ impl Node {
         for shard in &mut self.shards {
             shard.set_demote_after(self.settings.demote_after);
             shard.set_trusts_flushes(self.settings.trusts_flushes);
+            shard.set_expelled_nodes(self.settings.expelled.into_iter().collect());
         }
     }
 
@@ -324,8 +327,9 @@ impl Node {
             drive.advance(now);
             if loses_power { drive.lose_power() } else { drive.abandon() }
         }
-        (self.pool, self.before_write_off, self.transcripts) = Default::default();
+        (self.pool, self.before_write_off) = (None, None);
         if loses_power {
+            self.transcripts = Transcripts::default();
             self.bookmarks.fill(None);
         }
         // A process that is killed at once leaves no bookmark either.

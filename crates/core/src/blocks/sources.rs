@@ -22,8 +22,8 @@ pub enum Verdict {
     Away,
     /// As `Unreadable`, but that drive fails as a whole. Reads wait until it returns or is written off.
     DriveOut,
-    /// Some drive has long failed to read its copy. Reads are refused, but the block is not lost, and
-    /// nothing that may hold it is given up.
+    /// Some drive has long failed to read its copy, or is in a node that has been expelled. Reads are
+    /// refused, but the block is not lost, and nothing that may hold it is given up.
     Unreadable,
     /// There will never be more.
     Lost,
@@ -96,11 +96,14 @@ pub fn members(env: &Env, volume: VolumeId) -> Vec<Candidate> {
     let candidate = |it: &Member| {
         let is_away = cx.peers.reach(it).is_none();
         let is_leaving = is_away && !state.placement.shards.contains(&it.shard);
-        Candidate {
-            source: Source::Member(it.shard, it.id),
-            is_in_reach: !is_away,
-            silence: if is_learner(it) || is_leaving { Verdict::Away } else { Verdict::Postponed },
-        }
+        let silence = if is_away && cx.absences.is_node_expelled(it.shard.node) {
+            Verdict::Unreadable
+        } else if is_learner(it) || is_leaving {
+            Verdict::Away
+        } else {
+            Verdict::Postponed
+        };
+        Candidate { source: Source::Member(it.shard, it.id), is_in_reach: !is_away, silence }
     };
     others.into_iter().map(candidate).collect()
 }

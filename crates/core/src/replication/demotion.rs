@@ -1,10 +1,10 @@
-//! A volume stops counting a voter that has long been away.
+//! A volume stops counting a voter that has long been away, or unable to flush.
 //!
 //! ```text
 //!            both others have missed it            the change is committed
 //!  Voter ──────────────────────────────▶ Outgoing ─────────────────────────▶ Demoted
 //!    ▲                                                                          │
-//!    └─── it is back and current; or it is back, and a survivor is expelled ────┘
+//!    └── it follows the log again; or it is back, and a survivor is expelled ───┘
 //! ```
 //!
 //! Every write then goes to the two survivors, so one that reboots needs only the other's word
@@ -13,7 +13,8 @@
 //!
 //! The price is that no quorum is left when a survivor goes down. Its vote passes to the demoted
 //! member only at an operator's word: a survivor that returned could clear an old disk which had forgotten
-//! that. `journal/demotion.md` has both arguments.
+//! that. Where every voter trusts flushes no reboot waits, so none is demoted. `journal/demotion.md`
+//! has the arguments.
 
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, Succession, Ti
 use baton_proto::{is_joint, is_quorum};
 
 use super::Fate;
-use super::doubt::is_stuck;
+use super::doubt::{is_stuck, stuck_for};
 use super::group::Group;
 use super::reconfiguration::assert_quorums_meet;
 use crate::context::Context;
@@ -56,7 +57,7 @@ struct Question {
 impl Demoter {
     /// Whether a voter has been away for so long that the target should look at the members again.
     pub fn is_due(&self, cx: &Context, group: &Group) -> bool {
-        cx.now >= self.ask_at && group.other_voters().any(|voter| is_overdue(cx, voter))
+        cx.now >= self.ask_at && group.other_voters().any(|voter| is_overdue(cx, group, voter))
     }
 
     /// Whether to demote this voter now. The other survivor must miss it too, or one broken link
@@ -68,7 +69,7 @@ impl Demoter {
                 && cx.now - it.asked_at < RECENT
                 && cx.peers.get(absent.shard).is_some_and(|peer| peer.found_at() < it.asked_at)
         });
-        if !is_overdue(cx, absent) {
+        if !is_overdue(cx, group, absent) {
             return false;
         }
         if !is_seconded && cx.now >= self.ask_at && self.has_turn(cx, group) {
@@ -98,14 +99,24 @@ impl Demoter {
     }
 }
 
-fn is_overdue(cx: &Context, voter: &Member) -> bool {
-    missed_for(cx, voter) >= Some(cx.absences.demote_after())
+fn is_overdue(cx: &Context, group: &Group, voter: &Member) -> bool {
+    would_demote(cx, group, voter, cx.absences.demote_after())
+}
+
+/// Whether the member has been of no use for `span`, and the volume would gain by its demotion.
+fn would_demote(cx: &Context, group: &Group, member: &Member, span: Duration) -> bool {
+    let others = || group.other_voters();
+    missed_for(cx, member).or_else(|| stuck_for(cx, member)) >= Some(span)
+        && !(cx.absences.trusts_flushes() && others().all(|it| cx.identity.is_trusting(it.disk)))
+        // From then on each write needs both survivors, even if this member is the first to recover.
+        && Duration::from_micros(cx.health().flush_us.into()) < STUCK_AFTER
+        && others().all(|it| it.id == member.id || !is_stuck(cx, it))
 }
 
 /// A follower's answer to the target's question. It needs less time, since it may have restarted.
 pub fn second(cx: &mut Context, group: &Group, target: ReplicaId, absent: ReplicaId) {
-    let missed_for = group.member(absent).and_then(|member| missed_for(cx, member));
-    if missed_for >= Some(cx.absences.demote_after() / 2) && !cx.identity.doubts(group.volume) {
+    let is_due = |it: &Member| would_demote(cx, group, it, cx.absences.demote_after() / 2);
+    if group.member(absent).is_some_and(is_due) && !cx.identity.doubts(group.volume) {
         group.tell(cx, target, Body::MissesToo(absent));
     }
 }

@@ -20,6 +20,7 @@
 //! with that one, so if its log is the longest, only an operator's word ends the doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use baton_proto::admin::Progress;
 use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
@@ -417,8 +418,12 @@ impl Doubt {
 /// Whether the member's shard runs, and has long been unable to flush a vote or an entry. Its answer
 /// still counts, even against an operator's word: its drive may be only slow.
 pub fn is_stuck(cx: &Context, member: &Member) -> bool {
-    let flush = |us: u32| std::time::Duration::from_micros(us.into());
-    cx.peers.reach(member).is_some_and(|peer| flush(peer.health().flush_us) >= STUCK_AFTER)
+    stuck_for(cx, member).is_some()
+}
+
+pub fn stuck_for(cx: &Context, member: &Member) -> Option<Duration> {
+    let flush = Duration::from_micros(cx.peers.reach(member)?.health().flush_us.into());
+    (flush >= STUCK_AFTER).then_some(flush)
 }
 
 /// Whether the member has been frozen or erased, on a disk that is still there.

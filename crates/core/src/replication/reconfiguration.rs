@@ -37,6 +37,10 @@ pub struct Configuration {
     whole: Vec<ReplicaId>,
     /// Those that have been out of reach for longer than a restart takes.
     away: Vec<ReplicaId>,
+    /// The demoted members that may take a free vote before they are current.
+    returned: Vec<ReplicaId>,
+    /// Those that run, and can't flush. One seems current for as long as nothing is written.
+    stuck: Vec<ReplicaId>,
 }
 
 impl Configuration {
@@ -51,7 +55,23 @@ impl Configuration {
         for (shard, rack) in placement.shards.iter().zip(placement.racks) {
             members.iter_mut().filter(|m| m.shard.node == shard.node).for_each(|m| m.rack = rack);
         }
-        Self { placement, members, conditions, whole, away }
+        Self {
+            placement,
+            members,
+            conditions,
+            whole,
+            away,
+            returned: Vec::new(),
+            stuck: Vec::new(),
+        }
+    }
+
+    pub fn with_returned(self, returned: Vec<ReplicaId>) -> Self {
+        Self { returned, ..self }
+    }
+
+    pub fn with_stuck(self, stuck: Vec<ReplicaId>) -> Self {
+        Self { stuck, ..self }
     }
 
     /// A member that is added gets `new_id`. `disk_of` knows the disks of the shards in touch.
@@ -72,21 +92,23 @@ impl Configuration {
             .or_else(|| self.retirement())
     }
 
-    /// The voter that is out of reach, if the other two are whole and the target is one of them.
+    /// The voter that is out of reach or stuck, if the other two are whole and the target is one of them.
     pub fn may_do_without(&self, target: ReplicaId) -> Option<Member> {
-        let absent = self.voters().find(|it| self.condition(it) == Condition::Unreachable)?;
-        self.has_two_whole_voters(target).then_some(*absent)
+        let is_out = |it: &&Member| {
+            self.condition(it) == Condition::Unreachable || self.stuck.contains(&it.id)
+        };
+        self.voters().find(is_out).filter(|it| self.are_whole_without(it, target)).copied()
     }
 
     /// Likewise, a member that is placed and in reach, and is behind.
     pub fn spare_laggard(&self, target: ReplicaId) -> Option<Member> {
         let mut placed = self.members.iter().filter(|it| self.is_placed(it));
         let laggard = placed.find(|it| self.condition(it) == Condition::CatchingUp)?;
-        self.has_two_whole_voters(target).then_some(*laggard)
+        self.are_whole_without(laggard, target).then_some(*laggard)
     }
 
-    fn has_two_whole_voters(&self, target: ReplicaId) -> bool {
-        let whole = || self.voters().filter(|it| self.is_whole(it));
+    fn are_whole_without(&self, member: &Member, target: ReplicaId) -> bool {
+        let whole = || self.voters().filter(|it| it.id != member.id && self.is_whole(it));
         whole().count() >= REPLICAS - 1 && whole().any(|it| it.id == target)
     }
 
@@ -129,7 +151,8 @@ impl Configuration {
     }
 
     fn promotion(&self, learner: &Member) -> Option<Change> {
-        if !self.is_current(learner) {
+        let is_ready = self.is_current(learner) || self.returned.contains(&learner.id);
+        if !is_ready || (learner.role == Demoted && self.stuck.contains(&learner.id)) {
             return None;
         }
         let is_rival = |voter: &Member| self.placement.shares_failure_domain(learner, voter);
@@ -138,7 +161,7 @@ impl Configuration {
             return Some(Change::Promote(learner.id));
         }
         // One of only two is kept even if it is not current: any restart makes it so for a moment.
-        if self.voters().count() < REPLICAS {
+        if self.voters().count() < REPLICAS || !self.is_current(learner) {
             return None;
         }
         let may_go = |outgoing: &&Member| {

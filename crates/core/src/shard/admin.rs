@@ -126,7 +126,9 @@ impl<S: Store + 'static> Shard<S> {
             Command::OpenQuestions { to, after } => {
                 return Ok(Done::Questions(self.open_questions(to, after)));
             }
-            Command::TakeAnswers(answers) => answers.into_iter().for_each(|it| self.take_answer(it)),
+            Command::TakeAnswers(answers) => {
+                answers.into_iter().for_each(|it| self.take_answer(it))
+            }
             Command::Expelled(members) => self.cx.absences.note_expelled(members),
             question => return self.inventory(&question).ok_or(CommandError::Unsupported),
         }

@@ -96,6 +96,7 @@ impl<S: Store + 'static> Shard<S> {
             needed: peer.is_needed(),
             share: Since(cx.sharing.share()),
             hearsay: Since(monitor.starvation().tell(to.node)),
+            trusts_flushes: Since(cx.absences.trusts_flushes()),
         };
         // An echo has room for one mark. The peer reads them all before anything else of ours.
         if let Some(echo) = &heartbeat.echo {
@@ -119,6 +120,7 @@ impl<S: Store + 'static> Shard<S> {
         if let Some(mark) = heartbeat.mark {
             cx.identity.witness(heartbeat.disk, mark);
         }
+        cx.identity.note_trust(heartbeat.disk, heartbeat.trusts_flushes.0);
         let echo =
             heartbeat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
         if let Some(echo) = echo.filter(|_| heartbeat.mark.is_some()) {

@@ -13,7 +13,8 @@ impl<S: Store + 'static> Shard<S> {
     /// A page ends between two volumes.
     pub fn open_questions(&self, to: NodeId, after: VolumeId) -> Vec<Question> {
         let mut page = Vec::new();
-        for replica in self.cx.identity.doubts_after(after).filter_map(|it| self.replicas.get(&it)) {
+        for replica in self.cx.identity.doubts_after(after).filter_map(|it| self.replicas.get(&it))
+        {
             page.extend(replica.open_questions(&self.cx).into_iter().filter(|it| it.to.node == to));
             if page.len() >= PAGE_QUESTIONS {
                 break;
@@ -27,7 +28,9 @@ impl<S: Store + 'static> Shard<S> {
             return;
         }
         match answer.marks.iter().all(|&mark| self.cx.identity.bears(mark)) {
-            true => self.with(answer.question.volume, |it, cx| it.handle_relayed_answer(cx, answer)),
+            true => {
+                self.with(answer.question.volume, |it, cx| it.handle_relayed_answer(cx, answer))
+            }
             false => self.quarantine(),
         }
     }

@@ -14,6 +14,10 @@ use crate::network::{Input, Pid};
 const DEMOTE_AFTER: Duration = Duration::from_secs(30);
 /// How long a member's consent to be built anew justifies its demotion.
 const RENEWAL_TIME: Duration = Duration::from_secs(10);
+/// No shorter wait for a flush justifies a demotion.
+const STUCK: Duration = Duration::from_secs(3);
+/// How long a survivor's agreement holds, for a member that is in touch and can't flush.
+const AGREEMENT_TIME: Duration = Duration::from_secs(10);
 
 pub struct Silences {
     /// The shortest that the run has had, since a demotion may be committed long after it was agreed.
@@ -26,6 +30,8 @@ pub struct Silences {
     ended: FxHashMap<(Pid, Pid), Time>,
     /// When each last agreed to be built anew, which begins with a demotion too.
     renewed: FxHashMap<Pid, Time>,
+    /// When each last heard that another had flushed nothing for long enough to justify a demotion.
+    stuck: FxHashMap<(Pid, Pid), Time>,
     /// Each one's run, by the last heartbeat that anyone got from it.
     boots: FxHashMap<Pid, BootId>,
 }
@@ -41,8 +47,8 @@ struct Answer {
 
 impl Default for Silences {
     fn default() -> Self {
-        let (answers, met, ended, renewed, boots) = Default::default();
-        Self { demote_after: DEMOTE_AFTER, answers, met, ended, renewed, boots }
+        let (answers, met, ended, renewed, stuck, boots) = Default::default();
+        Self { demote_after: DEMOTE_AFTER, answers, met, ended, renewed, stuck, boots }
     }
 }
 
@@ -60,6 +66,10 @@ impl Silences {
         self.note_contact((now, local), to, from);
         if let Input::Message(Message::Peer(PeerMessage::Heartbeat(it))) = input {
             self.boots.insert(from, it.boot);
+            if Duration::from_micros(it.health.flush_us.into()) >= STUCK.max(self.demote_after / 2)
+            {
+                self.stuck.insert((to, from), now);
+            }
         }
         // With no time to wait, a refused connection or a restart is absence enough.
         let is_hasty = self.demote_after.is_zero();
@@ -104,6 +114,7 @@ impl Silences {
         let since = self.answers.get(&(target, absent)).map_or(Time(0), |it| it.truly_arrived);
         self.is_silent(times, absent, survivor)
             || self.renewed.get(&absent).is_some_and(|at| times.0 - *at < RENEWAL_TIME)
+            || self.stuck.get(&(survivor, absent)).is_some_and(|at| times.0 - *at < AGREEMENT_TIME)
             || self.ended.get(&(survivor, absent)).is_some_and(|at| *at >= since)
     }
 

@@ -25,6 +25,10 @@ impl World {
         self.nodes.iter_mut().for_each(|node| node.configure(|it| it.trusts_flushes = true));
     }
 
+    pub fn distrust_flushes(&mut self, node: Pid) {
+        self.nodes[node].configure(|it| it.trusts_flushes = false);
+    }
+
     /// Called as `target` logs a change to these members.
     pub(super) fn note_causes(
         &mut self,
@@ -117,9 +121,15 @@ impl World {
     /// empty node joins in its place.
     pub fn expel(&mut self, node: Pid, span: Duration) -> Verdict {
         self.wipe(node, span);
-        self.losses.expelled = Some(node);
+        self.set_expelled(Some(node));
         // By then a doubt that is left has been reported.
         self.run_for(ms(4500))
+    }
+
+    pub(super) fn set_expelled(&mut self, node: Option<Pid>) {
+        self.losses.expelled = node;
+        let id = node.map(|it| self.layout.shard_of(it).node);
+        self.nodes.iter_mut().for_each(|node| node.configure(|it| it.expelled = id));
     }
 
     pub(super) fn tell_of_expulsion(&mut self, shard: Pid, message: &Message) {

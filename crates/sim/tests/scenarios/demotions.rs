@@ -287,6 +287,52 @@ fn nodes_that_trust_their_flushes_go_on_after_a_power_cut_that_kills_one() {
     });
 }
 
+/// Both survivors restart meanwhile, and must remember what the absent one had said.
+#[test]
+fn no_voter_is_demoted_where_all_trust_their_flushes() {
+    for distrustful in [None, Some(TARGET), Some(SURVIVOR), Some(ABSENT)] {
+        tell_of_one(|world| {
+            world.trust_flushes();
+            distrustful.into_iter().for_each(|it| world.distrust_flushes(it));
+            rest(world)?;
+            world.inflict(Fault::PowerOff(ABSENT), ms(40_000));
+            [TARGET, SURVIVOR].into_iter().for_each(|it| world.inflict(Fault::Kill(it), ms(100)));
+            world.run_for(ms(39_000))?;
+            assert_eq!(world.has_voter_on(LEAD, ABSENT), distrustful.is_none());
+            if distrustful.is_none() {
+                ask(world, Verb::Write, ms(100))?;
+                world.inflict(Fault::PowerOff(SURVIVOR), FOREVER);
+                ask(world, Verb::Read, ms(8000))?;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// T176. The survivors' drives are slow, so its repair has far to go.
+#[test]
+fn a_member_that_returns_has_its_vote_back_before_it_has_repaired_what_it_missed() {
+    for lost in [TARGET, SURVIVOR] {
+        tell_of_one(|world| {
+            demote(world, ms(45_000))?;
+            super::disks::fill(world)?;
+            rest(world)?;
+            let slow = Ailments { read_delay: ms(2500), ..Ailments::default() };
+            [TARGET, SURVIVOR]
+                .into_iter()
+                .for_each(|it| world.inflict(Fault::Disk(it, slow), ms(15_000)));
+            wait(world, ms(15_000), "it is back", |it| it.shard(ABSENT).is_some())?;
+            let votes = |it: &World| role(it, ABSENT, ABSENT) == Some(MemberRole::Voter);
+            world.run_for(ms(1000))?;
+            assert!(world.has_voter_on(LEAD, ABSENT) && votes(world), "it has no vote");
+            assert!(world.store(ABSENT).is_some_and(|it| it.incomplete_extents(LEAD) > 0));
+            world.inflict(Fault::PowerOff(lost), FOREVER);
+            ask(world, Verb::Write, ms(10_000))?;
+            ask(world, Verb::Read, ms(10_000))
+        });
+    }
+}
+
 /// The absent member returns just in time to commit the first step, which the survivor misses. Those
 /// two then go on without the target, and the survivor forgets that. Returns whether the target can
 /// then commit other entries in the place of theirs.
@@ -473,7 +519,6 @@ fn hang(world: &mut World, node: Pid, span: Duration) {
 /// T165. The VM's other volume is idle, so its replica on that drive has missed nothing.
 #[test]
 fn a_reboot_needs_no_operator_beside_a_node_whose_only_drive_has_long_been_out() {
-    baton_known_bug::known_bug!("T165" fails with "still unanswered");
     for (rebooted, is_hung) in [(SURVIVOR, false), (SURVIVOR, true), (TARGET, true)] {
         tell(|world| {
             rest(world)?;

@@ -37,6 +37,8 @@ pub struct Group {
     raft: Raft<Log>,
     /// As of the applied entry.
     pub members: Vec<Member>,
+    /// The last voter that was demoted in this run. Another with that role may be a copy that is being built.
+    pub former_voter: Option<ReplicaId>,
     pub placed: [ShardId; REPLICAS],
     pub applied: Index,
     pub applied_in: Epoch,
@@ -92,6 +94,7 @@ impl Group {
             me: vote.me,
             raft,
             members,
+            former_voter: None,
             placed,
             applied,
             applied_in,
@@ -437,6 +440,9 @@ impl Group {
         // took us back, we would wait for its vote for ever.
         self.logged_at = cx.store.sync();
         let old = std::mem::replace(&mut self.members, members);
+        let is_demoted = |id| self.member(id).is_some_and(|it| !it.is_voter());
+        let mut voters = old.iter().filter(|it| it.is_voter()).map(|it| it.id);
+        self.former_voter = voters.find(|&id| is_demoted(id)).or(self.former_voter);
         let change = library::conf_change(&old, &self.members);
         if self.raft.apply_conf_change(&change).is_err() {
             self.fate = Fate::Reload;

@@ -3,14 +3,16 @@
 //! The target takes one step at a time, chosen by `reconfiguration`, and each is an entry in the
 //! log. A replica on a lost disk is replaced in this way with no word from a controller.
 
-use baton_proto::Time;
+use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Recall};
+use baton_proto::{Condition, Time};
 use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joint, is_quorum};
 
 use super::{Target, announce};
 use crate::context::{AfterFlush, Context};
 use crate::peers::Touch;
 use crate::replication::demotion::{Demoter, is_away};
+use crate::replication::doubt::is_stuck;
 use crate::replication::group::Group;
 use crate::replication::reconfiguration::{Change, Configuration, after_joint, assert_safe_step};
 use crate::replication::renewal::Renewal;
@@ -94,8 +96,15 @@ impl Target {
         let Reshaping { demoter, renewal, .. } = &self.reshaping;
         let has_stand_in = group.other_voters().any(|it| is_away(cx, it))
             && self.followers.whole(cx, group).any(|it| !it.is_voter());
-        if self.working && (has_stand_in || demoter.is_due(cx, group) || renewal.is_due(cx, group))
-        {
+        let has_free_vote = group.other_voters().count() < REPLICAS - 1
+            && self.followers.iter().any(|it| {
+                let is_current = it.condition(cx, group) == Condition::Current;
+                it.member.role == MemberRole::Demoted
+                    && !is_stuck(cx, &it.member)
+                    && (is_current || it.has_returned(cx, group))
+            });
+        let is_due = demoter.is_due(cx, group) || renewal.is_due(cx, group);
+        if self.working && (has_stand_in || has_free_vote || is_due) {
             group.wake_now(cx);
         }
     }
@@ -185,12 +194,15 @@ impl Target {
             true => self.followers.current(cx, group).map(|member| member.id).collect(),
             false => self.followers.whole(cx, group).map(|member| member.id).collect(),
         };
+        let returned = self.followers.iter().filter(|it| it.has_returned(cx, group));
         let configuration = Configuration::new(
             state.placement.clone(),
             self.followers.conditions(cx, group),
             whole,
             group.other_voters().filter(|it| is_away(cx, it)).map(|it| it.id).collect(),
-        );
+        )
+        .with_returned(returned.map(|it| it.member.id).collect())
+        .with_stuck(group.members.iter().filter(|it| is_stuck(cx, it)).map(|it| it.id).collect());
         let disk_of = |shard| {
             cx.peers
                 .life(shard)
@@ -210,6 +222,8 @@ impl Target {
         let change = change.or_else(demotion);
         if let Some(Change::Promote(id)) = change
             && group.member(id).is_some_and(|it| it.role == MemberRole::Demoted)
+            // A busy volume would be the first to miss the vote.
+            && self.requests == 0
             && !demoter.has_turn(cx, group)
         {
             return;

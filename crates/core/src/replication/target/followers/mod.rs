@@ -6,14 +6,14 @@ mod standing;
 
 use std::time::Duration;
 
-use baton_proto::peer::{Body, Envelope};
+use baton_proto::peer::{Body, Envelope, Space};
 use baton_proto::{Blocks, Condition, Index, Member, MemberRole, ReplicaId, Stamp, Time};
 
 use self::lag::Lag;
 use self::standing::Standing;
 use crate::context::Context;
 use crate::flow::{Call, Class, Demand, Hedge, PathId, QUEUED, Sender};
-use crate::peers::Life;
+use crate::peers::{Life, Peer};
 use crate::replication::group::{Group, Mode, Progress};
 use crate::tuning::{ANSWER_TIME, on_the_heartbeat};
 
@@ -473,16 +473,30 @@ impl Follower {
     }
 
     pub fn condition(&self, cx: &Context, group: &Group) -> Condition {
-        let follows =
-            self.progress(group).matched >= group.log().base().max(1) && !self.lag.is_long(cx.now);
         match cx.peers.reach(&self.member) {
             _ if self.gone || cx.peers.has_lost_disk(&self.member) => Condition::Lost,
             None => Condition::Unreachable,
-            Some(peer) if self.repaired && follows && self.life == peer.life() => {
-                Condition::Current
-            }
+            Some(_) if self.repaired && self.follows_log(cx, group) => Condition::Current,
             Some(_) => Condition::CatchingUp,
         }
+    }
+
+    /// Whether it was demoted, and is now as fit to vote as a voter that has been away for a moment. It
+    /// may have much to repair, but the survivors each have all of that.
+    pub fn has_returned(&self, cx: &Context, group: &Group) -> bool {
+        let has_room = |peer: &Peer| peer.health().space == Space::Ample && !self.waits_for_room;
+        self.member.role == MemberRole::Demoted
+            && group.former_voter == Some(self.member.id)
+            && group.placed.contains(&self.member.shard)
+            && !self.gone
+            && cx.peers.reach(&self.member).is_some_and(has_room)
+            && self.follows_log(cx, group)
+    }
+
+    fn follows_log(&self, cx: &Context, group: &Group) -> bool {
+        self.progress(group).matched >= group.log().base().max(1)
+            && !self.lag.is_long(cx.now)
+            && cx.peers.reach(&self.member).is_some_and(|peer| self.life == peer.life())
     }
 
     /// How soon it nearly always acknowledges a write, if it is a sound voter on a prompt path.
