@@ -105,6 +105,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
 - [A slow etcd](slow-etcd.md): the next member is asked, and the first is still heard.
 - [Rebuilding the catalog](catalog-rebuild.md): labels in the logs, and marks by which an old catalog is found out.
+- [Answering while down](answering-while-down.md): a node that waits for a write-off ends its volumes' doubts.
 - [Demotion](demotion.md): a replica that is away loses its vote, so that a reboot needs no operator.
 - [Letting a copy go](letting-a-copy-go.md): one rule for write-offs, and a fresh start for a full replica.
 - [Whole rebuilds](whole-rebuilds.md): every node answers, and a deletion lives in its volume's log.
@@ -444,7 +445,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T170](bugs/T170-a-rebooted-destination-waits-for-a-dead-voter.md),
   [T171](bugs/T171-a-paused-target-demotes-a-voter-that-is-back.md),
   [T175](bugs/T175-a-deep-queue-on-full-slow-nodes.md),
-  [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md),
+  [T176](bugs/T176-a-demoted-replica-that-missed-nothing.md), [T202](bugs/T202-two-blank-drives-hold-half-of-all-volumes.md),
   [T172](bugs/T172-a-voter-that-missed-a-demotion-holds-up-a-reboot.md),
   [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md),
   [T200](bugs/T200-one-pause-slows-every-failover.md), [T201](bugs/T201-a-dead-node-is-dialled-for-ever.md),

@@ -38,6 +38,13 @@ An expulsion is no word about a reboot. If the remaining survivor is in doubt, i
 
 **`trust_flushes` gives that word in advance.** The replica still asks first, so an old disk is found out whenever the others are up. It costs the 2 s in which a wait is confirmed.
 
+**From version 21, no voter is demoted if all three trust flushes.** No reboot waits there, so a demotion would only add T176's wait. Heartbeats carry the setting, and each shard saves what it has heard, since the survivors may restart while the third is away.
+A peer that has never been heard counts as not trusting. One node without the setting keeps demotion: after its reboot beside a dead peer, an expulsion loses nothing, where `trust-disks` might.
+
+**A member that returns gets its vote back as soon as it follows the log.** It then has the same gaps as a voter that was away for 29 s, and each survivor has all that fills them. One that is short of room, or no longer placed, must still be current.
+So must one whose demotion the target has not seen in this run. A replica that is built anew on a full node has the same role, and with a vote it took overwrites into the guests' room (H86's test).
+Busy volumes skip the queue of turns. [One that can't flush](bugs/T165-a-dead-drive-keeps-its-vote.md) is demoted too.
+
 **A controller that has just started takes an absence from the shards' reports,** after 4 s. So its restart no longer begins the grace time anew, and the catalog needs no clock.
 
 ## Measured
@@ -63,4 +70,4 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
 - Seed 3039165 was listed as a replica's move that never ends (H90). It was a VM's move, held up by that same wait, which its shards named. The simulator's operator now acts as the command does, and every promise holds.
   The write-off could be approved unasked there, but the volume would need the command all the same, and the drive could then no longer return.
 - Only a member that was still placed got its vote back, so one that returned during its own rebuild had none ([T44](bugs/T44-a-returned-replica-never-votes.md)).
-- The wait for a survivor lasts until the returned member has caught up, and not just until it is back. A large volume is exposed for that long.
+- At first the vote came back only once the member had caught up. A large volume was exposed for that long.

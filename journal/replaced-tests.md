@@ -1482,3 +1482,12 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_node_that_stays_starved_or_is_otherwise_sick…`, `pauses_with_no_calm_between_them…`, `starvation_that_keeps_a_queue_waiting…` | A rack of two nodes, and not one node, first makes the fleet patient. One node no longer would, and they would then pass with no patience to end. | Not yet reviewed. |
+
+## Drives that are out (H381, H400, T165)
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_start_goes_on_without_a_drive_that_hangs` | It hung a wrapper under the pool, which has no threads or clock, and allowed 8 s. It now starts a real node beside a frozen file system, and checks its data. The node takes 15 s. | Not yet reviewed. |
+| `a_read_is_answered_though_its_last_good_copy_was_expelled…` | It writes the block again at its end. The last checks demand whole replicas, and had never been reached. | Not yet reviewed. |
+| The simulator's judge of demotions | It also allows one if each survivor has heard in the last 10 s that the member has flushed nothing for half of the time to a demotion, and for at least 3 s. | Not yet reviewed. |
+| `wait_until_status_says_why` in `old_disks` | It also demands that no advice names a salvage. | Not yet reviewed. |

@@ -10,7 +10,8 @@ A write-off is for the whole node. To start without one would overwrite what the
 
 ## Fix
 
-Not tried. The node would have to keep what that drive needs, and start new replicas beside it.
+Its volumes no longer wait for it after a blackout ([T202](T202-two-blank-drives-hold-half-of-all-volumes.md)). To heal them, the node would have to keep what that drive needs, and start new replicas beside it.
+[That needs a record of which shard owns what space](../answering-while-down.md#options), which the pool does not have.
 
 ## Tests
 

@@ -1,6 +1,8 @@
-# H400: a read waits for a node that has been expelled
+# H400: a read waited for a node that had been expelled
 
-**Open.** 0.2.0 has it too.
+## Status
+
+Fixed. 0.2.0 and 0.3.0 have it.
 
 ## How it showed
 
@@ -13,8 +15,10 @@ By reading: a read waits for every silent member (`blocks/sources.rs`). The expe
 
 ## Fix
 
-None was built. The volume's state would have to say that the member is expelled, and not just demoted.
+A node tells its shards which nodes its roster shuts out. A silent member on one of those counts as a drive that can't read: the read gets EIO, and nothing is given up. That covers a plain revocation too, and needs no change to the volume's state.
+
+A clone still waits for an origin on such nodes. It may not have heard that its source has moved.
 
 ## Tests
 
-`a_read_is_answered_though_its_last_good_copy_was_expelled_and_no_node_is_spare`, which is expected to fail.
+`a_read_is_answered_though_its_last_good_copy_was_expelled_and_no_node_is_spare`.

@@ -1,10 +1,10 @@
 # T165: a node whose only drive has died keeps its vote, so a later reboot stops its volumes
 
-A tester of the promises found it. Releases 0.1.0 and 0.2.0 have it too.
+A tester of the promises found it. Releases 0.1.0 to 0.3.0 have it.
 
 ## Status
 
-Open. No data is lost.
+Fixed.
 
 ## How it showed
 
@@ -16,8 +16,8 @@ Only a voter that was out of touch was demoted. This one answered heartbeats, so
 
 ## Fix
 
-One was built: a voter that has flushed nothing for 30 s is demoted, if both others are whole and can flush. It is not in this release. It changes who votes, and needs a new excuse in the simulator's judge, and there was no time for a review and a sweep of seeds.
+A voter that has flushed nothing for 30 s is demoted as an absent one is. Both others must be whole and able to flush, or the change would need the very drive that stays out. It gets no vote back while it is stuck, though on an idle volume it seems current.
 
 ## Tests
 
-`a_reboot_needs_no_operator_beside_a_node_whose_only_drive_has_long_been_out` is expected to fail.
+`a_reboot_needs_no_operator_beside_a_node_whose_only_drive_has_long_been_out`, `a_drive_that_hangs_for_under_thirty_seconds…` and `after_several_drives_have_long_hung…`. The simulator's judge has [a new excuse](../replaced-tests.md).

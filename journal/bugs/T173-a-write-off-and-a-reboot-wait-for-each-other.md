@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Seen only in simulation, with no loss and no wrong answer.
+Fixed from version 21. It was seen only in simulation, with no loss and no wrong answer.
 
 ## How it showed
 
@@ -18,11 +18,11 @@ The node's own list of replicas does not count by itself.
 
 `baton node drive write-off NAME --accept-data-loss` on the destination ends both waits.
 
-## What a fix needs
+## Fix
 
-A list that names no copy of the volume could be enough for the write-off. That was not tried, since a wrong approval gives up a last copy.
+The destination now [answers while it waits](../answering-while-down.md).
 
 ## Tests
 
-`a_destinations_write_off_and_a_reboot_do_not_wait_for_each_other` is expected to fail.
+`a_destinations_write_off_and_a_reboot_do_not_wait_for_each_other`.
 `a_reboot_ends_once_an_operator_approves_the_destinations_write_off` shows the remedy.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no data.
+Narrowed. It loses no data.
 
 ## How it showed
 
@@ -16,7 +16,8 @@ A replica that is away for 30 s loses its vote, so that a reboot beside it needs
 
 ## Fix
 
-None was tried.
+A replica that returns now gets its vote back as soon as it follows the log, and no longer once it has repaired all that it missed. Where all three nodes trust flushes it never loses it. [Demotion](../demotion.md) has both.
+What is left is a second failure before the first node is back, or in the moment after.
 
 ## Tests
 
