@@ -117,6 +117,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Small rebuilds](small-rebuilds.md): copies share a slot by their size.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
 - [The account of room](room.md): each node reserves room for its copies, and keeps the rest for guests.
+- [Reserve, then rejoin](reserve-then-rejoin.md): why a replica that is behind reserves nothing, and takes back what it frees.
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [A salvage makes a new volume](salvage-makes-a-new-volume.md): a clone of a frozen copy takes the name. It replaces [histories](salvage.md).
 - [Operating](operating.md): what an operator sees, and what trying it found.
@@ -416,7 +417,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
   [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md),
   [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
-  [H595](bugs/H595-too-many-missed-rewinds.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md),
+  [H595](bugs/H595-too-many-missed-rewinds.md), [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md),
   [H500](bugs/H500-the-benchmarks-libvirt-names-no-disk.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),

@@ -45,6 +45,8 @@ A voter is no longer dropped for being stale, unless its store is exhausted. Gue
 | Ask sources for trims alone | It would save traffic, but needs a new message, and so a finalised cluster. |
 | **Fetch ordinary patches once, and keep only their trims** | Chosen. It also ends [H370](bugs/H370-catch-up-stops-before-the-trims.md), where too little was stale for a drop. |
 
+A replica may now also take back what it has freed, and an exhausted one takes trims. [A design that would have replaced all of this](reserve-then-rejoin.md) failed in its model.
+
 ## What went wrong
 
 - To ask for changes was taken to be harmless, but it turns a whole copy into one with gaps ([L285](bugs/L285-a-full-replica-gives-up-a-whole-copy.md)).

@@ -23,7 +23,7 @@ A standby's promotion can't be refused for that, and always reverts to the newes
 - **A patch from a replica that has yet to apply a rewind loses its void blocks.** To refuse the patch would be simpler, but its source may have the last copy of an older block, and no way to catch up.
 - **A gap within a void span is closed,** since there is nothing to fetch.
 
-A rewind to an older snapshot takes in the spans after it, so the list grows only with the snapshots that were rewound to. It keeps 256. A member that has missed more is frozen and rebuilt, as one is that has missed too many epochs.
+A rewind to an older snapshot takes in the spans after it, so the list grows only with the snapshots that were rewound to. It keeps those that a member has yet to apply, up to 32,768, and the last 256 in any case. A member that has missed more is frozen and rebuilt, as one is that has missed too many epochs.
 
 The controller asks for a rewind if the target's state allows one. If a snapshot is taken in between, the record is refused, and the call begins again. It never falls back to a copy for which no room was counted.
 

@@ -1,6 +1,6 @@
 # H259: a clone whose base has shrunk is not rebuilt where it would fit
 
-This bug is open.
+Fixed in version 21.
 
 ## How it showed
 
@@ -10,11 +10,12 @@ A plain volume was rebuilt in 2 s. So was the clone, when the dead node returned
 
 ## Cause
 
-The planner sizes a copy as its footprint and the whole stated size of its base (`Size` in `plan`), though the nodes have freed what the clone has replaced.
+The planner sized a copy as its footprint and the whole stated size of its base (`Size` in `plan`), though the nodes have freed what the clone has replaced.
 
-## Options
+## Fix
 
-Report the bytes of the base that the clone still needs, and plan and reserve moves by those. It was not tried.
+A target says how much of its base the clone has replaced, and the planner and `status` leave that out. A base gives up only whole extents, so it counts a whole MiB for each that is still needed, up to the stated size.
+The planner hears of it from version 21.
 
 ## Tests
 

@@ -26,6 +26,8 @@ To end that, followers would have to tell the target in time to give ENOSPC, and
 
 To note such a trim only as a wider gap would take a bit for each extent. But that replica could then not confirm the trim, and it is needed to exactly when the other two are not whole. So that was not built.
 
+[Reserving before a rejoin](../reserve-then-rejoin.md) would not end it either: a replica that is needed must log trims whatever it has reserved.
+
 ## Tests
 
 `a_full_shard_that_scattered_trims_have_choked_drops_that_replica_and_commits_again` gives a simulated shard 1.5 million trims.

@@ -1,6 +1,6 @@
 # H401: a full replica never catches up with a clone that frees under half of each extent
 
-This bug is open. It loses no data.
+Fixed. It lost no data.
 
 ## How it showed
 
@@ -8,12 +8,12 @@ A tester of room stopped one of three full nodes for 8 s. The only clone of a de
 
 ## Cause
 
-[H370](H370-catch-up-stops-before-the-trims.md)'s fix merges a patch on a full node only if the base then frees twice what it takes.
+[H370](H370-catch-up-stops-before-the-trims.md)'s fix merged a patch on a full node only if the base then freed twice what it took.
 
-## Options
+## Fix
 
-None was built. Any patch that frees more than it takes could be merged. But a base frees its room a little later, so what is taken until then would need a bound, or the store could be exhausted.
+It merges any patch that frees as much as it takes. A base frees its room a little later, so what is taken until then is [lent](../reserve-then-rejoin.md#decision), and stops short of exhausting the store.
 
 ## Test
 
-`a_full_replica_takes_missed_writes_that_replace_over_half_of_its_base` is expected to fail.
+`a_full_replica_takes_missed_writes_that_replace_over_half_of_its_base`.

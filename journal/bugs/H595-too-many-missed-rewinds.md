@@ -4,7 +4,7 @@ A tester found it. It is new in version 21.
 
 ## Status
 
-Open. No data is lost.
+Fixed. No data was lost.
 
 ## How it showed
 
@@ -15,12 +15,14 @@ With 240 reverts the write took 0.7 s. Release 0.3.0, whose reverts copy, passed
 
 ## Cause
 
-The state remembers 256 [rewinds](../rewinds.md). A replica that has missed more may have void versions that nothing names, so it is frozen as if it had diverged. Its replacement needs a majority.
+The state remembered 256 [rewinds](../rewinds.md). A replica that has missed more may have void versions that nothing names, so it is frozen as if it had diverged. Its replacement needs a majority.
 
 ## Fix
 
-None was built. A revert could copy, and not rewind, whenever a rewind would make the state forget one that a voter has yet to apply.
+The state keeps a rewind until every member has applied it, as it does an epoch, and the same record forgets both. It keeps the last 256 in any case, and at most 32,768.
+
+A revert could also have copied whenever a rewind would be forgotten too soon. But a copy needs room, and a promotion must not.
 
 ## Tests
 
-None in the repository. It was shown twice on real processes, by the steps above.
+`rewinds_are_remembered_until_every_member_has_applied_them`.

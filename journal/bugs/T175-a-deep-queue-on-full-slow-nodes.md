@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It loses no data.
+Fixed. It lost no data.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ Three nodes were 93% full, and their drives took 20 ms. A guest queued 1,024 req
 
 ## Cause
 
-By reading: each refusal costs a new session, and so a flush. The agent fails refused writes together only once they have waited 5 s (`is_old`). It counts from when it took each, but takes only twice its credit. The rest wait in the socket, and each window starts its own 5 s.
+By reading: each refusal costs a new session, and so a flush. The agent fails refused writes together only once they have waited 5 s (`is_old`). It counted from when it took each, but takes only twice its credit. The rest wait in the socket, and each window started its own 5 s.
 
 ## Fix
 
-None was tried. The age could count from when the socket was last empty.
+The age counts from when the guest's queue was last seen to be empty. The agent already knew that, for its pacing.
 
 ## Tests
 
-`a_deep_queue_is_answered_in_time_by_full_nodes_with_slow_drives` is expected to fail. It passes without the drives' delay.
+`a_deep_queue_is_answered_in_time_by_full_nodes_with_slow_drives`.

@@ -181,6 +181,7 @@ impl Members {
                 are_copies_whole: true,
                 is_fill_stalled: false,
                 footprint_bytes: Default::default(),
+                replaced_base_bytes: Default::default(),
             }))),
             _ => None,
         }

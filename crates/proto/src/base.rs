@@ -18,6 +18,13 @@ pub struct Base {
     pub bytes: u64,
 }
 
+impl Base {
+    /// As much of it as a clone needs that has replaced so many bytes.
+    pub fn less(self, replaced_bytes: u64) -> Self {
+        Self { bytes: self.bytes.saturating_sub(replaced_bytes), ..self }
+    }
+}
+
 /// All that fixes a snapshot's contents. It is no hash, so no choice of data makes two alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BaseId {

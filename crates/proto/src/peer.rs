@@ -231,6 +231,8 @@ pub enum Body {
     /// copy takes this much. Since version 19.
     MayRenew {
         footprint_bytes: u64,
+        /// As in [`Description`](crate::Description).
+        replaced_base_bytes: crate::Since<21, u64>,
     },
     /// It would gain by that. Otherwise there is no answer.
     Renew,

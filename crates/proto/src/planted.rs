@@ -45,6 +45,8 @@ pub enum Bug {
     FreedBeforeSettled,
     NewHomeDropsCells,
     MergeLeaksCells,
+    CopiesTakeGuestsRoom,
+    ReservationOutlivesGaps,
     DeletionNotLogged,
     DeletionNotWitnessed,
     RebuildSkipsUnapplied,

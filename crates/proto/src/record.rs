@@ -111,8 +111,8 @@ pub enum Record {
     WriteOffOrigin {
         version: Index,
     },
-    /// From the target alone: every member has all that came before this entry, so the epochs that
-    /// had ended by then need not be remembered.
+    /// From the target alone: every member has all that came before this entry, so the epochs and
+    /// rewinds that had ended by then need not be remembered.
     ForgetEpochs {
         before: Index,
     },

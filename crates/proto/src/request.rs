@@ -176,6 +176,8 @@ pub struct Description {
     pub is_fill_stalled: bool,
     /// The room that a whole copy takes. A sparse volume's is up to sixteen times its data.
     pub footprint_bytes: crate::Since<19, Option<u64>>,
+    /// That counts all of a clone's base. A new copy would not need this much of it.
+    pub replaced_base_bytes: crate::Since<21, u64>,
 }
 
 impl Description {

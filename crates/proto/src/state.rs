@@ -218,6 +218,7 @@ impl State {
             Record::AskIfFinished(_) => Outcome::Applied,
             &Record::ForgetEpochs { before } => {
                 self.epochs.drain(..self.epochs_to_forget(before));
+                self.undone.0.forget(self.undone.0.needless(before));
                 Outcome::Applied
             }
         };
@@ -289,9 +290,9 @@ impl State {
         ended.chain([self.applied])
     }
 
-    /// Whether enough epochs had ended before this entry to be worth a [`Record::ForgetEpochs`].
+    /// Whether enough epochs or rewinds had ended before this entry to be worth a [`Record::ForgetEpochs`].
     pub fn has_epochs_to_forget(&self, before: Index) -> bool {
-        self.epochs_to_forget(before) >= EPOCHS_KEPT
+        self.epochs_to_forget(before).max(self.undone.0.needless(before)) >= EPOCHS_KEPT
     }
 
     /// Whether the two have applied different entries under one index, which takes a lost majority.

@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::Index;
 use crate::planted::Bug;
 
-/// A state must fit in a frame. A member that has missed more rewinds than this is rebuilt.
-const SPANS_MAX: usize = 256;
+/// How many are remembered even if no member needs them. A former member may come back with its data.
+const SPANS_KEPT: usize = 256;
+/// A state must fit in a frame, however long a member has been away. One that has missed more is rebuilt.
+const SPANS_MAX: usize = 1 << 15;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Undone {
@@ -41,8 +43,17 @@ impl Undone {
         self.spans.retain(|span| span.start <= snapshot);
         self.spans.push(snapshot + 1..rewind);
         let most = if Bug::FewRewindsRemembered.is_planted() { 1 } else { SPANS_MAX };
-        if self.spans.len() > most {
-            self.forgotten_before = self.spans.remove(0).end;
+        self.forget(self.spans.len().saturating_sub(most));
+    }
+
+    /// How many spans may be forgotten, once every member has applied this entry.
+    pub(crate) fn needless(&self, applied: Index) -> usize {
+        self.spans.len().saturating_sub(self.missed_by(applied).len().max(SPANS_KEPT))
+    }
+
+    pub(crate) fn forget(&mut self, oldest: usize) {
+        if let Some(last) = self.spans.drain(..oldest).next_back() {
+            self.forgotten_before = last.end;
         }
     }
 }

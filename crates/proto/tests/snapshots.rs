@@ -139,3 +139,24 @@ fn snapshots_are_not_compared_across_a_salvage() {
         assert_eq!(is_compared(&volume), expected, "salvaged at {salvaged_at}");
     }
 }
+
+/// H595.
+#[test]
+fn rewinds_are_remembered_until_every_member_has_applied_them() {
+    let mut volume = Volume::with_two_snapshots();
+    let away = volume.0.clone();
+    for nth in 10..1000 {
+        let (snapshot, generation) = (SnapshotId(nth), Generation(nth));
+        assert_eq!(volume.take(snapshot), Outcome::Applied);
+        assert_eq!(volume.apply(Record::Rewind { snapshot, generation }), Outcome::Applied);
+        volume.apply(Record::DeleteSnapshot(snapshot));
+    }
+    volume.apply(Record::ForgetEpochs { before: away.applied.index });
+    assert!(!away.has_diverged_from(&volume.0));
+
+    let before = volume.0.applied.index;
+    assert!(volume.0.has_epochs_to_forget(before));
+    volume.apply(Record::ForgetEpochs { before });
+    assert_eq!(volume.0.undone().missed_by(0).len(), 256);
+    assert!(away.has_diverged_from(&volume.0));
+}

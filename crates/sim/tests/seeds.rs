@@ -124,6 +124,16 @@ fn a_new_home_that_drops_its_units_cells_is_caught() {
 }
 
 #[test]
+fn a_copy_that_takes_the_guests_room_is_caught() {
+    assert_caught(Bug::CopiesTakeGuestsRoom, Promise::GuestsRoom);
+}
+
+#[test]
+fn a_reservation_that_outlives_its_gaps_is_caught() {
+    assert_caught(Bug::ReservationOutlivesGaps, Promise::GuestsRoom);
+}
+
+#[test]
 fn a_merge_that_leaks_cells_is_caught() {
     assert_caught(Bug::MergeLeaksCells, Promise::GuestsRoom);
 }

@@ -510,9 +510,9 @@ fn a_node_that_is_down_is_not_charged_again_for_the_image_that_its_clones_share(
 }
 
 /// n4 has room for all that the clone holds, but not for its image as well.
+/// H259.
 #[test]
 fn a_clone_that_has_replaced_its_image_is_rebuilt_where_it_fits() {
-    baton_known_bug::known_bug!("H259" fails with "the clone waits for room");
     let cluster = TestCluster::with(shape(4));
     let (api, bytes) = (&cluster.api, 150 * MIB);
     let node = |name| api.get(&format!("nodes/{name}")).ok::<Node>();

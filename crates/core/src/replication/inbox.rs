@@ -108,8 +108,8 @@ impl Replica {
             (Body::Gone, None) => election.lose(from),
             (Body::Resigned, None) => election.hear_resignation(from, epoch),
             (Body::Misses(absent), None) => demotion::second(cx, group, from, absent),
-            (Body::MayRenew { footprint_bytes }, None) => {
-                renewal::consider(cx, group, from, footprint_bytes)
+            (Body::MayRenew { footprint_bytes, replaced_base_bytes }, None) => {
+                renewal::consider(cx, group, from, footprint_bytes, replaced_base_bytes.0)
             }
             (Body::Absent { .. }, None) => catch_up::introduce(cx, group, from),
 

@@ -437,12 +437,13 @@ impl Replica {
         report.room.0.get_or_insert_default().bases.0.extend(base.map(|it| it.id));
         if self.target.as_ref().is_some_and(|target| target.is_working()) {
             let snapshots = &group.state(cx).snapshots;
+            let replaced = cx.store.base_share(group.volume).replaced_bytes;
             report.add_served(Served {
                 volume: group.volume,
                 snapshots: snapshots.live().count() as u32,
                 is_filling: snapshots.origin().is_some(),
-                footprint_bytes: cx.store.footprint_bytes(group.volume),
-                base: baton_proto::Since(base),
+                footprint_bytes: cx.store.footprint_bytes(group.volume) - replaced,
+                base: baton_proto::Since(base.map(|it| it.less(replaced))),
             });
         }
         if self.is_at_rest {

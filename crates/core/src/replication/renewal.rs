@@ -1,13 +1,12 @@
 //! A replica that is full and behind frees the data that the volume no longer has.
 //!
 //! It is spared the log, so it doesn't know of trims that came while it was away. While the other two
-//! voters are whole, the target tells it the size of a whole copy. If it would gain room, and its shard
-//! could then hold all that it should, it asks which extents have changed, and `repair` takes their trims.
+//! voters are whole, the target tells it the size of a whole copy. If that is smaller by enough, it asks
+//! which extents have changed. `repair` then takes their trims, and spends that room on the missed writes.
 //! Otherwise it keeps its old copy, since a salvage can read that, but can't read gaps.
 //!
-//! A store that is exhausted can't take even those. Its replica is dropped, and built anew in the same
-//! place, on the same terms. That is a voter's last resort: guests may take the room first, and it then
-//! has no vote for reads and trims.
+//! A member that has no vote and gains nothing so is dropped, and built anew in the same place, if its
+//! shard could then hold all that it should. So is any whose trims have stopped its shard.
 //!
 //! ```text
 //!  Voter ── it agrees ──▶ demoted, jointly ──▶ removed, and erased ──▶ added anew, as demoted
@@ -19,15 +18,15 @@ use std::time::Duration;
 
 use baton_proto::peer::{Body, Space};
 use baton_proto::room::reservable;
-use baton_proto::{Member, ReplicaId, Time};
+use baton_proto::{Member, ReplicaId, Since, Time};
 
 use super::group::Group;
 use super::reconfiguration::{Change, Configuration};
 use crate::context::Context;
 use crate::tuning::STUCK_AFTER;
 
-/// A copy is given up once this share of it is data that the volume no longer has. So what is copied
-/// again is at most three times the room that is gained.
+/// A copy of which this share is data that the volume no longer has can catch up on a node that stays
+/// full, even if its guest writes on for a while.
 const STALE_SHARE: u64 = 4;
 
 /// A target's part.
@@ -80,7 +79,8 @@ impl Renewal {
         if cx.now >= self.offer_at {
             self.offer_at = cx.now + STUCK_AFTER;
             let (to, footprint_bytes) = (laggard?.id, cx.store.footprint_bytes(group.volume));
-            group.tell(cx, to, Body::MayRenew { footprint_bytes });
+            let replaced_base_bytes = Since(cx.store.base_share(group.volume).replaced_bytes);
+            group.tell(cx, to, Body::MayRenew { footprint_bytes, replaced_base_bytes });
         }
         None
     }
@@ -90,9 +90,24 @@ fn is_full(cx: &Context, member: &Member) -> bool {
     cx.peers.reach(member).is_some_and(|peer| peer.health().space > Space::Ample)
 }
 
-/// A follower's answer to the offer. `whole_bytes` is what the target's copy takes.
-pub fn consider(cx: &mut Context, group: &Group, target: ReplicaId, whole_bytes: u64) {
-    let own_bytes = cx.store.footprint_bytes(group.volume);
+/// A follower's answer to the offer. The target's copy takes `whole_bytes`, of which it has `replaced` so
+/// much of its base.
+pub fn consider(
+    cx: &mut Context,
+    group: &Group,
+    target: ReplicaId,
+    whole_bytes: u64,
+    replaced: u64,
+) {
+    let (own_bytes, base) =
+        (cx.store.footprint_bytes(group.volume), cx.store.base_share(group.volume));
+    let (own_bytes, whole_bytes) = match base.is_shared {
+        true => (own_bytes, whole_bytes),
+        false => (
+            own_bytes - base.replaced_bytes,
+            whole_bytes.saturating_sub(replaced.max(base.replaced_bytes)),
+        ),
+    };
     let is_stale = own_bytes.saturating_sub(whole_bytes) > own_bytes / STALE_SHARE;
     // Each trim of a block that it has yet to copy takes room in its map. Those can outgrow the room that
     // is kept for a checkpoint, and the shard then commits nothing, though its drives are idle.
@@ -104,18 +119,12 @@ pub fn consider(cx: &mut Context, group: &Group, target: ReplicaId, whole_bytes:
         - i128::from(usage.used_bytes);
     let growth = i128::from(whole_bytes) - i128::from(own_bytes);
     let would_fit = cx.outlook.would_fit(cx.now, group.volume, growth, free_bytes);
-    let can_take_trims = cx.health().space < Space::Exhausted;
-    let keeps_vote = can_take_trims && group.member(group.me).is_some_and(Member::is_voter);
-    let may_give_up_copy = is_stale && would_fit;
-    if (may_give_up_copy && !keeps_vote && !group.seeks_trims) || is_choked {
+    let is_voter = group.member(group.me).is_some_and(Member::is_voter);
+    if (is_stale && would_fit && !is_voter && !group.seeks_trims) || is_choked {
         tracing::warn!(volume = %group.volume, "this copy is full and behind, and is to be built anew");
         group.tell(cx, target, Body::Renew);
-    } else if may_give_up_copy
-        && cx.outlook.may_ask_for_changes(
-            cx.now,
-            group.volume,
-            can_take_trims && !group.seeks_trims,
-        )
+    } else if (is_stale || (would_fit && growth < 0))
+        && cx.outlook.may_ask_for_changes(cx.now, group.volume, !group.seeks_trims)
     {
         group.tell(cx, target, Body::Absent { applied: group.applied });
     }

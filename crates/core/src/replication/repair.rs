@@ -121,7 +121,7 @@ impl Repair {
             self.postponed = true;
             let may_merge = cx.health().space < Space::Exhausted;
             next = cx.store.next_damaged(group.volume, from).filter(|_| may_merge);
-            if next.is_none() && may_merge && has_source {
+            if next.is_none() && has_source {
                 (next, resume_at) = (self.trims.advance(cx, group), Some(from));
                 group.seeks_trims |= next.is_some();
             }
@@ -191,9 +191,8 @@ impl Repair {
             self.is_unsure |= verdict != Verdict::Lost;
             group.has_lost_blocks |= verdict.is_hopeless();
             group.waits_for_room |= lacks_room;
-            let has_trims = lacks_room && cx.health().space < Space::Exhausted;
             let is_passed = ended > 0 && extent < self.trims.next && may_hide_trims(&missing_block);
-            if is_passed && !has_trims && !verdict.is_hopeless() {
+            if is_passed && !lacks_room && !verdict.is_hopeless() {
                 self.trims.missed.insert(extent);
             }
             // A fill may bring damage, which no pass would come to.
@@ -250,7 +249,6 @@ impl Repair {
         let TrimSearch { next, missed, due_again } = &mut self.trims;
         due_again.append(missed);
         group.seeks_trims = group.waits_for_room
-            && cx.health().space < Space::Exhausted
             && (!due_again.is_empty()
                 || cx.store.next_missing_block(group.volume, *next).is_some());
         self.pass = Pass::None;

@@ -18,7 +18,7 @@ pub use missing_blocks::MissingBlocks;
 pub(crate) use poison::Poisonable;
 pub use reads::{Incomplete, Reads};
 pub use record::ShardRecord;
-pub use room::Room;
+pub use room::{BaseShare, Room};
 pub use turns::{StoreEvent, Ticket, Turns};
 pub use volumes::{DELETED_TOMBSTONE, Volumes};
 

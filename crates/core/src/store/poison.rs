@@ -10,8 +10,8 @@ use baton_proto::{BaseId, Blocks, Entry, Extent, Index, Outcome, Payload, Positi
 use baton_proto::{Snapshot, SnapshotId, State, Time, Version, VolumeId};
 use roaring::RoaringBitmap;
 
+use super::{BaseShare, DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
 use super::{Capacity, Fills, Logs, MissingBlocks, Reads, Room, ShardRecord, Turns, Volumes};
-use super::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
 
 /// A store that is poisoned, as a mutex is, once any call to it has panicked.
 pub struct Poisonable<S> {
@@ -169,6 +169,7 @@ impl<S: Store> Capacity for Poisonable<S> {
 impl<S: Store> Room for Poisonable<S> {
     forward! {
         fn footprint_bytes(&self, volume: VolumeId) -> u64;
+        fn base_share(&self, volume: VolumeId) -> BaseShare;
         fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
         fn expect_size(&mut self, volume: VolumeId, bytes: u64);
         fn reserve(&mut self, volume: VolumeId, bytes: u64, base: Option<BaseId>, until: Time) -> u64;

@@ -10,6 +10,7 @@ use baton_proto::{BaseId, Blocks, Extent, Snapshot, Time, VolumeId};
 pub trait Room {
     /// The room that the replica takes, with what is reserved for it. A clone counts all of its base.
     fn footprint_bytes(&self, volume: VolumeId) -> u64;
+    fn base_share(&self, volume: VolumeId) -> BaseShare;
     /// About how much a clone of the snapshot would take, or with `None` one of the volume itself.
     fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
     /// The replica will have this size once its gaps are closed, whether or not that fits.
@@ -30,4 +31,13 @@ pub trait Room {
     fn has_room_to_merge(&self, volume: VolumeId, patch: &Patch) -> bool;
     /// The part of a patch that replaces damaged blocks and needs no room, if any does. It closes no gap.
     fn repairs_in_place(&self, volume: VolumeId, patch: Patch) -> Option<Patch>;
+}
+
+/// What a replica's footprint does not say of its base. It is the default if there is none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BaseShare {
+    /// The part that it has replaced, and that a new copy would not need.
+    pub replaced_bytes: u64,
+    /// Another clone on the shard has the same base, and may keep that part from being freed.
+    pub is_shared: bool,
 }

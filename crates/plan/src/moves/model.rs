@@ -381,6 +381,7 @@ impl Model {
             are_copies_whole: true,
             is_fill_stalled: false,
             footprint_bytes: baton_proto::Since(Some(volume.bytes)),
+            replaced_base_bytes: Default::default(),
             is_reshaped: true,
         };
         (current >= 2 && !volume.is_silent).then_some(description)

@@ -114,14 +114,16 @@ pub fn footprint_bytes(description: &Description) -> u64 {
 /// The room that a copy takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Size {
-    /// With all of its base.
+    /// With what it needs of its base.
     pub bytes: u64,
     pub base: Option<Base>,
 }
 
 impl Size {
     pub fn of(description: &Description) -> Self {
-        Self { bytes: footprint_bytes(description), base: description.state.base() }
+        let replaced = description.replaced_base_bytes.0;
+        let base = description.state.base().map(|it| it.less(replaced));
+        Self { bytes: footprint_bytes(description).saturating_sub(replaced), base }
     }
 
     /// What it adds to a place that may have its base already.

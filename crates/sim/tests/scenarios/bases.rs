@@ -194,15 +194,19 @@ fn let_the_base_go(fault: fn(usize) -> Fault, sectors: u64) {
         world.request(Verb::Trim, clone, 0..BASE_EXTENTS * EXTENT_SECTORS);
         drain(world, STALL_MAX)?;
         write_in_each_extent(world, clone, sectors)?;
-        wait(world, ms(30_000), "the base is freed", |world| {
-            world.store(FULL).is_some_and(|it| it.inner.bases().all(|(_, bytes)| bytes < 1 << 20))
-        })
+        see_the_base_go(world)
     });
 }
 
+fn see_the_base_go(world: &mut World) -> Verdict {
+    wait(world, ms(30_000), "the base is freed", |world| {
+        world.store(FULL).is_some_and(|it| it.inner.bases().all(|(_, bytes)| bytes < 1 << 20))
+    })
+}
+
+/// H402.
 #[test]
 fn a_full_replica_takes_the_missed_writes_that_let_its_base_go() {
-    baton_known_bug::known_bug!("H402" fails with "the base is freed");
     let_the_base_go(Fault::Kill, 8);
 }
 
@@ -213,9 +217,9 @@ fn a_rebooted_full_replica_takes_the_missed_writes_that_let_its_base_go() {
     let_the_base_go(Fault::PowerOff, 8);
 }
 
+/// H401.
 #[test]
 fn a_full_replica_takes_missed_writes_that_replace_over_half_of_its_base() {
-    baton_known_bug::known_bug!("H401" fails with "the base is freed");
     let_the_base_go(Fault::PowerOff, EXTENT_SECTORS * 9 / 16);
 }
 
@@ -230,5 +234,42 @@ fn a_full_replica_of_a_clone_keeps_its_whole_copy() {
             assert_eq!(gaps, 0, "it has given up a whole copy");
         }
         Ok(())
+    });
+}
+
+/// The full node is down while so many of its two clones replace their base.
+fn replace_a_shared_base(world: &mut World, replacing: usize) -> Verdict<VolumeId> {
+    world.request(Verb::Write, LEAD, 0..BASE_EXTENTS * EXTENT_SECTORS);
+    drain(world, STALL_MAX)?;
+    let (_, clones) = siblings::<2>(world)?;
+    let no_room = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    world.inflict(Fault::Disk(FULL, no_room), FOREVER);
+    world.run_for(ms(3000))?;
+    world.inflict(Fault::Kill(FULL), ms(3000));
+    for &clone in &clones[..replacing] {
+        world.request(Verb::Trim, clone, 0..BASE_EXTENTS * EXTENT_SECTORS);
+        drain(world, STALL_MAX)?;
+        write_in_each_extent(world, clone, 8)?;
+    }
+    Ok(clones[0])
+}
+
+/// Its sibling keeps the base, so it would free nothing for the writes that it has missed.
+#[test]
+fn a_full_replica_keeps_its_whole_copy_though_the_clone_has_replaced_a_base_that_it_shares() {
+    tell_on(6, |world| {
+        let clone = replace_a_shared_base(world, 1)?;
+        world.run_for(ms(30_000))?;
+        assert_eq!(world.store(FULL).expect("it runs").incomplete_extents(clone), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn full_replicas_take_the_missed_writes_that_together_let_their_base_go() {
+    baton_known_bug::known_bug!("H620" fails with "the base is freed");
+    tell_on(6, |world| {
+        replace_a_shared_base(world, 2)?;
+        see_the_base_go(world)
     });
 }

@@ -688,9 +688,9 @@ fn a_full_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_absence(
     [Space::Low, Space::Scarce].into_iter().for_each(keep_the_vote_and_free_missed_trims);
 }
 
+/// H372.
 #[test]
 fn an_exhausted_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_absence() {
-    baton_known_bug::known_bug!("H372" fails with "it frees them");
     tell_without_masks(&shape(), |world| {
         exhaust_a_follower(world, ms(10_000))?;
         world.run_for(ms(5000))?;
@@ -708,9 +708,9 @@ fn an_exhausted_replica_keeps_its_vote_while_it_frees_what_was_trimmed_in_its_ab
 }
 
 /// The node has no room for copies, but has some for guests.
+/// H373.
 #[test]
 fn writes_that_were_missed_just_after_a_snapshot_are_fetched_into_the_guests_room() {
-    baton_known_bug::known_bug!("H373" fails with "snapshot: true");
     for has_snapshot in [false, true] {
         tell(|world| {
             rest(world)?;
@@ -727,4 +727,25 @@ fn writes_that_were_missed_just_after_a_snapshot_are_fetched_into_the_guests_roo
             wait(world, ms(30_000), &format!("it catches up; snapshot: {has_snapshot}"), is_whole)
         });
     }
+}
+
+/// H402. The trims free less than the node lacks, so only the replica itself can use that room.
+#[test]
+fn a_replica_catches_up_on_a_node_that_stays_full_if_it_has_missed_more_trims_than_writes() {
+    tell_in(&Shape { size_blocks: 16 * 256, ..shape() }, |world| {
+        rest(world)?;
+        world.request(Verb::Trim, LEAD, 0..8 * EXTENT_SECTORS);
+        request_in_each(world, (Verb::Write, LEAD), 8..12, 0..EXTENT_SECTORS)?;
+        world.run_for(ms(8000))?;
+        let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+        world.inflict(Fault::Disk(2, full), FOREVER);
+        world.run_for(ms(3000))?;
+        world.inflict(Fault::Kill(2), ms(5000));
+        world.run_for(ms(1000))?;
+        request_in_each(world, (Verb::Write, LEAD), 4..5, 0..EXTENT_SECTORS)?;
+        request_in_each(world, (Verb::Trim, LEAD), 8..11, 0..EXTENT_SECTORS)?;
+        wait(world, ms(40_000), "it catches up", |world| world.is_whole(LEAD))?;
+        assert_ne!(space_of_the_small_disk(world), Space::Ample);
+        Ok(())
+    });
 }

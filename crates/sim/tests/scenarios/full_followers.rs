@@ -502,10 +502,28 @@ fn a_full_follower_that_is_behind_takes_overwrites_of_just_the_blocks_that_it_ha
     }
 }
 
+/// H621. Node 1 fills first, and misses the blocks. Node 2 has them, and fills later.
+#[test]
+fn overwrites_take_no_room_on_a_full_follower_that_the_other_two_can_do_without() {
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        rest(world)?;
+        make_scarce(world, &[1])?;
+        write_all_of(world, LEAD)?;
+        make_scarce(world, &[2])?;
+        let used_bytes = |world: &World| world.store(1).map(|it| it.used_bytes(LEAD));
+        let before = used_bytes(world);
+        write_all_of(world, LEAD)?;
+        world.run_for(ms(3000))?;
+        assert_eq!((world.refused_for_space(), space_of(world, 1)), (0, Space::Scarce));
+        assert!(used_bytes(world) < before.map(|it| it + (1 << 20)));
+        Ok(())
+    });
+}
+
 /// What the agent does not take waits in the VM's socket.
+/// T175.
 #[test]
 fn a_deep_queue_is_answered_in_time_by_full_nodes_with_slow_drives() {
-    baton_known_bug::known_bug!("T175" fails with "the queue was answered after");
     let vms = vec![vec![SOURCES]];
     tell_in(&Shape { nodes: 3, racks: 3, size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
         rest(world)?;

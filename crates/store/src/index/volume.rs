@@ -70,9 +70,8 @@ pub struct Replica {
     /// The room that it will take once its present gaps are closed.
     expected_bytes: Since<19, Option<u64>>,
     inheritance: Since<19, Option<Box<Inheritance>>>,
-    /// What it held when its latest revert began, unless that was before the store was opened.
-    #[serde(skip)]
-    held_before_revert: u64,
+    /// The room that it needed before its present gaps, if those are only missed writes or a revert.
+    needed_before_gaps: Since<21, Option<u64>>,
 }
 
 /// An entry that has yet to be applied. A write's data is held apart from it.
@@ -138,7 +137,7 @@ impl Volume {
             layers,
             expected_bytes,
             inheritance,
-            held_before_revert: 0,
+            needed_before_gaps: Since(None),
         };
         let mut volume = Self::from_parts(replica, Map::default());
         volume.follow_snapshots();
@@ -364,6 +363,7 @@ impl Volume {
     pub fn install(&mut self, state: State, changed: RoaringBitmap, garbage: &mut Vec<Garbage>) {
         self.truncate(0, garbage);
         assert_eq!(state.base(), self.replica.state.base(), "a volume keeps its base");
+        self.note_need_before_gaps();
         let gap = self.first_own_version().max(self.applied() + 1)..state.applied.index + 1;
         let applied = std::mem::replace(&mut self.replica.state, state).applied.index;
         if !Bug::CatchUpKeepsUndone.is_planted() {
@@ -448,7 +448,7 @@ impl Volume {
                 let snapshot = self.replica.state.snapshots.get(*snapshot).expect("it was found");
                 let changed = self.changed_since(snapshot.index);
                 let most = self.footprint_bytes_max(changed.len());
-                self.replica.held_before_revert = self.held_bytes();
+                self.note_need_before_gaps();
                 self.follow_snapshots();
                 self.replica.missing_blocks.add_gap(version..version + 1, changed);
                 footprint_bytes.0.inspect(|&bytes| self.expect_size(bytes.min(most)));
@@ -525,6 +525,7 @@ impl Volume {
     /// Only the blocks that have deltas are left. Unless those `replace` the page, it leaves a gap.
     pub fn drop_page(&mut self, row: RowId, is_replaced: bool, garbage: &mut Vec<Garbage>) {
         if !is_replaced {
+            self.replica.needed_before_gaps.0 = None;
             self.set_gaps(row.extent(), self.gaps_without_pages(row.extent(), [row]));
         }
         self.edit(row, garbage, |extent, _, garbage| {

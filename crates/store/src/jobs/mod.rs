@@ -685,7 +685,7 @@ impl Jobs {
         }
     }
 
-    /// A full node only keeps the patch for reads, and so its extent stays incomplete.
+    /// An exhausted store takes only trims. It keeps the patch for reads, and the extent stays incomplete.
     fn merge<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job) {
         if !may_merge(engine) {
             return self.held.push_back(Job { pages: Pages::default(), ..job });
@@ -694,11 +694,15 @@ impl Jobs {
             unreachable!("it is a merge")
         };
         let patch = engine.index().volume(id).without_undone(patch);
-        if engine.space() != Space::Exhausted {
-            patch::merge(engine, id, &job.pages, &mut self.unreadable, &patch);
+        let is_exhausted = engine.space() == Space::Exhausted;
+        let trims = is_exhausted.then(|| engine.index().volume(id).trims_that_free_room(&patch));
+        if trims.as_ref().is_none_or(|it| !it.blocks.is_empty()) {
+            let taken = trims.as_ref().unwrap_or(&patch);
+            patch::merge(engine, id, &job.pages, &mut self.unreadable, taken);
             let volume = engine.index().volume(id);
             self.review(volume, &job, &job.rows(volume));
-        } else {
+        }
+        if is_exhausted && !(patch.want.gaps.is_empty() && patch.want.damaged.is_empty()) {
             self.keep(id, patch.into_owned());
         }
         self.events.push_back(StoreEvent::Merged { ticket: *ticket, volume: id });

@@ -140,6 +140,10 @@ impl Flow {
         }
     }
 
+    pub fn backlog_empty_at(&self) -> Time {
+        self.backlog.empty_at()
+    }
+
     /// A read or a write has been answered.
     pub fn note_answer(&mut self, now: Time, flown_us: u64) {
         self.pace.note_answer(now);

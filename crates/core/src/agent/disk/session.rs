@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Answer, Generation, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Writer,
+    Answer, Generation, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Time,
+    Writer,
 };
 use rand::RngExt;
 
@@ -173,19 +174,21 @@ impl Session {
         queue.post(Op::Commit(record), Errand::Open);
     }
 
-    /// Takes the answer to its `Open`. Returns the held offer that this has met, if any.
+    /// Takes the answer to its `Open`. Returns the held offer that this has met, if any. The VM may have
+    /// had requests waiting since `backlogged_since`.
     pub fn opened(
         &mut self,
         cx: &mut Context,
         (jobs, queue, order): (&mut Jobs, &mut Queue, &mut Order),
         answer: &Answer,
+        backlogged_since: Time,
     ) -> Option<Generation> {
         if self.is_inheriting() {
             self.settle_inherited(jobs, answer);
         }
         match (self.phase, answer) {
             (_, &Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. }) => {
-                self.settle_abandoned(cx, jobs, order, next_sequence);
+                self.settle_abandoned(cx, jobs, order, next_sequence, backlogged_since);
                 (self.phase, self.earlier) = (Phase::Open { next_sequence }, Vec::new());
             }
             (
@@ -195,12 +198,12 @@ impl Session {
                     ..
                 },
             ) => {
-                self.settle_abandoned(cx, jobs, order, next_sequence);
+                self.settle_abandoned(cx, jobs, order, next_sequence, backlogged_since);
                 (self.phase, self.earlier) = (Phase::Open { next_sequence }, Vec::new());
                 return Some(offer);
             }
             (_, &Answer::Committed { outcome: Outcome::Ended { next_sequence }, .. }) => {
-                self.settle_abandoned(cx, jobs, order, next_sequence);
+                self.settle_abandoned(cx, jobs, order, next_sequence, backlogged_since);
                 self.is_fenced = true;
             }
             // That session is from an earlier run of this agent, so we replace it. If ours had been
@@ -283,6 +286,7 @@ impl Session {
         jobs: &mut Jobs,
         order: &mut Order,
         next_sequence: u64,
+        backlogged_since: Time,
     ) {
         let Phase::Reopening(refusal) = self.phase else { return };
         let error = IoError::from(refusal);
@@ -300,7 +304,7 @@ impl Session {
                 // Each refusal costs a new session, so a deep queue of them must not take its turns for ever.
                 // A job that the refused one has passed is old for another reason, such as a slow zeroing.
                 false => {
-                    let is_old = cx.now - job.issued_at >= RECENT / 2;
+                    let is_old = cx.now - job.issued_at.min(backlogged_since) >= RECENT / 2;
                     let is_spent = is_old && job.issued_at >= refused_issued_at;
                     write.job == refused || (is_spent && roomless.contains_key(&job.id))
                 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_proto::limits::{EXTENT_BLOCKS, EXTENT_BYTES};
-use baton_proto::peer::{Content, Patch, PatchBlock, Space};
+use baton_proto::peer::{Content, Patch, PatchBlock, Space, Want};
+use baton_proto::planted::Bug;
 use baton_proto::{Blocks, Extent, INHERITED, Index, Version};
 
 use super::{COUNTED_EXTENTS, Layout, Volume};
@@ -21,6 +22,34 @@ impl Volume {
         let (tally, base) = (self.map.tally(), self.replica.state.base());
         bytes(tally.room_blocks + tally.rows)
             + base.map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX))
+    }
+
+    /// The part of its base's stated size that it needs no more. A base gives up only whole extents.
+    pub fn replaced_base_bytes(&self) -> u64 {
+        let stated = self.replica.state.base().map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX));
+        let inherited = self.inherited_extents().filter(|_| !self.is_filling_base());
+        let Some(inherited) = inherited.filter(|_| !self.replaced_extents().is_empty()) else {
+            return 0;
+        };
+        let extents = inherited.len().saturating_sub(self.replaced_extents().len());
+        stated.saturating_sub(room_for(extents * EXTENT_UNITS as u64, extents))
+    }
+
+    /// It is about to get gaps that are missed writes, or a revert's.
+    pub(super) fn note_need_before_gaps(&mut self) {
+        if !self.replica.missing_blocks.has_any_gap() {
+            self.replica.needed_before_gaps.0 =
+                Some(self.held_bytes() - self.replaced_base_bytes());
+        }
+    }
+
+    /// How much it has freed since it got its gaps, and has not taken back. A base that others share frees
+    /// nothing for it. `None` if it has grown, or has lost data.
+    pub fn freed_bytes(&self, shares_base: bool) -> Option<u64> {
+        let replaced = if shares_base { 0 } else { self.replaced_base_bytes() };
+        let before =
+            self.replica.needed_before_gaps.0.filter(|_| self.replica.missing_blocks.has_any_gap());
+        before?.checked_sub(self.held_bytes() - replaced)
     }
 
     /// How much more it would hold if none of its blocks were loose.
@@ -45,6 +74,7 @@ impl Volume {
     pub fn reserved_bytes(&self) -> u64 {
         let missing_blocks = &self.replica.missing_blocks;
         match self.replica.expected_bytes.0 {
+            Some(expected) if Bug::ReservationOutlivesGaps.is_planted() => expected,
             _ if !missing_blocks.has_any_gap() => 0,
             Some(expected) => expected.saturating_sub(self.held_bytes()),
             None => {
@@ -115,8 +145,21 @@ impl Volume {
         match replica.state.snapshots.origin().filter(|origin| lacks(origin.version)) {
             _ if lacks(1) => true,
             Some(origin) => self.growth_of_extent(extent, origin.index, format) > 0,
+            None if replica.needed_before_gaps.0.is_some() => false,
             None => replica.layers.spans().any(|span| gaps.iter().any(|it| it.start == span.start)),
         }
+    }
+
+    /// The trims in a patch that free a block each, so that even an exhausted store gains by them.
+    pub fn trims_that_free_room(&self, patch: &Patch) -> Patch {
+        let extent = patch.want.extent;
+        let frees = |it: &&PatchBlock| {
+            it.content == Content::Zeros
+                && self.map.extent(self.row_for(extent, it.version)).row.data.contains(it.block)
+        };
+        let want = Want { extent, from: patch.want.from, ..Want::default() };
+        let blocks = patch.blocks.iter().filter(frees).cloned().collect();
+        Patch { want, blocks, masks: Default::default(), ..patch.clone() }
     }
 
     /// Whether its revert may fill this extent, though copies have no room. It may take back what it has
@@ -131,10 +174,14 @@ impl Volume {
             return false;
         }
         // The count of its growth leaves out a page for each extent.
-        let before = self.replica.held_before_revert;
+        let before = self.replica.needed_before_gaps.0.unwrap_or(0);
         let borrowed_bytes = match () {
             () if self.reverts_in_place(extent) => return true,
-            () if self.held_bytes() < before + before / EXTENT_BLOCKS => 0,
+            () if self.held_bytes() - self.replaced_base_bytes()
+                < before + before / EXTENT_BLOCKS =>
+            {
+                0
+            }
             () if is_deleted && state.would_free_all_of(snapshot) => self.reserved_bytes(),
             () => return false,
         };

@@ -167,8 +167,10 @@ impl Followers {
             && (follower.is_in_step(group) || !follower.waits_for_room)
             && !Need::Growth.is_met(cx, group, false);
         if space >= Space::Scarce && !keeps_up {
+            // To one that waits for room, the overwrites that the others can take may be new data.
+            let need = if follower.waits_for_room { Need::Overwrite } else { Need::Growth };
             let is_needed = follower.member.is_voter()
-                && !self.have_majority_with_room(cx, group, Need::Growth, |_| false);
+                && !self.have_majority_with_room(cx, group, need, |_| false);
             return if is_needed { Standing::Needed } else { Standing::Spared };
         }
         let (path, delay) = (follower.sender.path(), follower.delay(cx, group));
