@@ -44,3 +44,11 @@ A volume still waits if the node's log is the longest, as when it was the target
 ## What went wrong
 
 The simulator's node tries to start every 100 ms, and at first dropped its transcripts between tries.
+
+## What a tester found
+
+On real processes, two nodes acknowledged writes, one of their disks went back, and the other node started with a fault on one or all of its three drives.
+Reads waited, and were then right, if those drives were away, failed their reads or garbled them, and if an empty one had no log.
+Reads were stale if the log's drive was empty or read as zeros, as they were before this change. That is [the limit of two old disks](../docs/LIMITS.md#disks).
+
+Five blackouts under load each emptied a drive. No answer was wrong, and none needed an operator. On a very busy machine the longest wait was 10.6 s from the nodes' start.

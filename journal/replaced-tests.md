@@ -1442,52 +1442,53 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | --- | --- | --- |
 | `nodes_that_lose_half_of_their_cpu_at_their_peak…` | Its seed 2 is a test of its own, which is expected to fail for [T220](bugs/T220-a-long-shortage-of-cpu.md). The story, the limits and the other five seeds are the same. | Model-reviewed: **weaker,** since that seed could then fail at any wait. As the reviewer asked, it must now stay under 12 s, and move no target. |
 
-## Backups of 0.2.0 (W555)
+## Backups and restores of older releases (W555, L465)
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Not yet reviewed. |
-| `a_late_backup_goes_before_all_later_snapshots…` | It asks as the cluster that made the backups, since nothing ties its blank ones together. | Not yet reviewed. |
+| `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Model-reviewed: as strict. |
+| `a_late_backup_goes_before_all_later_snapshots…` | Its old backups share data, which ties them together. | Model-reviewed: as strict. |
+| `a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name…` (L465) | It runs at version 20, and demands a refusal at 21. Model-reviewed: stricter. |
 
 ## A node that can't start (L460)
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_node_that_cannot_start_gives_up_no_last_copy…` | It takes the blank drives out before it puts the real ones back. That branch had never run, and could not. | Not yet reviewed. |
+| `a_node_that_cannot_start_gives_up_no_last_copy…` | It takes the blank drives out before it puts the real ones back. That branch had never run, and could not. Model-reviewed: as strict. It demands the same data. |
+
 ## Edges of trims that take no room
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_needed_disk_with_no_room_for_writes_takes_a_trim…`, `a_target_is_replaced_beside_an_exhausted_follower…` (two), `an_exhausted_replica_keeps_its_vote…` | They took a follower's last room with edges of trims, which [take none](sector-masks.md) at version 21. They now do that at version 20, and finalise before the story goes on. | |
-| `a_target_is_replaced_after_a_short_write_though_trims…`, `a_target_is_replaced_after_more_writes…` | The same, in place of their run at version 21. Their run at version 20 is unchanged. | |
-| `trims_of_sectors_that_a_full_follower_lacks_…` (two), and the judge of refusals | At version 21 no trim may be refused or parked, so each must be answered in 10 s. `…succeed_without_snapshots` runs at 21 only, since it fails at 20 by a stated limit. | |
-| `a_clones_trims_of_sectors_leave_full_nodes_their_last_room` | It runs at version 20 too, where edges still take room. | |
-| `a_backup_of_the_second_release_is_in_doubt_beside_a_new_one…` | It demanded W555's wrong answer after 0.3.0, and its disks were blank. The first two tests of `order::second_release` replace it, with data. | Model-reviewed: as strict. |
-| `a_late_backup_goes_before_all_later_snapshots…` | Its old backups share data, which ties them together. | Model-reviewed: as strict. |
-| `a_restore_or_an_import_that_sets_no_mark_is_known_by_its_name…` (L465) | It runs at version 20, and demands a refusal at 21. | Not yet reviewed. |
+| `a_needed_disk_with_no_room_for_writes_takes_a_trim…`, `a_target_is_replaced_beside_an_exhausted_follower…` (two), `an_exhausted_replica_keeps_its_vote…` | They took a follower's last room with edges of trims, which [take none](sector-masks.md) at version 21. They now do that at version 20, and finalise before the story goes on. | Model-reviewed: the same demands. The store is now filled in version 20's layout, so none of them exhausts one that has loose blocks. |
+| `a_target_is_replaced_after_a_short_write_though_trims…`, `a_target_is_replaced_after_more_writes…` | The same, in place of their run at version 21. Their run at version 20 is unchanged. | Model-reviewed: as above. |
+| `trims_of_sectors_that_a_full_follower_lacks_…` (two), and the judge of refusals | At version 21 no trim may be refused or parked, so each must be answered in 10 s. `…succeed_without_snapshots` runs at 21 only, since it fails at 20 by a stated limit. | Model-reviewed: stricter, and the loop with no bound has gone. |
+| `a_clones_trims_of_sectors_leave_full_nodes_their_last_room` | It runs at version 20 too, where edges still take room. | Model-reviewed: stricter. |
+
 ## Reverts and overwrites on full nodes
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| The simulator's history | A revert covers all of its volume, and not only the first 3 MiB. A larger volume's reverted data was taken for a stale read. | |
-| `an_overwrite_on_full_nodes_waits_for_slow_flushes` | Its way to fill nodes has moved into `make_scarce`, unchanged. | |
+| The simulator's history | A revert covers all of its volume, and not only the first 3 MiB. A larger volume's reverted data was taken for a stale read. | Model-reviewed: stricter. Old data beyond 3 MiB could also outlast a revert unseen. |
+| `an_overwrite_on_full_nodes_waits_for_slow_flushes` | Its way to fill nodes has moved into `make_scarce`, unchanged. | Model-reviewed: as strict. |
 
 ## Drives that garble their labels
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| Five tests of blocks that are "taken for damaged" in the store's `garbled.rs` (W601) | Their drive spares its label, since blocks are otherwise no longer marked, and the tests would not reach what they are for. Their assertions are unchanged. Two new tests have the old drive. | Not yet reviewed. |
+| Five tests of blocks that are "taken for damaged" in the store's `garbled.rs` (W601) | Their drive spares its label, since blocks are otherwise no longer marked, and the tests would not reach what they are for. Their assertions are unchanged. Two new tests have the old drive. Model-reviewed: as strict. |
+
 ## Patience for suspects (T200)
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_node_that_stays_starved_or_is_otherwise_sick…`, `pauses_with_no_calm_between_them…`, `starvation_that_keeps_a_queue_waiting…` | A rack of two nodes, and not one node, first makes the fleet patient. One node no longer would, and they would then pass with no patience to end. | Not yet reviewed. |
+| `a_node_that_stays_starved_or_is_otherwise_sick…`, `pauses_with_no_calm_between_them…`, `starvation_that_keeps_a_queue_waiting…` | A rack of two nodes, and not one node, first makes the fleet patient. One node no longer would, and they would then pass with no patience to end. Model-reviewed: as strict in its limits. One more node's targets may move, which is itself faulted. As before, nothing asserts that the fleet has become patient. |
 
 ## Drives that are out (H381, H400, T165)
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_start_goes_on_without_a_drive_that_hangs` | It hung a wrapper under the pool, which has no threads or clock, and allowed 8 s. It now starts a real node beside a frozen file system, and checks its data. The node takes 15 s. | Not yet reviewed. |
-| `a_read_is_answered_though_its_last_good_copy_was_expelled…` | It writes the block again at its end. The last checks demand whole replicas, and had never been reached. | Not yet reviewed. |
-| The simulator's judge of demotions | It also allows one if each survivor has heard in the last 10 s that the member has flushed nothing for half of the time to a demotion, and for at least 3 s. | Not yet reviewed. |
-| `wait_until_status_says_why` in `old_disks` | It also demands that no advice names a salvage. | Not yet reviewed. |
+| `a_start_goes_on_without_a_drive_that_hangs` | It hung a wrapper under the pool, which has no threads or clock, and allowed 8 s. It now starts a real node beside a frozen file system, and checks its data. The node takes 15 s. Model-reviewed: stricter on what is run and checked, and **looser** in time: it has the tests' usual 60 s. The old test had never passed. |
+| `a_read_is_answered_though_its_last_good_copy_was_expelled…` | It writes the block again at its end. The last checks demand whole replicas, and had never been reached. Model-reviewed: as strict. The read must be answered before that write, in the same 60 s. |
+| The simulator's judge of demotions | It also allows one if each survivor has heard in the last 10 s that the member has flushed nothing for half of the time to a demotion, and for at least 3 s. Model-reviewed: **looser,** as the new rule needs, and only for a member that has said so itself. It would miss a target that acts after 15 s in place of 30, or up to 10 s after the drive has recovered. A scenario pins the first. |
+| `wait_until_status_says_why` in `old_disks` | It also demands that no advice names a salvage. Model-reviewed: stricter. |
