@@ -23,8 +23,9 @@ A volume has one origin, and a clone keeps it until every member has filled, eve
 | Let a revert have an origin beside the clone's | That changes the volume's state, and how the store tells which origin a gap belongs to. |
 | **End the fill when a revert comes,** if a majority has been filled and whole for 3 s | Chosen. Only a clone that is reverted lets go early, and it then has two fresh copies, as any write does that is made meanwhile. |
 
-The controller reserves no room for such a revert, since it saw a fill under way. Its copying waits for room, as any does.
+The controller first sends a revert that has no generation, and so only ends the fill. It then counts the room for the real one ([W225](W225-a-revert-undoes-a-trim-on-full-nodes.md)).
 
 ## Tests
 
 `a_clone_that_a_dead_node_has_never_filled_can_be_reverted`.
+`a_revert_ends_a_fill_that_waits_only_for_a_dead_node` runs through a real controller.

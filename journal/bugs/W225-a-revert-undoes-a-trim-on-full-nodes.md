@@ -24,7 +24,7 @@ A revert to the newest snapshot now [drops the layers above it](../rewinds.md). 
 | A promotion | It is let past only if it raises no total, or if its end frees all that it copies and that fits under 91%, or under 94% on a node that is full already. Otherwise it gets 507, which names the ways on |
 | One that took over 3 s to count | It reserves the whole snapshot |
 | One that frees as much as it takes, and so reserves nothing | It stopped at its first extent that grew. It now looks past that, and may take back what it has freed |
-| One that came just as an earlier one ended | It gets 503, as it would have a moment sooner |
+| One that came just as an earlier one ended | It is counted once that has ended |
 
 A node [lends](../../crates/store/src/index/volume/room.rs) a revert room if the snapshot is deleted, nothing else keeps its blocks, and **all of the rest fits**. It lends up to 92% while it has room, and up to 97% once it is full. So it refuses no write that it would have taken.
 That needs no new format. A promotion at version 21 never borrows: it copies only if there is a later snapshot, and that one keeps the same blocks.

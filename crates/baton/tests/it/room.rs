@@ -384,6 +384,22 @@ fn a_salvage_of_a_sparse_volume_reserves_only_what_it_needs() {
     });
 }
 
+/// H446.
+#[test]
+fn a_revert_ends_a_fill_that_waits_only_for_a_dead_node() {
+    let cluster = TestCluster::with(shape(3));
+    let api = &cluster.api;
+    fill(&mut disk(&cluster, "image", GIB), 0, MIB);
+    api.snapshot("base", &["image"]);
+    cluster.process("n3").kill().unwrap();
+    wait_until("the clone was made", || try_to_clone(api, "vm").status == 200);
+    api.snapshot("first", &["vm"]);
+    assert!(api.volume("vm").filling);
+    wait_until("it was reverted", || {
+        api.post("volumes/vm/revert", json!({ "snapshot": "first" })).status == 200
+    });
+}
+
 #[test]
 fn reverts_that_race_get_only_the_room_that_there_is() {
     let cluster = TestCluster::with(shape(3));

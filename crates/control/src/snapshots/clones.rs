@@ -275,6 +275,22 @@ impl Clones {
         })
     }
 
+    /// Returns the volume's state once it has no origin, since only then can a revert's room be counted.
+    ///
+    /// When a revert comes, a target ends a fill that waits only for a laggard. This one has no generation,
+    /// so it does nothing else.
+    async fn end_fill(&self, volume: &Volume, snapshot: SnapshotId) -> Result<State> {
+        let (generation, footprint_bytes) = Default::default();
+        self.targets
+            .commit(volume, Record::Revert { snapshot, generation, footprint_bytes })
+            .await?;
+        let state = self.targets.describe(volume).await?.description.state;
+        match state.snapshots.origin() {
+            Some(_) => Err(Failure::Filling(volume.name.clone())),
+            None => Ok(state),
+        }
+    }
+
     async fn is_being_promoted(&self, volume: &Volume) -> Result<bool> {
         let standby = self.standby_guard.standby_of(volume).await?;
         Ok(standby.is_some_and(|it| it.state == api::StandbyState::Promoting))
@@ -301,11 +317,12 @@ impl Clones {
             // This call is a repeat, and no host has had the volume since.
             return Ok(volume);
         }
+        let state = match state.snapshots.origin() {
+            Some(_) => self.end_fill(&volume, snapshot.id).await?,
+            None => state,
+        };
         let rewinds = self.versions.in_force() >= Version::REWINDS
             && state.snapshots.can_rewind_to(snapshot.id);
-        if state.snapshots.origin().is_some() {
-            return Err(Failure::Filling(volume.name));
-        }
         let reservation = match rewinds {
             true => None,
             false => Some(self.reserve(&volume, &state, snapshot.id).await?),
