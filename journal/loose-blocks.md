@@ -2,7 +2,7 @@
 
 ## Status
 
-Current, from version 21.
+Current, from version 21. Promotion [no longer goes through the log](sliced-walks.md), and the rows [take less memory](packed-index.md).
 
 ## Problem
 

@@ -47,6 +47,10 @@ pub enum Bug {
     MergeLeaksCells,
     CopiesTakeGuestsRoom,
     ReservationOutlivesGaps,
+    PromotedBeforeSettled,
+    WriteBackOvertakesPromotion,
+    SweepMissesStrays,
+    SharedPageGoesWithAnyRow,
     DeletionNotLogged,
     DeletionNotWitnessed,
     RebuildSkipsUnapplied,
@@ -93,12 +97,20 @@ impl Tripwire {
     pub const fn cross(_: VolumeId, _: ReplicaId) {}
 }
 
+/// Counts the steps of a thread's walks over a store's index, so that a test can bound those of one turn.
+pub struct Work;
+
+#[cfg(not(feature = "planted-bugs"))]
+impl Work {
+    pub const fn add(_: u64) {}
+}
+
 #[cfg(feature = "planted-bugs")]
 mod enabled {
     use std::cell::Cell;
     use std::sync::OnceLock;
 
-    use super::{Bug, ReplicaId, Tripwire, VolumeId};
+    use super::{Bug, ReplicaId, Tripwire, VolumeId, Work};
 
     static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
     thread_local!(static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) });
@@ -106,6 +118,19 @@ mod enabled {
     thread_local!(static TRIPWIRE: Cell<Option<Tripwire>> = const { Cell::new(None) });
     thread_local!(static CROSSINGS: Cell<u64> = const { Cell::new(0) });
     thread_local!(static TRIPS: Cell<u64> = const { Cell::new(0) });
+
+    thread_local!(static WORK: Cell<u64> = const { Cell::new(0) });
+
+    impl Work {
+        pub fn add(steps: u64) {
+            WORK.set(WORK.get() + steps);
+        }
+
+        /// Those since the last call.
+        pub fn take() -> u64 {
+            WORK.take()
+        }
+    }
 
     impl Tripwire {
         pub fn set_in_thread(wire: Option<Self>) {

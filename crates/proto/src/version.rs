@@ -62,6 +62,10 @@ impl Version {
     pub const RELAYED_RECALLS: Self = Self(21);
     /// A store keeps the scattered blocks of snapshots and clones in cells of 4 KiB.
     pub const LOOSE_BLOCKS: Self = Self(21);
+    /// A store records its scrub's place, and writes a drive off a few rows at a time.
+    pub const SLICED_WALKS: Self = Self(21);
+    /// A checkpoint has a store's rows as they are in memory, and rows with few blocks share a page.
+    pub const PACKED_ROWS: Self = Self(21);
     /// The edge of a trim can be logged as a mask of zeroed sectors, which needs no room.
     pub const SECTOR_MASKS: Self = Self(21);
 }

@@ -4,6 +4,7 @@
 //! cargo run --release -p baton-store --example scale -- fill FOLDER --terabytes 1
 //! cargo run --release -p baton-store --example scale -- restart FOLDER --terabytes 1
 //! cargo run --release -p baton-store --example scale -- serve FOLDER --terabytes 1 [--cached]
+//! cargo run --release -p baton-store --example scale -- walks FOLDER --terabytes 1
 //! ```
 //!
 //! The volumes hold zeros, and the drive skips writes of zeros to homes. So the log, the checkpoints
@@ -11,12 +12,14 @@
 //! every block, and then overwrites at random until the log and the deltas are at their budgets. It
 //! stops just before each shard's next checkpoint is complete, which is the worst time for a restart.
 //! `--aged` and `--snapshots` give it the maps that take the most memory. `serve` times uniform
-//! 4 KiB requests on an emulated drive. Give every step the same options.
+//! 4 KiB requests on an emulated drive. Give every step the same options. `walks` fills a new store of one
+//! shard on twelve drives, and then times the turns of all that goes through a whole volume or index.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -27,16 +30,17 @@ use baton_proto::{
     Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Outcome, Payload, RackId,
 };
 use baton_proto::{
-    Record, SessionId, ShardId, SnapshotId, Stamp, State, Take, Time, VolumeId, Writer,
+    Record, ReplicaId, SessionId, ShardId, SnapshotId, Stamp, State, Take, Time, VolumeId, Writer,
 };
 use baton_store::drive::{Completion, Device, FileDevice, FileQueue, Lockstep, Operation};
 use baton_store::drive::{Provisioning, Queue, Rating, Tag};
-use baton_store::{Config, DriveSpec, Pool, Replayed, Roster, ShardStore};
+use baton_store::{Config, DriveSpec, DriveState, Pool, Replayed, Roster, ShardStore};
 use clap::{Parser, ValueEnum};
 use parking_lot::RwLock;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 use roaring::RoaringBitmap;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -62,9 +66,15 @@ struct Options {
     /// Writes the units out of order, so that none lies beside its neighbour.
     #[arg(long)]
     aged: bool,
-    /// Of each volume. As many scattered 4 KiB writes follow each as the volume has extents.
+    /// Of each volume. One more has been taken before them, and deleted.
     #[arg(long, default_value_t = 0)]
     snapshots: u64,
+    /// How much of each volume is overwritten after each snapshot,
+    #[arg(long, default_value_t = 1)]
+    percent: u64,
+    /// by scattered writes of up to this many blocks.
+    #[arg(long, default_value_t = 1)]
+    blocks_max: u64,
     /// Gives the store memory for all of its pages, its deltas and its log.
     #[arg(long)]
     cached: bool,
@@ -75,11 +85,12 @@ enum Step {
     Fill,
     Restart,
     Serve,
+    Walks,
 }
 
-/// A folder that seems to have room without end, and the units in it that have held pages.
+/// A folder that seems to have room without end, the units in it that have held pages, and whether it has died.
 #[derive(Clone)]
-struct Hollow(FileDevice, Arc<RwLock<RoaringBitmap>>);
+struct Hollow(FileDevice, Arc<RwLock<RoaringBitmap>>, Arc<AtomicBool>);
 
 impl Hollow {
     /// Whether a write would put zeros where there are zeros already.
@@ -100,6 +111,8 @@ impl Hollow {
 impl Device for Hollow {
     fn run(&self, operation: &mut Operation) -> io::Result<()> {
         match operation {
+            _ if self.2.load(Ordering::Relaxed) => Err(io::ErrorKind::Other.into()),
+            Operation::Discard { offset: HALF_BYTES.., .. } => self.0.run(operation),
             Operation::Write { offset, buffer, .. } if self.is_needless(*offset, buffer) => Ok(()),
             Operation::Allocate { .. } | Operation::Discard { .. } | Operation::Flush => Ok(()),
             // Nothing here outlives a power cut, and the fill would wait long for its flushes.
@@ -158,6 +171,8 @@ struct Load {
     volume_blocks: u64,
     aged: bool,
     snapshots: u64,
+    /// How many writes follow each, and the most blocks of one.
+    daily: (u64, u64),
     zeros: Payload,
     random: Pcg64,
     now: Time,
@@ -228,7 +243,7 @@ impl Load {
         thread::yield_now();
     }
 
-    fn fill(mut self) {
+    fn fill(&mut self) {
         for volume in (1..=VOLUMES_PER_SHARD).map(VolumeId) {
             let founder =
                 |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
@@ -245,13 +260,23 @@ impl Load {
                     self.turn();
                 }
             }
-            for layer in 1..=self.snapshots {
-                self.commit(volume, Record::Snapshot(Take { id: SnapshotId(layer), cut: 0 }));
-                for nth in 0..self.volume_blocks / EXTENT_BLOCKS {
-                    self.write(volume, self.block_of(layer, nth), 1);
-                    if nth.is_multiple_of(32) {
-                        self.turn();
-                    }
+        }
+        let volumes = || (1..=VOLUMES_PER_SHARD).map(VolumeId);
+        for day in 1..=self.snapshots + u64::from(self.snapshots > 0) {
+            for volume in volumes() {
+                self.commit(volume, Record::Snapshot(Take { id: SnapshotId(day), cut: 0 }));
+                if day > self.snapshots {
+                    self.commit(volume, Record::DeleteSnapshot(SnapshotId(1)));
+                }
+            }
+            while self.store.stats().merging_layers > 0 {
+                self.turn();
+            }
+            for nth in 0..self.daily.0 {
+                let (first, count) = self.daily_write(day, nth);
+                volumes().for_each(|volume| self.write(volume, first, count));
+                if nth.is_multiple_of(4) {
+                    self.turn();
                 }
             }
         }
@@ -266,9 +291,65 @@ impl Load {
         (0..period * 97 / 100).for_each(|_| self.overwrite());
     }
 
-    /// Of the writes that follow a snapshot.
-    fn block_of(&self, layer: u64, nth: u64) -> u64 {
-        Pcg64::seed_from_u64(layer << u32::BITS | nth).random_range(0..self.volume_blocks)
+    /// The first block of one of the writes that follow a snapshot, and how many it has.
+    fn daily_write(&self, day: u64, nth: u64) -> (u64, u64) {
+        let mut random = Pcg64::seed_from_u64(day << u32::BITS | nth);
+        let first = random.random_range(0..self.volume_blocks);
+        (first, random.random_range(1..=self.daily.1).min(EXTENT_BLOCKS - first % EXTENT_BLOCKS))
+    }
+
+    fn walks(mut self, pool: &Pool<Hollow>, drive: &Hollow) {
+        self.fill();
+        let checkpoints = self.store.stats().checkpoints;
+        self.time("writes, over two checkpoints", |it| {
+            it.overwrite_one();
+            it.store.stats().checkpoints < checkpoints + 2
+        });
+        let last = self.store.state(VolumeId(1)).expect("it is installed").applied.index;
+        for since in [0, last - 1000, last / 2] {
+            self.time(&format!("what has changed since {since} of {last}"), |it| {
+                it.store.changed_since(VolumeId(1), since).is_empty()
+            });
+        }
+        if self.snapshots > 0 {
+            self.commit(VolumeId(1), Record::DeleteSnapshot(SnapshotId(2)));
+            self.time("a merge", |it| it.store.stats().merging_layers > 0);
+        }
+        let used = pool.status().used_bytes;
+        self.time("a removal", |it| {
+            it.store.remove(VolumeId(VOLUMES_PER_SHARD), ReplicaId(1));
+            false
+        });
+        self.time("freeing its room", |_| {
+            pool.status().used_bytes > used - used / (VOLUMES_PER_SHARD + 1)
+        });
+        drive.2.store(true, Ordering::Relaxed);
+        while pool.wanted_write_off().map(|it| pool.write_off(it.id)).is_none() {
+            self.turn();
+        }
+        self.time("a write-off", |_| {
+            pool.status().drives.iter().all(|it| it.state != DriveState::Failed)
+        });
+    }
+
+    /// Takes a step and a turn until the step says that it was the last, and prints the CPU time that they took.
+    fn time(&mut self, what: &str, mut step: impl FnMut(&mut Self) -> bool) {
+        let cpu =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is positive");
+        let (mut turns, mut goes_on) = (Vec::new(), true);
+        while goes_on {
+            let began = cpu();
+            goes_on = step(self);
+            self.turn();
+            turns.push(cpu() - began);
+        }
+        turns.sort();
+        let [p50, p99, p9999, most] =
+            [0.5, 0.99, 0.9999, 1.].map(|it| turns[((turns.len() - 1) as f64 * it) as usize]);
+        let (count, all) = (turns.len(), turns.iter().sum::<Duration>());
+        println!(
+            "{what}: {count} turns in {all:.2?}; p50 {p50:.0?}, p99 {p99:.0?}, p99.99 {p9999:.0?}, at most {most:.0?}"
+        );
     }
 
     fn overwrite_until_checkpoint(&mut self) -> usize {
@@ -289,14 +370,16 @@ impl Load {
         // Under a snapshot, any other block would take more room.
         let block = match self.snapshots {
             0 => block,
-            top => self.block_of(top, block / EXTENT_BLOCKS),
+            kept => self.daily_write(kept + 1, block % self.daily.0).0,
         };
         self.write(volume, block, 1);
     }
 
     fn write(&mut self, volume: VolumeId, first: u64, count: u64) {
         let state = self.store.state(volume).expect("it is installed");
-        let sequence = state.applied.index - state.snapshots.kept().len() as u64;
+        let kept = state.snapshots.kept();
+        let deleted = kept.first().map_or(0, |it| it.id.0 - 1);
+        let sequence = state.applied.index - kept.len() as u64 - 2 * deleted;
         let (data, sums) = (
             self.zeros.data.slice(..count as usize * BLOCK_BYTES),
             self.zeros.sums[..count as usize].into(),
@@ -327,8 +410,9 @@ impl Load {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let Options { step, folder, terabytes, shards, aged, snapshots, cached } = Options::parse();
-    std::fs::create_dir_all(&folder)?;
+    let Options { step, folder, terabytes, shards, aged, snapshots, percent, blocks_max, cached } =
+        Options::parse();
+    let (shards, drives) = if step == Step::Walks { (1, 12) } else { (shards, 1) };
     // With no least sizes, all is in proportion to the data, as it is at 100 TB.
     let least = if cached { 1 << 40 } else { 0 };
     let config = Config {
@@ -338,16 +422,20 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         checkpoint_bytes: 0,
         deltas: least,
         cached_pages: least,
+        // A day passes in seconds.
+        merge_bytes_per_s: 1 << 30,
         ..Config::default()
     };
     let began = Instant::now();
-    let device = FileDevice::open(&folder)?;
-    let drive = DriveSpec {
-        name: "drive".into(),
-        device: Hollow(device.clone(), Arc::default()),
-        capacity_bytes: None,
+    let open = |number: u8| {
+        let folder = folder.join(number.to_string());
+        std::fs::create_dir_all(&folder)?;
+        let device = Hollow(FileDevice::open(&folder)?, Arc::default(), Arc::default());
+        Ok(DriveSpec { name: number.to_string(), device, capacity_bytes: None })
     };
-    let pool = &Pool::open(vec![drive], &Roster::default(), 1, shards, config, 1)?;
+    let drives = (0..drives).map(open).collect::<io::Result<Vec<_>>>()?;
+    let device = &drives[drives.len() / 2].device.clone();
+    let pool = &Pool::open(drives, &Roster::default(), 1, shards, config, 1)?;
     let replayed = thread::scope(|scope| {
         let threads: Vec<_> =
             (0..shards).map(|shard| scope.spawn(move || Replayed::new(pool, shard))).collect();
@@ -369,7 +457,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         replayed_bytes >> 20
     );
     if step == Step::Serve {
-        device.emulate(DRIVE);
+        device.0.emulate(DRIVE);
     }
     if step != Step::Restart {
         let extents = ((terabytes * 1e12) as u64 >> 20) / (u64::from(shards) * VOLUMES_PER_SHARD);
@@ -377,16 +465,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         thread::scope(|scope| {
             for (store, seed) in stores.into_iter().zip((step as u64) << u16::BITS..) {
                 let (volume_blocks, random) = (extents * EXTENT_BLOCKS, Pcg64::seed_from_u64(seed));
-                let load = Load {
+                let mut load = Load {
                     store,
                     volume_blocks,
                     aged,
                     snapshots,
+                    daily: (volume_blocks * percent * 2 / 100 / (1 + blocks_max), blocks_max),
                     zeros: zeros.clone(),
                     random,
                     now: Time(1),
                 };
-                scope.spawn(move || if step == Step::Fill { load.fill() } else { load.serve() });
+                scope.spawn(move || match step {
+                    Step::Fill => load.fill(),
+                    Step::Walks => load.walks(pool, device),
+                    _ => load.serve(),
+                });
             }
         });
     }

@@ -16,6 +16,11 @@ impl Bits {
         Self(std::array::from_fn(|word| u64::MAX.unbounded_shr(64 - count(word))))
     }
 
+    /// By the bits of the first four.
+    pub fn of_words(words: &[u64]) -> Self {
+        Self(std::array::from_fn(|at| words.get(at).copied().unwrap_or(0)))
+    }
+
     /// Those of these numbers that are from `first` on, and below `first + 256`, less `first`.
     pub fn of_range(numbers: &Range<u64>, first: u64) -> Self {
         let below = |end: u64| Self::below(end.saturating_sub(first));
@@ -87,7 +92,12 @@ impl Bits {
 
     /// How many of the sixteen such groups it has any of.
     pub fn groups(&self) -> u64 {
-        (0..16).filter(|&group| self.has_any_of_group(group)).count() as u64
+        const LOW: u64 = 0x7fff_7fff_7fff_7fff;
+        // The sum carries into a group's highest bit if it has any of the others.
+        self.0
+            .iter()
+            .map(|word| u64::from(((((word & LOW) + LOW) | word) & !LOW).count_ones()))
+            .sum()
     }
 }
 

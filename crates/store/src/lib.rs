@@ -32,7 +32,8 @@
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
 //! | `heir` | What a clone lacks because the base that it shares does. |
-//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `layer_merge`, `promotion`, `compaction`, `prezero`, `probe` | The background tasks. |
+//! | `pace` | Spreading a task's work over time. |
+//! | `writeback`, `fold`, `checkpoint`, `rotation`, `scrub`, `layer_merge`, `promotion`, `compaction`, `prezero`, `probe`, `write_off` | The background tasks. |
 //! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
 //! | `recount` | For tests: a check of the account of room. |
 
@@ -50,6 +51,7 @@ mod jobs;
 mod layer_merge;
 mod layout;
 mod log;
+mod pace;
 mod prezero;
 mod probe;
 mod promotion;
@@ -64,6 +66,7 @@ mod stats;
 mod store;
 mod sums;
 mod unfold;
+mod write_off;
 mod writeback;
 
 pub use config::Config;

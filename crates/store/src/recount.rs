@@ -30,7 +30,7 @@ pub fn check<Q: Queue>(shards: &[Shard<Q>]) -> Result<(), String> {
 
 /// Each that the shard has taken from the pool.
 fn units<Q: Queue>((engine, fold, compaction): Shard<Q>) -> Result<Vec<Unit>, String> {
-    let rows = engine.index().extents(Default::default()).flat_map(|(_, it)| Garbage::of_row(it));
+    let rows = engine.index().chunks(Default::default()).flat_map(|(_, it)| it.places());
     let entries = engine.index().volumes().flat_map(|(_, it)| &it.replica().unapplied);
     let places = rows
         .chain(entries.flat_map(|it| &it.units).copied().map(Garbage::Unit))
@@ -43,7 +43,7 @@ fn units<Q: Queue>((engine, fold, compaction): Shard<Q>) -> Result<Vec<Unit>, St
             Garbage::Unit(unit) => units.push(unit),
             Garbage::Page(page) => pages.push(page.cell()),
             Garbage::Cell(cell) => cells.push(cell),
-            Garbage::Chunk(_) => unreachable!("it was taken apart"),
+            Garbage::Chunk(_) | Garbage::Group(_) => unreachable!("it was taken apart"),
         }
     }
     check_cells(pages, engine.pages())?;

@@ -159,7 +159,7 @@ impl<D: Device> Replayed<D> {
             replayed.has_lost_data |= is_hidden;
             replayed.load_entries();
             replayed.survey();
-            replayed.footprint.close();
+            replayed.references.close();
         } else {
             // Roots that read as zeros look like those of a shard that has never run.
             let roster = pool.roster();
@@ -300,9 +300,9 @@ impl<D: Device> Replayed<D> {
             {
                 shard.claim_log(segments);
             }
-            for (shard, _) in shards.iter_mut().filter(|(it, _)| is_its_turn(it)) {
-                shard.loss.units = shard.lease.claim_units(std::mem::take(&mut shard.footprint));
-            }
+            Self::claim_units(
+                shards.iter_mut().map(|(it, _)| it).filter(|it| is_its_turn(it)).collect(),
+            );
         }
         for (Self { lease, index, references, .. }, _) in &mut shards {
             lease.tell(least_demand(index, references.image_size, lease.geometry()));
@@ -498,7 +498,7 @@ impl<D: Device> Replayed<D> {
         let geometry = lease.geometry();
         let mut add_unit = |unit| match loss.has_unit(unit) {
             true => *has_lost_data = true,
-            false => footprint.add(geometry, unit),
+            false => footprint.add(unit),
         };
         let add_place = |references: &mut References, key, place| {
             if let Place::Log(address) = place {
@@ -524,6 +524,19 @@ impl<D: Device> Replayed<D> {
         *has_lost_data |= slabs.iter().any(|(from, slab)| {
             needed.contains(&geometry.segment(*from)) && loss.drives.contains(&slab.drive)
         });
+    }
+
+    /// All at once, since they share most slabs. Each loses those that were claimed before it.
+    fn claim_units(mut shards: Vec<&mut Self>) {
+        let mut all = Footprint::default();
+        shards.iter_mut().for_each(|it| it.loss.units = all.add_all(&it.footprint));
+        let taken = shards.first_mut().map(|it| it.lease.claim_units(&all)).unwrap_or_default();
+        for Self { loss, footprint, .. } in shards {
+            let footprint = std::mem::take(footprint);
+            loss.units.extend(taken.iter().filter(|unit| footprint.contains(**unit)));
+            loss.units.sort_unstable();
+            loss.units.dedup();
+        }
     }
 
     /// A slab that it can't have counts as one on a drive that is gone.

@@ -1,44 +1,35 @@
 //! Walks over every extent, each for its own reason:
 //!
-//! - The scrub reads the data, slowly, to find damage before a second copy has it too. It also
-//!   replaces the [short sums](crate::sums) of blocks and pages with long ones.
+//! - The scrub's weekly [`round`] reads the data slowly, to find damage before a second copy has it too.
 //! - Verification reads it at full speed, after the log has gone back in time. Homes and pages may
 //!   then be newer than the index, or be another's.
 //! - A reread checks one copy at full speed, before it is relied on as the only one. It does the same
 //!   for a base, before a new clone lets go of its snapshot.
 //! - A drain moves whatever is on a draining drive.
 
+mod round;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_proto::{Time, Version, VolumeId};
+use baton_proto::{Time, VolumeId};
 
+use self::round::Round;
 use crate::bits::Bits;
 use crate::drive::Queue;
-use crate::engine::Engine;
+use crate::engine::{EXTENT_COST, Engine};
 use crate::fold::Fold;
-use crate::index::Change;
 use crate::jobs::{Jobs, Permit, Places, Route, Task};
-use crate::layout::{ExtentKey, RowId, Unit, blocks, bytes};
+use crate::layout::{ExtentKey, RowId, Unit, blocks};
 
-const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
-const PIECE_BLOCKS: usize = 16;
 /// How many extents verification, rereads and a drain each work on at once.
 const WIDTH: usize = 2;
-const EXTENTS_PER_TURN: usize = 256;
 /// The pause between two rounds of a drain. The second finds what was in flux during the first.
 const DRAIN_REST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Scrub {
-    /// The next block to check, and when.
-    cursor: (ExtentKey, u8),
-    check_at: Time,
-    checking: Permit,
-    /// The extent whose last piece is being checked, or has just been.
-    ending: Option<ExtentKey>,
-    /// The store's count of lengthened sums, as of the extent before that.
-    lengthened_sums: u64,
+    round: Round,
     /// The next extent to verify. `None` when there are none.
     unverified: Option<ExtentKey>,
     verifying: Permit,
@@ -60,6 +51,11 @@ struct Reread {
 }
 
 impl Scrub {
+    /// Its round goes on from this row.
+    pub fn new(place: ExtentKey) -> Self {
+        Self { round: Round::new(place), ..Self::default() }
+    }
+
     /// One that is under way just goes on.
     pub fn begin_reread(&mut self, volume: VolumeId) {
         self.rereads.entry(volume).or_default();
@@ -110,47 +106,12 @@ impl Scrub {
         jobs: &mut Jobs,
         fold: &mut Fold,
     ) -> Option<Time> {
-        if self.checking.lent() == 0 && now >= self.check_at {
-            self.renew_page(engine, fold);
-            self.check_next(now, engine, jobs);
-        }
-        let check_at = (self.checking.lent() == 0).then_some(self.check_at);
+        let check_at = self.round.step(now, engine, jobs, fold);
         let has_more = self.verify(engine, jobs) | self.reread(engine, jobs);
         [check_at, has_more.then_some(now), self.drain(now, engine, jobs, fold)]
             .into_iter()
             .flatten()
             .min()
-    }
-
-    /// Has the extent that was just checked get a new page, if the old one has any short sum.
-    fn renew_page<Q: Queue>(&mut self, engine: &Engine<Q>, fold: &mut Fold) {
-        let Some(key) = self.ending.take().filter(|_| engine.sum_key().is_long()) else { return };
-        let count = engine.stats().lengthened_sums;
-        let has_new_sums = std::mem::replace(&mut self.lengthened_sums, count) < count;
-        let page = engine.index().extent(key).and_then(|it| it.row.page);
-        let is_due = page.is_some_and(|it| has_new_sums || !{ it.sum }.is_long());
-        if is_due && engine.takes_data() && fold.takes_requests() {
-            fold.request(key);
-        }
-    }
-
-    fn check_next<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, jobs: &mut Jobs) {
-        let (from, first) = self.cursor;
-        let Some((key, data)) =
-            engine.index().extents(from).next().map(|(key, it)| (key, it.row.data))
-        else {
-            (self.cursor, self.check_at) = (Default::default(), now + engine.config().scrub_rest);
-            return;
-        };
-        raise_format(engine, key);
-        let in_time = bytes(engine.index().tally().data_blocks) / ROUND_MAX.as_secs();
-        let blocks_per_s = blocks(engine.config().scrub_bytes_per_s.max(in_time)).max(1);
-        self.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
-        let mut rest = data.iter().skip_while(|block| key == from && *block < first);
-        let piece = rest.by_ref().take(PIECE_BLOCKS).collect();
-        self.cursor = rest.next().map_or(((key.0, key.1.next()), 0), |next| (key, next));
-        self.ending = (self.cursor.0 != key).then_some(key);
-        jobs.start(engine, key, Task::Check(self.checking.clone(), piece));
     }
 
     /// Returns whether it has more to start at once.
@@ -205,7 +166,7 @@ impl Scrub {
         if now < self.drain_at || !engine.lease().is_drain_unfinished() {
             return Some(self.drain_at).filter(|at| now < *at);
         }
-        for _ in 0..EXTENTS_PER_TURN {
+        loop {
             let is_behind =
                 engine.log().backlog_blocks() > blocks(engine.config().commit_bytes_max);
             if self.draining.lent() >= WIDTH
@@ -237,17 +198,9 @@ impl Scrub {
                     Task::Vacate(self.draining.clone(), places, Route::ByCommit),
                 );
             }
+            if !engine.spend(EXTENT_COST) {
+                return Some(now);
+            }
         }
-        Some(now)
-    }
-}
-
-/// The log makes long sums only once a record of their version is settled, and an idle shard has none.
-fn raise_format<Q: Queue>(engine: &mut Engine<Q>, key: ExtentKey) {
-    let is_due = engine.lease().version() >= Version::LONG_SUMS && !engine.sum_key().is_long();
-    if is_due && engine.takes_data() {
-        engine.record(Change::Put { key, homes: Vec::new(), slots: Vec::new() });
-        let last = engine.log().last();
-        engine.log_mut().settle(last);
     }
 }

@@ -4,11 +4,13 @@
 mod budget;
 mod limits;
 mod pinned;
+mod promotions;
 mod reservations;
 mod shared_units;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_proto::limits::BLOCK_BYTES;
@@ -24,7 +26,9 @@ pub use self::budget::{BLOCK_COST, EXTENT_COST, METADATA_COST, Pressure, scan_co
 use self::limits::emergency_slabs;
 pub use self::limits::{ImageSize, LogLimits};
 use self::pinned::Pinned;
+use self::promotions::Promotions;
 use self::reservations::Reservations;
+use self::shared_units::FoundCells;
 pub use self::shared_units::SharedUnits;
 use crate::drive::{Device, Queue};
 use crate::index::{ALL_VERSIONS, ExtentRef, Logged, RowMerge, View, unit_of, whole_units, within};
@@ -66,8 +70,9 @@ pub struct Engine<Q: Queue> {
     pages: SharedUnits,
     /// Those of loose blocks.
     cells: SharedUnits,
-    /// The rows that may have blocks to [promote](crate::promotion).
-    promotions: BTreeSet<ExtentKey>,
+    promotions: Promotions,
+    /// Places that are not freed for now, even if the index lets them go.
+    held: BTreeSet<Cell>,
     /// The extents that have had blocks in each segment. Write-back takes them from here.
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
     /// Each with the position of the change that let it go.
@@ -103,18 +108,27 @@ pub enum Source {
 /// What an index points to, outside its rows' homes. Recovery finds it by a pass over the index.
 #[derive(Default)]
 pub struct References {
+    /// They become the next two once all are found.
+    found: [FoundCells; 2],
     pages: SharedUnits,
     cells: SharedUnits,
-    promotions: BTreeSet<ExtentKey>,
+    promotions: Promotions,
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
     pub image_size: ImageSize,
 }
 
 impl References {
     pub fn add_row(&mut self, key: ExtentKey, extent: ExtentRef) {
-        extent.row.page.into_iter().for_each(|page| _ = self.pages.claim(page.cell()));
-        extent.loose.cells().for_each(|cell| _ = self.cells.claim(cell));
-        self.promotions.extend((!extent.stranded().is_empty()).then_some(key));
+        extent.row.page.into_iter().for_each(|page| self.found[0].add(page.cell()));
+        extent.loose.cells().for_each(|cell| self.found[1].add(cell));
+        if !extent.stranded().is_empty() {
+            self.promotions.add(key);
+        }
+    }
+
+    /// All rows have been added.
+    pub fn close(&mut self) {
+        [self.pages, self.cells] = std::mem::take(&mut self.found).map(SharedUnits::from);
     }
 
     pub fn add_referrer(&mut self, segment: u64, key: ExtentKey) {
@@ -136,7 +150,7 @@ impl<Q: Queue> Engine<Q> {
         lease: Lease<Q::Device>,
         references: References,
     ) -> Self {
-        let References { pages, cells, promotions, referrers, image_size } = references;
+        let References { pages, cells, promotions, referrers, image_size, .. } = references;
         let (garbage, garbage_since, stuck_segments, changed, stats, record) = Default::default();
         let mut engine = Self {
             config,
@@ -154,6 +168,7 @@ impl<Q: Queue> Engine<Q> {
             pages,
             cells,
             promotions,
+            held: BTreeSet::new(),
             referrers,
             garbage,
             garbage_since,
@@ -380,9 +395,7 @@ impl<Q: Queue> Engine<Q> {
         {
             *volume = to;
         }
-        let rows = (from, RowId::default())..=(from, RowId(u64::MAX));
-        let renamed = Vec::from_iter(self.promotions.range(rows).map(|key| (to, key.1)));
-        self.promotions.extend(renamed);
+        self.promotions.rename(from, to);
     }
 
     /// Brings the index in line with the pool's drives. `loss` has what else is known to be gone.
@@ -395,14 +408,7 @@ impl<Q: Queue> Engine<Q> {
             self.lease.drive(**number).is_none_or(|it| it.id != known.id)
         };
         loss.drives.extend(self.index.drives().iter().filter(is_gone).map(|(number, _)| number));
-        let written = self.log.written_end();
-        let gone =
-            self.log.segments().iter().filter(|(_, slab)| self.lease.device_of(*slab).is_none());
-        loss.log.extend(gone.map(|(range, _)| range.start..range.end.min(written)));
-        let gone =
-            self.cold.own_segments().iter().filter(|(_, it)| self.lease.device_of(*it).is_none());
-        loss.log.extend(gone.map(|(range, _)| range));
-        loss.log = baton_proto::union(std::mem::take(&mut loss.log));
+        self.add_lost_log(&mut loss, &[]);
         let is_loss = !loss.is_empty();
         if is_loss {
             self.lose(loss);
@@ -418,6 +424,28 @@ impl<Q: Queue> Engine<Q> {
             }
         }
         is_loss
+    }
+
+    /// What it will have lost once it no longer has these drives.
+    pub fn loss_without(&self, drives: &[DriveNumber]) -> Loss {
+        let mut loss = Loss { drives: drives.to_vec(), ..Loss::default() };
+        self.add_lost_log(&mut loss, drives);
+        loss
+    }
+
+    /// Adds what both logs have written to drives that are gone, or to those that are `going`.
+    fn add_lost_log(&self, loss: &mut Loss, going: &[DriveNumber]) {
+        let is_gone = |(_, slab): &(_, Slab)| {
+            self.lease.device_of(*slab).is_none() || going.contains(&slab.drive)
+        };
+        let (written, gone) = (self.log.written_end(), self.log.segments().iter().filter(is_gone));
+        loss.log.extend(gone.map(|(range, _)| range.start..range.end.min(written)));
+        loss.log.extend(self.cold.own_segments().iter().filter(is_gone).map(|(range, _)| range));
+        loss.log = baton_proto::union(std::mem::take(&mut loss.log));
+    }
+
+    pub fn note_swept(&mut self, volume: VolumeId, loss: &Arc<Loss>, next: RowId) {
+        self.index.note_swept(volume, loss, next);
     }
 
     // Finding data.
@@ -657,18 +685,43 @@ impl<Q: Queue> Engine<Q> {
             .filter_map(|(_, it)| if let Freed::Index(it) = it { Some(it) } else { None })
     }
 
+    /// Whether it is taking apart the rows of a volume or a layer that has been dropped.
+    pub fn is_freeing_rows(&self) -> bool {
+        let mut settled = self.garbage.iter().take_while(|(at, _)| *at <= self.log.settled());
+        settled.any(|(_, it)| matches!(it, Freed::Index(Garbage::Group(_))))
+    }
+
     /// To be called once a row may have got a home beside loose blocks.
     pub fn look_for_promotion(&mut self, key: ExtentKey) {
-        let stranded = self.index.extent(key).filter(|it| !it.stranded().is_empty());
-        self.promotions.extend(stranded.map(|_| key));
+        if self.index.extent(key).is_some_and(|it| !it.stranded().is_empty()) {
+            self.promotions.add(key);
+        }
     }
 
-    pub fn next_promotion(&self, from: ExtentKey) -> Option<ExtentKey> {
-        self.promotions.range(from..).next().copied()
+    pub fn promotions(&self) -> &Promotions {
+        &self.promotions
     }
 
-    pub fn end_promotion(&mut self, key: ExtentKey) {
-        self.promotions.remove(&key);
+    pub fn promotions_mut(&mut self) -> &mut Promotions {
+        &mut self.promotions
+    }
+
+    /// Keeps a cell, or a block of a home, from being used for anything else until it is released.
+    pub fn hold(&mut self, cell: Cell) {
+        assert!(self.held.insert(cell), "{cell:?} is held twice");
+    }
+
+    pub fn release(&mut self, cell: Cell) {
+        self.held.remove(&cell);
+    }
+
+    pub fn is_held(&self, cell: Cell) -> bool {
+        self.held.contains(&cell)
+    }
+
+    /// Whether [promotion](crate::promotion) has a write in flight to any of these blocks.
+    pub fn is_promoting_to(&self, first: Location, blocks: u64) -> bool {
+        !self.held.is_empty() && self.io.is_being_written(first, blocks)
     }
 
     /// For a slab that was never recorded.
@@ -896,7 +949,8 @@ impl<Q: Queue> Engine<Q> {
             encode(&Change::Image(piece), self.lease.version(), &mut record);
             record
         };
-        let records: Vec<_> = self.index.clone().into_image().chain([end]).map(encode).collect();
+        let records: Vec<_> =
+            self.index.clone().into_image(self.lease.version()).chain([end]).map(encode).collect();
         let bytes = records.iter().map(|record| record.len() as u64).sum();
         self.image_size = ImageSize::new(self.index.image_blocks(), bytes);
         self.tell();
@@ -1035,7 +1089,7 @@ impl<Q: Queue> Engine<Q> {
     fn take_direct_units(&mut self, key: ExtentKey, units: Range<usize>) -> Vec<Unit> {
         let has_home = |at: usize| {
             self.index.extent(key).is_some_and(|extent| {
-                extent.row.homes[at].is_some_and(|it| is_usable(&self.lease, it.drive))
+                extent.row.homes[at].is_some_and(|it| self.lease.is_usable(it.drive))
                     || extent.loose.blocks().group(at) == u16::MAX
             })
         };
@@ -1157,9 +1211,26 @@ impl<Q: Queue> Engine<Q> {
                     keep(freed)
                 }
                 Freed::Slab(slab) => self.lease.free_slab(slab),
+                Freed::Index(Garbage::Group(group)) => {
+                    for chunk in group.chunks() {
+                        self.garbage.push_front((
+                            position,
+                            Freed::Index(Garbage::Chunk(Box::new(chunk.clone()))),
+                        ));
+                    }
+                    cells += group.chunks().len();
+                }
                 Freed::Index(garbage) => {
                     for part in garbage.into_parts() {
+                        let is_held = |unit| {
+                            let cells = Cell { unit, within: 0 }..=Cell { unit, within: u8::MAX };
+                            self.held.range(cells).next().is_some()
+                        };
                         match part {
+                            Garbage::Unit(unit) if is_held(unit) => keep(Freed::Index(part)),
+                            Garbage::Cell(cell) if self.held.contains(&cell) => {
+                                keep(Freed::Index(part))
+                            }
                             Garbage::Unit(unit) if !self.io.is_busy(unit.start(), UNIT_BLOCKS) => {
                                 units.push(unit)
                             }
@@ -1217,11 +1288,6 @@ pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Deman
     }
 }
 
-/// Whether new data should go to this drive.
-fn is_usable<D: Device>(lease: &Lease<D>, drive: DriveNumber) -> bool {
-    lease.is_active(drive) && !lease.is_suspect(drive)
-}
-
 /// A free cell in one of these units, on the drive `near` if that is given.
 fn take_free_cell<D: Device>(
     shared: &mut SharedUnits,
@@ -1229,7 +1295,7 @@ fn take_free_cell<D: Device>(
     near: Option<DriveNumber>,
 ) -> Option<Cell> {
     let drives = lease.drives().iter().map(|drive| drive.number);
-    let mut drives = drives.filter(|it| is_usable(lease, *it) && near.is_none_or(|at| at == *it));
+    let mut drives = drives.filter(|it| lease.is_usable(*it) && near.is_none_or(|at| at == *it));
     drives.find_map(|drive| shared.take(drive))
 }
 
@@ -1258,6 +1324,14 @@ impl postcard::ser_flavors::Flavor for Appending<'_> {
 
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
         self.0.push(byte);
+        Ok(())
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes.len() {
+            ..16 => bytes.iter().for_each(|byte| self.0.push(*byte)),
+            _ => self.0.extend_from_slice(bytes),
+        }
         Ok(())
     }
 

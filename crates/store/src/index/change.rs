@@ -1,5 +1,7 @@
 //! What the log records. New kinds go at the end: a kind's number is part of the format.
 
+use std::ops::Range;
+
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
 use baton_proto::{
@@ -9,8 +11,8 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::chunk::{PackedChunk, StoredChunk};
 use super::delta::Slot;
-use super::map::StoredChunk;
 use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;
@@ -135,6 +137,19 @@ pub enum Change {
         extent: Extent,
         masks: Vec<Mask>,
     },
+    /// From version 21. These loose blocks are durable in their units' homes, and let go of their cells.
+    Promoted {
+        key: ExtentKey,
+        blocks: Bits,
+    },
+    /// From version 21. The scrub's round has come to this row.
+    Scrubbed(ExtentKey),
+    /// From version 21. As [`Self::Lost`], which is to follow, but for these rows alone.
+    LostIn {
+        volume: VolumeId,
+        rows: Range<RowId>,
+        loss: Loss,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -175,4 +190,8 @@ pub enum Image {
     End(Vec<(Address, Slab)>),
     /// From version 21.
     Masks(VolumeId, Extent, Vec<Mask>),
+    /// From version 21.
+    PackedChunk(VolumeId, RowId, Box<PackedChunk>),
+    /// From version 21.
+    ScrubPlace(ExtentKey),
 }

@@ -6,42 +6,75 @@
 //! place, as a home is, and a loose block that has none yet is owed one.
 
 use crate::bits::Bits;
-use crate::layout::{Cell, DriveNumber, Unit};
+use crate::layout::{Cell, DriveNumber, UNIT_BLOCKS, Unit};
 
 /// A new block is loose only if its unit then has no more than this many. Replay decides the same way,
 /// so this is part of the format. See journal/loose-blocks.md.
 pub const LOOSE_BLOCKS_MAX: u32 = 12;
 
-/// The block, and its cell's drive, unit and place in that. The drive is 0 if it has no cell.
+/// A run of neighbouring blocks, in neighbouring cells of one unit. It has the first block; the drive, or 0 if
+/// they have no cells; 4 bits for the place in the unit and 32 for the unit; and 4 that count the further blocks.
 type Entry = [u8; 7];
+/// A row's entries leave out their last bytes if those are all zeros.
+pub const SHORT_ENTRY_BYTES: usize = size_of::<Entry>() - 1;
 
 /// In the order of their blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Loose<'a>(&'a [Entry]);
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Loose<'a> {
+    bytes: &'a [u8],
+    is_short: bool,
+}
 
-/// The same, to be changed.
+/// The same, to be changed. Each entry is one block.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct LooseList(Vec<Entry>);
 
+#[derive(Clone, Copy)]
+struct Run {
+    block: u8,
+    cell: Option<Cell>,
+    more: u8,
+}
+
 impl<'a> Loose<'a> {
-    pub fn from_bytes(bytes: &'a [u8]) -> Self {
-        Self(bytes.as_chunks().0)
+    pub fn from_bytes(bytes: &'a [u8], is_short: bool) -> Self {
+        Self { bytes, is_short }
     }
 
-    pub fn bytes(self) -> &'a [u8] {
-        self.0.as_flattened()
+    /// Appends them in as few bytes as can be, and returns whether their entries are short.
+    pub fn pack(self, to: &mut Vec<u8>) -> bool {
+        let mut runs = Vec::<Run>::with_capacity(self.count());
+        let (mut blocks, mut is_low) = (0, true);
+        for (block, cell) in self.iter() {
+            let single = Run { block, cell, more: 0 };
+            (blocks, is_low) = (blocks + 1, is_low && single.pack()[SHORT_ENTRY_BYTES] == 0);
+            match runs.last_mut() {
+                Some(last) if last.goes_on_with(block, cell) => last.more += 1,
+                _ => runs.push(single),
+            }
+        }
+        let is_short = is_low && blocks * SHORT_ENTRY_BYTES <= runs.len() * size_of::<Entry>();
+        match is_short {
+            true => self.iter().for_each(|(block, cell)| {
+                to.extend_from_slice(&Run { block, cell, more: 0 }.pack()[..SHORT_ENTRY_BYTES])
+            }),
+            false => runs.iter().for_each(|run| to.extend_from_slice(&run.pack())),
+        }
+        is_short
     }
 
     pub fn to_list(self) -> LooseList {
-        LooseList(self.0.to_vec())
+        let mut entries = Vec::with_capacity(self.count() + usize::from(!self.is_empty()));
+        self.iter().for_each(|(block, cell)| entries.push(Run { block, cell, more: 0 }.pack()));
+        LooseList(entries)
     }
 
     pub fn is_empty(self) -> bool {
-        self.0.is_empty()
+        self.bytes.is_empty()
     }
 
     pub fn iter(self) -> impl Iterator<Item = (u8, Option<Cell>)> + Clone + 'a {
-        self.0.iter().map(unpack)
+        self.runs().flat_map(|run| (0..run.more + 1).map(move |nth| run.nth(nth)))
     }
 
     /// Those that have their cells.
@@ -54,30 +87,67 @@ impl<'a> Loose<'a> {
     }
 
     pub fn blocks(self) -> Bits {
-        self.0.iter().map(|entry| entry[0]).collect()
+        let mut blocks = Bits::NONE;
+        for run in self.runs() {
+            (0..run.more + 1).for_each(|nth| blocks.set(run.block.wrapping_add(nth), true));
+        }
+        blocks
     }
 
     /// `None` unless the block is loose.
     pub fn get(self, block: u8) -> Option<Option<Cell>> {
-        Some(unpack(&self.0[self.search(block).ok()?]).1)
+        let is_before = |first: u8| first <= block;
+        let after = match self.is_short {
+            true => self.short_entries().partition_point(|it| is_before(it[0])),
+            false => self.entries().partition_point(|it| is_before(it[0])),
+        };
+        let run = self.run(after.checked_sub(1)?);
+        Some(block.wrapping_sub(run.block)).filter(|nth| *nth <= run.more).map(|nth| run.nth(nth).1)
     }
 
-    fn search(self, block: u8) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&block, |entry| entry[0])
+    fn runs(self) -> impl Iterator<Item = Run> + Clone + 'a {
+        (0..self.count()).map(move |at| self.run(at))
+    }
+
+    fn count(self) -> usize {
+        if self.is_short { self.short_entries().len() } else { self.entries().len() }
+    }
+
+    fn run(self, at: usize) -> Run {
+        if !self.is_short {
+            return Run::unpack(self.entries()[at]);
+        }
+        let [a, b, c, d, e, f] = self.short_entries()[at];
+        Run::unpack([a, b, c, d, e, f, 0])
+    }
+
+    fn entries(self) -> &'a [Entry] {
+        self.bytes.as_chunks().0
+    }
+
+    fn short_entries(self) -> &'a [[u8; SHORT_ENTRY_BYTES]] {
+        self.bytes.as_chunks().0
+    }
+}
+
+impl PartialEq for Loose<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.is_empty() && other.is_empty()) || self.iter().eq(other.iter())
     }
 }
 
 impl LooseList {
     pub fn as_ref(&self) -> Loose<'_> {
-        Loose(&self.0)
+        Loose { bytes: self.0.as_flattened(), is_short: false }
     }
 
     /// Makes the block loose, and returns the cell that it had.
     pub fn insert(&mut self, block: u8, cell: Option<Cell>) -> Option<Cell> {
-        match self.as_ref().search(block) {
-            Ok(at) => unpack(&std::mem::replace(&mut self.0[at], pack(block, cell))).1,
+        let entry = Run { block, cell, more: 0 }.pack();
+        match self.0.binary_search_by_key(&block, |entry| entry[0]) {
+            Ok(at) => Run::unpack(std::mem::replace(&mut self.0[at], entry)).cell,
             Err(at) => {
-                self.0.insert(at, pack(block, cell));
+                self.0.insert(at, entry);
                 None
             }
         }
@@ -85,7 +155,8 @@ impl LooseList {
 
     /// These blocks are loose no more. Returns their cells.
     pub fn remove(&mut self, blocks: Bits) -> impl Iterator<Item = Cell> {
-        self.0.extract_if(.., move |entry| blocks.contains(entry[0])).filter_map(|it| unpack(&it).1)
+        let removed = self.0.extract_if(.., move |entry| blocks.contains(entry[0]));
+        removed.filter_map(|entry| Run::unpack(entry).cell)
     }
 }
 
@@ -97,13 +168,26 @@ impl FromIterator<(u8, Option<Cell>)> for LooseList {
     }
 }
 
-fn pack(block: u8, cell: Option<Cell>) -> Entry {
-    let Some(Cell { unit, within }) = cell else { return [block, 0, 0, 0, 0, 0, 0] };
-    let [a, b, c, d] = unit.number.to_ne_bytes();
-    [block, unit.drive.get(), a, b, c, d, within]
-}
+impl Run {
+    fn nth(self, nth: u8) -> (u8, Option<Cell>) {
+        (self.block.wrapping_add(nth), self.cell.map(|it| Cell { within: it.within + nth, ..it }))
+    }
 
-fn unpack(&[block, drive, a, b, c, d, within]: &Entry) -> (u8, Option<Cell>) {
-    let unit = |drive| Unit { drive, number: u32::from_ne_bytes([a, b, c, d]) };
-    (block, DriveNumber::new(drive).map(|drive| Cell { unit: unit(drive), within }))
+    fn goes_on_with(self, block: u8, cell: Option<Cell>) -> bool {
+        u64::from(self.more) + 1 < UNIT_BLOCKS && self.nth(self.more + 1) == (block, cell)
+    }
+
+    fn pack(self) -> Entry {
+        let (drive, place) = self.cell.map_or((0, 0), |Cell { unit, within }| {
+            (unit.drive.get(), u64::from(unit.number) << 4 | u64::from(within & 0xf))
+        });
+        let [a, b, c, d, e, ..] = (u64::from(self.more) << 36 | place).to_le_bytes();
+        [self.block, drive, a, b, c, d, e]
+    }
+
+    fn unpack([block, drive, a, b, c, d, e]: Entry) -> Self {
+        let number = (u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) >> 4) as u32;
+        let cell = |drive| Cell { unit: Unit { drive, number }, within: a & 0xf };
+        Self { block, cell: DriveNumber::new(drive).map(cell), more: e >> 4 }
+    }
 }

@@ -125,6 +125,14 @@ impl MissingBlocks {
         }
     }
 
+    /// This layer is gone, and so are all higher ones.
+    pub fn forget_damage_from(&mut self, lowest: Layer) {
+        let gone = self.damaged.extract_if(.., |(_, layer), _| *layer >= lowest);
+        Vec::from_iter(gone.map(|((extent, _), _)| extent))
+            .into_iter()
+            .for_each(|it| self.review(it));
+    }
+
     fn review(&mut self, extent: Extent) {
         let is_incomplete = self.single.contains_key(&extent)
             || self.shared.iter().any(|(_, extents)| extents.contains(extent))

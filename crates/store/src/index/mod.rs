@@ -3,7 +3,10 @@
 
 mod bases;
 mod change;
+mod chunk;
+mod chunks;
 mod delta;
+mod extent;
 mod layers;
 mod loose;
 mod map;
@@ -12,8 +15,9 @@ mod missing_blocks;
 mod packing;
 mod page;
 mod row;
+mod rows;
 mod runs;
-mod stacks;
+mod tally;
 mod volume;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,21 +26,24 @@ use std::sync::Arc;
 pub use bases::is_base;
 use baton_core::store::DELETED_TOMBSTONE;
 use baton_proto::planted::Bug;
-use baton_proto::{Base, Outcome, ReplicaId, Version, VolumeId, prefetch};
+use baton_proto::{Base, Outcome, ReplicaId, Version, VolumeId};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, RowMerge};
 pub use delta::{Place, Slot};
-pub use map::{ExtentRef, TRIMS_PER_PAGE, Tally};
+pub use extent::{ExtentRef, TRIMS_PER_PAGE};
+pub use map::is_same_chunk;
 pub use missing_blocks::difference;
-pub use page::{Page, PagePointer};
+pub use page::{Page, PagePointer, SHARED_PAGE_SLOTS, StoredPage};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
+pub use tally::Tally;
 pub use volume::{
     ALL_VERSIONS, BASE_GAP, FOOTPRINT_BYTES_MAX, Garbage, Logged, Loss, View, Volume, unit_of,
     whole_units, within,
 };
 
 use self::bases::Bases;
+use self::chunk::Chunk;
 use self::map::Map;
 use self::volume::Inheritance;
 use crate::bits::Bits;
@@ -48,6 +55,7 @@ pub struct Index {
     notes: Vec<u8>,
     tombstones: BTreeMap<VolumeId, ReplicaId>,
     drives: BTreeMap<DriveNumber, KnownDrive>,
+    scrub_place: ExtentKey,
     /// Each write looks its volume up several times, which must not take a walk down a tree.
     volumes: FxHashMap<VolumeId, Arc<Volume>>,
     /// Their ids, for the passes that go in order.
@@ -77,6 +85,11 @@ impl Index {
 
     pub fn drives(&self) -> &BTreeMap<DriveNumber, KnownDrive> {
         &self.drives
+    }
+
+    /// The row at which the scrub goes on after a restart.
+    pub fn scrub_place(&self) -> ExtentKey {
+        self.scrub_place
     }
 
     pub fn tally(&self) -> Tally {
@@ -126,7 +139,7 @@ impl Index {
 
     /// For a pass over extents that looks at these next. Each call takes each a pointer further.
     pub fn prefetch(&self, next: impl Iterator<Item = ExtentKey>) {
-        let steps = [Map::prefetch_extent, Map::prefetch_chunk, |map: &Map, _| prefetch(map)];
+        let steps = [Map::prefetch_extent, Map::prefetch_chunk, Map::prefetch_summary];
         for (step, (id, row)) in steps.into_iter().zip(next) {
             self.get(id).inspect(|volume| step(volume.map(), row));
         }
@@ -139,6 +152,19 @@ impl Index {
                 volume.map().extents(if id == from.0 { from.1 } else { RowId::default() });
             extents.map(move |(extent, it)| ((id, extent), it))
         })
+    }
+
+    /// The chunk that has this row, and all later ones, each with the first row that it can have.
+    pub fn chunks(&self, from: ExtentKey) -> impl Iterator<Item = (ExtentKey, &Chunk)> {
+        self.volumes_from(from.0).flat_map(move |(id, volume)| {
+            let chunks = volume.map().chunks(if id == from.0 { from.1 } else { RowId::default() });
+            chunks.map(move |(first, it)| ((id, first), it))
+        })
+    }
+
+    /// See [`Volume::note_swept`]. It is no change, since it only makes one quicker.
+    pub fn note_swept(&mut self, volume: VolumeId, loss: &Arc<Loss>, next: RowId) {
+        self.edit(volume, |it| it.note_swept(loss, next));
     }
 
     /// `format` is the version that the change is recorded in, and `address` that of its payload. Only
@@ -199,6 +225,10 @@ impl Index {
             Change::Cells { key: (volume, row), cells } => {
                 self.edit(volume, |it| it.set_cells(row, cells, garbage))?;
             }
+            Change::Promoted { key: (volume, row), blocks } => {
+                self.edit(volume, |it| it.promote(row, blocks, garbage))?;
+            }
+            Change::Scrubbed(key) => self.scrub_place = key,
             Change::DamagedInLog { key: (volume, row), blocks } => {
                 self.edit(volume, |it| it.mark_damaged(row, blocks, garbage))?;
             }
@@ -219,6 +249,9 @@ impl Index {
                 self.drives.retain(|number, _| !loss.drives.contains(number));
                 self.edit_all(|it| it.lose(&loss, garbage));
             }
+            Change::LostIn { volume, rows, loss } => {
+                self.edit(volume, |it| it.lose_in(rows, &loss, garbage))?
+            }
             Change::Expect { volume, bytes } => self.edit(volume, |it| it.expect_size(bytes))?,
             Change::DropFromBase { base, extent } => {
                 self.edit(Some(base).filter(|it| is_base(*it))?, |it| it.unfill(extent, garbage))?
@@ -236,19 +269,19 @@ impl Index {
     }
 
     /// Takes it apart, a piece at a time, so that what has been imaged is no longer shared.
-    pub fn into_image(self) -> impl Iterator<Item = Image> + Send {
-        let Self { notes, tombstones, drives, mut volumes, ids, .. } = self;
+    pub fn into_image(self, version: Version) -> impl Iterator<Item = Image> + Send {
+        let Self { notes, tombstones, drives, scrub_place, mut volumes, ids, .. } = self;
         let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
         let volumes = ids.into_iter().flat_map(move |id| {
             let volume = volumes.remove(&id).expect("each id has a volume");
             let (replica, map, masks) = Arc::unwrap_or_clone(volume).into_parts();
-            let chunks = map.into_chunks().map(move |(number, chunk)| {
-                Image::Chunk(id, number, Box::new(Arc::unwrap_or_clone(chunk).into()))
-            });
+            let chunks =
+                map.into_chunks().map(move |(number, chunk)| chunk.to_image(id, number, version));
             let masks = masks.into_extents().map(move |(extent, it)| Image::Masks(id, extent, it));
             [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks).chain(masks)
         });
-        [Image::Shard { notes, tombstones, drives }].into_iter().chain(volumes)
+        let place = (scrub_place != ExtentKey::default()).then_some(Image::ScrubPlace(scrub_place));
+        [Image::Shard { notes, tombstones, drives }].into_iter().chain(place).chain(volumes)
     }
 
     pub fn load(&mut self, image: Image) {
@@ -262,9 +295,13 @@ impl Index {
                 self.insert(id, Volume::from_parts(*replica, Map::default()))
             }
             Image::Chunk(id, number, chunk) => {
-                self.edit(id, |it| it.add_chunk(number, Arc::new((*chunk).into())));
+                self.edit(id, |it| it.add_chunk(number, (*chunk).into()));
+            }
+            Image::PackedChunk(id, number, chunk) => {
+                self.edit(id, |it| it.add_chunk(number, (*chunk).into()));
             }
             Image::Masks(id, extent, masks) => _ = self.edit(id, |it| it.load_masks(extent, masks)),
+            Image::ScrubPlace(key) => self.scrub_place = key,
             Image::End(_) => {}
         }
     }

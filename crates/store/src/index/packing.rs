@@ -1,67 +1,70 @@
-//! How the index is packed in memory, so that it takes room for what it holds and no more.
+//! How the parts of a [row](super::row) are packed, so that it takes room for what it holds and no more.
 //!
-//! None of this is a format: checkpoints have their own.
-
-use std::ops::Range;
+//! From version 21 checkpoints hold these bytes as they are, so this is part of the format.
 
 use crate::bits::Bits;
 use crate::layout::{DriveNumber, EXTENT_UNITS, Unit};
 
-/// More than the longest row takes.
-const BYTES_MAX: usize = 192;
+pub struct Packer<'a>(pub &'a mut Vec<u8>);
 
-pub struct Packer {
-    bytes: [u8; BYTES_MAX],
-    length: usize,
-}
-
-/// Takes the values in the order that they were put.
+/// Takes the values in the order that they were put. Past their end it gives zeros.
 pub struct Unpacker<'a>(pub &'a [u8]);
 
-impl Packer {
-    pub fn new() -> Self {
-        Self { bytes: [0; BYTES_MAX], length: 0 }
+impl Packer<'_> {
+    pub fn put<const N: usize>(&mut self, bytes: [u8; N]) {
+        self.0.extend_from_slice(&bytes);
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes[..self.length]
-    }
-
-    pub fn put(&mut self, bytes: impl AsRef<[u8]>) {
-        let bytes = bytes.as_ref();
-        self.bytes[self.length..][..bytes.len()].copy_from_slice(bytes);
-        self.length += bytes.len();
+    /// Seven bits to a byte, lowest first. The eighth says that more follow.
+    pub fn put_number(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.put([number as u8 | 0x80]);
+            number >>= 7;
+        }
+        self.put([number as u8]);
     }
 
     /// Which units it has whole, which in part, and then the blocks of each of those.
     pub fn put_blocks(&mut self, blocks: &Bits) {
         let whole = mask(|at| blocks.group(at) == u16::MAX);
         let partial = mask(|at| blocks.has_any_of_group(at)) & !whole;
-        self.put(whole.to_ne_bytes());
-        self.put(partial.to_ne_bytes());
-        ones(partial).for_each(|at| self.put(blocks.group(at).to_ne_bytes()));
+        self.put(whole.to_le_bytes());
+        self.put(partial.to_le_bytes());
+        ones(partial).for_each(|at| self.put(blocks.group(at).to_le_bytes()));
     }
 
     pub fn put_unit(&mut self, unit: Option<Unit>) {
         self.put([unit.map_or(0, |it| it.drive.get())]);
-        unit.inspect(|it| self.put(it.number.to_ne_bytes()));
+        unit.inspect(|it| self.put(it.number.to_le_bytes()));
     }
 
     /// Which units have homes, which of those do not lie just after the one before, and then these.
     pub fn put_homes(&mut self, homes: &[Option<Unit>; EXTENT_UNITS]) {
         let present = mask(|at| homes[at].is_some());
         let firsts = present & mask(|at| at == 0 || homes[at] != homes[at - 1].map(after));
-        self.put(present.to_ne_bytes());
-        self.put(firsts.to_ne_bytes());
+        self.put(present.to_le_bytes());
+        self.put(firsts.to_le_bytes());
         ones(firsts).for_each(|at| self.put_unit(homes[at]));
     }
 }
 
 impl Unpacker<'_> {
     pub fn take<const N: usize>(&mut self) -> [u8; N] {
-        let (bytes, rest) = self.0.split_first_chunk().expect("they were put");
+        let Some((bytes, rest)) = self.0.split_first_chunk() else { return [0; N] };
         self.0 = rest;
         *bytes
+    }
+
+    pub fn take_number(&mut self) -> u64 {
+        let mut number = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let [byte] = self.take();
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                break;
+            }
+        }
+        number
     }
 
     pub fn take_blocks(&mut self) -> Bits {
@@ -71,8 +74,8 @@ impl Unpacker<'_> {
     }
 
     pub fn take_unit(&mut self) -> Option<Unit> {
-        let drive = DriveNumber::new(u8::from_ne_bytes(self.take()))?;
-        Some(Unit { drive, number: u32::from_ne_bytes(self.take()) })
+        let drive = DriveNumber::new(u8::from_le_bytes(self.take()))?;
+        Some(Unit { drive, number: u32::from_le_bytes(self.take()) })
     }
 
     pub fn take_homes(&mut self) -> [Option<Unit>; EXTENT_UNITS] {
@@ -86,15 +89,7 @@ impl Unpacker<'_> {
     }
 
     fn take_mask(&mut self) -> u16 {
-        u16::from_ne_bytes(self.take())
-    }
-}
-
-/// Leaves no spare capacity.
-pub fn splice(bytes: &mut Box<[u8]>, old: Range<usize>, new: &[u8]) {
-    match old.len() == new.len() {
-        true => bytes[old].copy_from_slice(new),
-        false => *bytes = [&bytes[..old.start], new, &bytes[old.end..]].concat().into(),
+        u16::from_le_bytes(self.take())
     }
 }
 
@@ -107,7 +102,8 @@ fn mask(has: impl Fn(usize) -> bool) -> u16 {
     (0..EXTENT_UNITS).fold(0, |mask, at| mask | u16::from(has(at)) << at)
 }
 
-fn ones(mut mask: u16) -> impl Iterator<Item = usize> {
+/// The numbers of the bits that are set.
+pub fn ones(mut mask: u16) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let at = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
         mask &= mask - 1;

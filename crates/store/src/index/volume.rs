@@ -6,6 +6,7 @@
 //! taken or dropped between the applied entry and such a block, so its layer is known.
 
 mod inheritance;
+mod loss;
 mod masking;
 mod places;
 mod rewind;
@@ -26,17 +27,24 @@ use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{BASE_GAP, Inheritance};
+pub use self::loss::Loss;
+use self::loss::Swept;
 use self::places::{Layout, fill, let_go_of_needless};
 pub use self::room::FOOTPRINT_BYTES_MAX;
 use super::change::RowMerge;
+use super::chunk::Chunk;
+use super::chunks::Group;
 use super::delta::{Place, Slot};
+use super::extent::{ExtentMut, ExtentRef};
 use super::layers::Layers;
-use super::map::{Chunk, ExtentMut, ExtentRef, Map, Tally};
+use super::map::Map;
 use super::masks::Masks;
 use super::missing_blocks::MissingBlocks;
+use super::packing::ones;
 use super::page::{Page, PagePointer};
+use super::tally::Tally;
 use crate::bits::Bits;
-use crate::layout::{Address, BOTTOM, Cell, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
+use crate::layout::{Address, BOTTOM, Cell, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
 use crate::sums::{Sum, SumKey, UpperHalves};
 
 pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
@@ -54,6 +62,7 @@ pub struct Volume {
     merging_layers: u64,
     /// The inherited extents of which it needs no block any more. It follows from the map.
     replaced: RoaringBitmap,
+    swept: Option<Swept>,
 }
 
 /// All of a volume but its map and its masks.
@@ -97,16 +106,8 @@ pub enum Garbage {
     /// That of a loose block.
     Cell(Cell),
     /// All that its rows point to.
-    Chunk(Arc<Chunk>),
-}
-
-/// Space whose contents are gone.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Loss {
-    pub drives: Vec<DriveNumber>,
-    /// In order.
-    pub units: Vec<Unit>,
-    pub log: Vec<Range<Address>>,
+    Chunk(Box<Chunk>),
+    Group(Arc<Group>),
 }
 
 /// An extent's slots. Without its page, only those of blocks that have deltas are right.
@@ -150,7 +151,7 @@ impl Volume {
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
         let merging_layers = replica.layers.merging().count() as u64;
         let (masks, replaced) = Default::default();
-        Self { replica, map, masks, entries, merging_layers, replaced }
+        Self { replica, map, masks, entries, merging_layers, replaced, swept: None }
     }
 
     pub fn into_parts(self) -> (Replica, Map, Masks) {
@@ -220,7 +221,7 @@ impl Volume {
 
     /// Where this version of an extent's blocks belongs.
     pub fn row_for(&self, extent: Extent, version: Index) -> RowId {
-        let has_row = |layer| self.map.get(RowId::new(layer, extent)).is_some();
+        let has_row = |layer| self.map.has(RowId::new(layer, extent));
         RowId::new(self.replica.layers.of(version, has_row), extent)
     }
 
@@ -237,7 +238,7 @@ impl Volume {
 
     /// Where a row merges to, if it does.
     pub fn row_below(&self, row: RowId) -> Option<RowId> {
-        let has_row = |layer| self.map.get(RowId::new(layer, row.extent())).is_some();
+        let has_row = |layer| self.map.has(RowId::new(layer, row.extent()));
         let layer =
             self.replica.layers.below(row.layer(), has_row).filter(|_| has_row(row.layer()));
         Some(RowId::new(layer?, row.extent()))
@@ -312,15 +313,12 @@ impl Volume {
         })
     }
 
-    /// At least those with data in the versions before `end`. It takes one pass over their rows.
+    /// At least those with data in the versions before `end`.
     pub fn extents_with_data(&self, end: Index, base: Option<&Self>) -> RoaringBitmap {
         let top = self.replica.layers.within(0..end).next().unwrap_or(BOTTOM);
-        let rows = self.map.extents(RowId::default()).take_while(|(row, _)| row.layer() <= top);
-        let with_data = rows.filter(|(_, it)| !it.row.data.is_empty()).map(|(row, _)| row.extent());
         let missing_blocks = &self.replica.missing_blocks;
-        let own = with_data.collect::<RoaringBitmap>()
-            | missing_blocks.extents()
-            | missing_blocks.unfilled();
+        let own =
+            self.map.extents_with_data(top) | missing_blocks.extents() | missing_blocks.unfilled();
         own | self.extents_of_base(base)
     }
 
@@ -331,14 +329,13 @@ impl Volume {
 
     /// The extents in which this replica has a later version.
     pub fn written_since(&self, index: Index) -> RoaringBitmap {
-        let changed = self.map.versions().filter(|(_, version)| *version > index);
         let masked = self.masks.extents(ALL_EXTENTS, &(index.saturating_add(1)..Index::MAX));
-        masked | changed.map(|(row, _)| row.extent()).collect::<RoaringBitmap>()
+        masked | self.map.written_since(index, |layer| self.replica.layers.first_version(layer))
     }
 
     /// The highest of any block or mask.
     pub fn last_version(&self) -> Option<Index> {
-        self.map.versions().map(|(_, version)| version).chain(self.masks.version()).max()
+        (self.map.tally().rows > 0).then(|| self.map.newest()).max(self.masks.version())
     }
 
     /// The origin's version, and the blocks of the extent that get it.
@@ -483,7 +480,7 @@ impl Volume {
             let may_lack = gaps_end.is_some_and(|end| end > self.trimmed_below(row));
             let changed =
                 if may_lack { trimmed } else { trimmed & self.data(extent, ALL_VERSIONS) };
-            if changed.is_empty() && !(is_whole && self.map.get(row).is_some()) {
+            if changed.is_empty() && !(is_whole && self.map.has(row)) {
                 continue;
             }
             if is_whole && self.map.extent(row).version() <= version {
@@ -575,75 +572,32 @@ impl Volume {
             garbage.extend(loose.as_ref().cells().map(Garbage::Cell));
         }
         garbage.extend(upper.homes.into_iter().flatten().map(Garbage::Unit));
-        garbage.extend(upper.page.map(Garbage::Page));
+        let is_in_use = |page| [row, below].iter().any(|it| self.map.is_page_in_use(*it, page));
+        garbage.extend(upper.page.filter(|it| !is_in_use(*it)).map(Garbage::Page));
         self.drop_merged_layers();
         Some(())
     }
 
-    /// No unapplied entry may have data there.
-    pub fn lose(&mut self, loss: &Loss, garbage: &mut Vec<Garbage>) {
-        let expected = self
-            .replica
-            .expected_bytes
-            .0
-            .or(Some(self.held_bytes()).filter(|_| !self.replica.missing_blocks.has_any_gap()));
-        let is_hit = |(_, extent): &(RowId, ExtentRef)| {
-            extent.units().any(|unit| loss.has_unit(unit))
-                || extent.deltas().any(|(_, slot)| loss.has_place(slot.place))
-        };
-        for extent in self
-            .map
-            .extents(RowId::default())
-            .filter(is_hit)
-            .map(|(extent, _)| extent)
-            .collect::<Vec<_>>()
-        {
-            if self.map.extent(extent).row.page.is_some_and(|page| loss.has_unit(page.unit)) {
-                self.drop_page(extent, false, garbage);
-            }
-            self.edit(extent, garbage, |extent, damaged, _| {
-                let before = extent.as_ref();
-                let is_gone = |it: &u8| before.cell(*it).is_some_and(|it| loss.has_unit(it.unit));
-                let gone: Bits = before.row.data.iter().filter(is_gone).collect();
-                *damaged = *damaged | (before.at_home() & gone);
-                for block in (before.loose.blocks() & gone).iter() {
-                    extent.loose.insert(block, None);
-                }
-                for home in &mut extent.row.homes {
-                    home.take_if(|unit| loss.has_unit(*unit));
-                }
-                let lost: Vec<_> = extent
-                    .as_ref()
-                    .deltas()
-                    .filter(|(_, slot)| loss.has_place(slot.place))
-                    .collect();
-                for (block, slot) in lost {
-                    damaged.set(block, extent.put(block, slot.at(Place::Damaged)));
-                }
-            });
-        }
-        expected.inspect(|&bytes| self.expect_size(bytes));
-    }
-
     pub fn distrust(&mut self) {
-        self.replica.unverified =
-            self.map.extents(RowId::default()).map(|(row, _)| row.0).collect();
+        self.replica.unverified = self.map.rows();
     }
 
     pub fn set_verified(&mut self, row: RowId) {
         self.replica.unverified.remove(row.0);
     }
 
-    pub fn add_chunk(&mut self, number: RowId, chunk: Arc<Chunk>) {
-        let rows = if self.base().is_some() { chunk.rows().count() } else { 0 };
-        self.map.add_chunk(number, chunk);
-        let added = Vec::from_iter(self.map.extents(number).take(rows).map(|(row, _)| row));
-        added.into_iter().for_each(|row| self.review_need(row.extent()));
+    pub fn add_chunk(&mut self, first: RowId, chunk: Chunk) {
+        let present = chunk.present();
+        self.map.add_chunk(first, chunk);
+        if self.hides_base_from_all(first.layer()) {
+            ones(present)
+                .for_each(|at| self.review_need(first.extent().wrapping_add(at as Extent)));
+        }
     }
 
     pub fn into_garbage(mut self, garbage: &mut Vec<Garbage>) {
         self.truncate(0, garbage);
-        garbage.extend(self.map.into_chunks().map(|(_, chunk)| Garbage::Chunk(chunk)));
+        garbage.extend(self.map.remove_layers_from(BOTTOM).map(Garbage::Group));
     }
 
     /// Every change to an extent goes through here, so a home or a cell is let go as soon as it is needless.
@@ -653,12 +607,18 @@ impl Volume {
         garbage: &mut Vec<Garbage>,
         change: impl FnOnce(&mut ExtentMut, &mut Bits, &mut Vec<Garbage>),
     ) {
-        let mut damaged = self.replica.missing_blocks.damaged(row);
+        let (mut damaged, earlier) = (self.replica.missing_blocks.damaged(row), garbage.len());
         let data = self.map.edit(row, |extent| {
             change(extent, &mut damaged, garbage);
             let_go_of_needless(extent, garbage);
             extent.row.data
         });
+        let is_in_use = |it: &mut Garbage| {
+            matches!(*it, Garbage::Page(page) if self.map.is_page_in_use(row, page))
+                && !Bug::SharedPageGoesWithAnyRow.is_planted()
+        };
+        garbage.extract_if(earlier.., is_in_use).for_each(drop);
+        self.look_for_stray(row);
         self.replica.missing_blocks.set_damaged(row, damaged & data);
         self.review_need(row.extent());
     }
@@ -680,7 +640,7 @@ impl Volume {
 
     fn drop_merged_layers(&mut self) {
         let layers = &mut self.replica.layers;
-        layers.drop_merged(|layer| self.map.extents_in(layer, ALL_EXTENTS).next().is_some());
+        layers.drop_merged(|layer| self.map.has_rows_in(layer));
         self.merging_layers = layers.merging().count() as u64;
     }
 
@@ -727,7 +687,7 @@ impl Volume {
 
     fn held(&self, extent: Extent, versions: Range<Index>) -> Bits {
         let rows = self.map.stack(extent, self.replica.layers.range(versions));
-        let rows = rows.filter(|(row, _)| row.layer() != BOTTOM || self.map.get(*row).is_some());
+        let rows = rows.filter(|(row, _)| row.layer() != BOTTOM || self.map.has(*row));
         rows.fold(Bits::NONE, |all, (_, held)| all | held)
     }
 }
@@ -788,36 +748,18 @@ impl Logged {
 }
 
 impl Garbage {
-    /// The same, with a chunk taken apart into its units, pages and cells.
+    /// The same, with any rows taken apart into their units, pages and cells.
     pub fn into_parts(self) -> impl Iterator<Item = Self> {
-        let Self::Chunk(chunk) = self else { return Some(self).into_iter().chain(Vec::new()) };
-        None.into_iter().chain(Vec::from_iter(chunk.rows().flat_map(Self::of_row)))
-    }
-
-    /// All that a row points to.
-    pub fn of_row(ExtentRef { row, loose, .. }: ExtentRef) -> impl Iterator<Item = Self> {
-        let units = row.homes.into_iter().flatten().map(Self::Unit);
-        units.chain(row.page.map(Self::Page)).chain(loose.cells().map(Self::Cell))
+        let parts: Vec<_> = match &self {
+            Self::Chunk(chunk) => chunk.places().collect(),
+            Self::Group(group) => group.chunks().iter().flat_map(Chunk::places).collect(),
+            _ => return Some(self).into_iter().chain(Vec::new()),
+        };
+        None.into_iter().chain(parts)
     }
 
     pub fn is_hit_by(&self, loss: &Loss) -> bool {
         matches!(*self, Self::Unit(unit) | Self::Page(PagePointer { unit, .. }) | Self::Cell(Cell { unit, .. }) if loss.has_unit(unit))
-    }
-}
-
-impl Loss {
-    pub fn is_empty(&self) -> bool {
-        self.drives.is_empty() && self.units.is_empty() && self.log.is_empty()
-    }
-
-    pub fn has_unit(&self, unit: Unit) -> bool {
-        self.drives.contains(&{ unit.drive }) || self.units.binary_search(&unit).is_ok()
-    }
-
-    pub fn has_place(&self, place: Place) -> bool {
-        let Place::Log(address) = place else { return false };
-        let after = self.log.partition_point(|range| range.end <= address);
-        self.log.get(after).is_some_and(|range| range.contains(&address))
     }
 }
 

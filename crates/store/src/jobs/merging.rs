@@ -1,8 +1,9 @@
 //! Merging one row into the row below it.
 //!
-//! Most blocks stay where they are, and only change rows. Data is copied only where both rows have
-//! blocks at home in the same unit: the upper row's then go through the log to the lower's home. Loose
-//! blocks that meet no such home keep their cells, however many they are. So a merge never takes more room.
+//! Most blocks stay where they are, and only change rows. Loose blocks keep their cells, however many they
+//! are, and [go home later](crate::promotion) if the lower row has one for them. Data is copied here only
+//! where both rows have a home for the same unit: the upper row's blocks then go through the log to the
+//! lower's home. So a merge never takes more room.
 
 use baton_proto::planted::Bug;
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
-use crate::index::{Change, Page, Place, RowMerge, Volume, unit_of};
+use crate::index::{Change, Page, PagePointer, Place, RowMerge, Volume, unit_of};
 use crate::layout::{EXTENT_UNITS, ExtentKey, RowId};
 
 /// Where the row goes, if it may go now.
@@ -20,15 +21,22 @@ pub fn destination(volume: &Volume, row: RowId) -> Option<RowId> {
 
 /// Whether it can take the place of the row below, with no need of a page or a block.
 pub fn goes_whole(volume: &Volume, row: RowId) -> bool {
-    let hides_all = volume.map().extent(row).held == Bits::ALL;
-    volume.row_below(row).is_none_or(|below| hides_all || volume.map().get(below).is_none())
+    let upper = volume.map().extent(row);
+    // Only rows of one layer may share a page.
+    let may_move = !upper.row.page.is_some_and(PagePointer::is_shared);
+    volume
+        .row_below(row)
+        .is_none_or(|below| may_move && (upper.held == Bits::ALL || !volume.map().has(below)))
 }
 
 /// The blocks that must be copied.
 pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
     let (upper, lower) = (volume.map().extent(row), volume.map().extent(below));
     let left = lower.at_home() & lower.homed() & !upper.held;
-    upper.at_home().iter().filter(|block| left.has_any_of_group(unit_of(*block))).collect()
+    (upper.at_home() & upper.homed())
+        .iter()
+        .filter(|block| left.has_any_of_group(unit_of(*block)))
+        .collect()
 }
 
 /// Returns whether the row is gone. It stays unless there is `data` for each block to be copied.
@@ -65,6 +73,7 @@ pub fn merge_down<Q: Queue>(
     }
     let damaged = volume.replica().missing_blocks.damaged(row);
     let marked: Vec<_> = damaged.iter().filter_map(|it| Some((it, view.in_log(it)?))).collect();
+    let loose = view.extent.at_home() & view.extent.loose.blocks();
     let staying = view.extent.at_home() & view.extent.homed() & !copied;
     let homes = (0..EXTENT_UNITS).filter(|unit| staying.has_any_of_group(*unit)).collect();
 
@@ -75,8 +84,10 @@ pub fn merge_down<Q: Queue>(
     }
     engine.merge_down(key, below, RowMerge::Parts { homes, slots });
     let lower = engine.index().volume(id).map().extent(below);
+    let promoted = (lower.stranded() & loose).len();
     let marked = marked.into_iter().filter(|(block, slot)| lower.delta(*block) == Some(*slot));
     let blocks: Bits = marked.map(|(block, _)| block).collect();
+    engine.stats_mut().merged_blocks += promoted;
     if !blocks.is_empty() {
         engine.record(Change::DamagedInLog { key: (id, below), blocks });
     }

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_core::store::{Incomplete, StoreEvent, Ticket};
-use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
 use baton_proto::{Blocks, Extent, Index, Payload, Sectors, Since, SnapshotId, VolumeId, checksum};
 use bytes::Bytes;
@@ -46,14 +46,17 @@ use crate::bits::Bits;
 use crate::compaction::Lifted;
 use crate::drive::Queue;
 use crate::engine::{Engine, Source};
-use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, is_base, within};
+use crate::index::{
+    ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, StoredPage, Volume, is_base, within,
+};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{BOTTOM, DriveNumber, EXTENT_UNITS, ExtentKey, Location, RowId, header};
+use crate::layout::{BOTTOM, DriveNumber, ExtentKey, Location, RowId, header};
+use crate::promotion::Run;
 use crate::space::DriveLabel;
 use crate::sums::{Sum, SumKey};
 
-/// A large store keeps one page in memory for this many units. Snapshots multiply its rows, but not those.
-const UNITS_PER_CACHED_PAGE: u64 = 96 * EXTENT_UNITS as u64;
+/// A large store keeps one page in memory for this many blocks. Snapshots multiply its rows, but not those.
+const BLOCKS_PER_CACHED_PAGE: u64 = 96 * EXTENT_BLOCKS;
 
 /// A copy is damaged once this many reads in a row have given the same wrong bytes.
 const WRONG_READS: u8 = 8;
@@ -82,6 +85,9 @@ pub enum Task {
     /// Ends in [`Jobs::take_loaded`].
     Load(Permit),
 }
+
+/// A row that [`Task::Load`] has found, with the page that it had then.
+pub type Loaded = (ExtentKey, Option<PagePointer>, Option<Page>);
 
 /// Each clone counts as one job under way until it is dropped.
 #[derive(Clone, Default)]
@@ -179,7 +185,7 @@ enum Reread {
 }
 
 pub struct Jobs {
-    cache: LruCache<PagePointer, Page, FxBuildHasher>,
+    cache: LruCache<PagePointer, StoredPage, FxBuildHasher>,
     /// The jobs that wait for each page, with that page's row.
     waiting: FxHashMap<PagePointer, Vec<(u64, RowId)>>,
     /// Each wait has a new number, so a job that has left it is told nothing of its other reads.
@@ -193,8 +199,9 @@ pub struct Jobs {
     unreadable: Unreadable,
     uptime: Duration,
     events: VecDeque<StoreEvent>,
-    loaded: Vec<(ExtentKey, Option<PagePointer>, Option<Page>)>,
+    loaded: Vec<Loaded>,
     lifted: Vec<Lifted>,
+    promoted: Vec<Run>,
 }
 
 impl Default for Jobs {
@@ -216,12 +223,16 @@ impl Default for Jobs {
             events,
             loaded,
             lifted: Vec::new(),
+            promoted: Vec::new(),
         }
     }
 }
 
 impl Jobs {
     pub fn start<Q: Queue>(&mut self, engine: &mut Engine<Q>, key: ExtentKey, task: Task) {
+        if let (Task::Read(..), Some(volume)) = (&task, engine.index().get(key.0)) {
+            volume.map().prefetch_stack(key.1.extent());
+        }
         let overlay = match task {
             Task::Read(..) | Task::GatherSnapshot(..) => self.kept.overlay(key.0, key.1.extent()),
             _ => Overlay::default(),
@@ -249,6 +260,10 @@ impl Jobs {
 
     pub fn take_lifted(&mut self) -> Vec<Lifted> {
         std::mem::take(&mut self.lifted)
+    }
+
+    pub fn take_promoted(&mut self) -> Vec<Run> {
+        std::mem::take(&mut self.promoted)
     }
 
     /// For reads alone, in place of a merge.
@@ -306,16 +321,15 @@ impl Jobs {
         self.events.push_back(StoreEvent::Damaged { volume });
     }
 
-    /// The extents that [`Task::Load`] has found, each with the page that it had then.
-    pub fn take_loaded(&mut self) -> Vec<(ExtentKey, Option<PagePointer>, Option<Page>)> {
+    pub fn take_loaded(&mut self) -> Vec<Loaded> {
         std::mem::take(&mut self.loaded)
     }
 
-    pub fn cache<Q: Queue>(&mut self, engine: &Engine<Q>, pointer: PagePointer, page: Page) {
+    pub fn cache<Q: Queue>(&mut self, engine: &Engine<Q>, pointer: PagePointer, page: StoredPage) {
         let limit = engine
             .config()
             .cached_pages
-            .max(engine.index().tally().data_units / UNITS_PER_CACHED_PAGE);
+            .max(engine.index().tally().room_blocks / BLOCKS_PER_CACHED_PAGE);
         while self.cache.len() as u64 >= limit.max(1) {
             self.cache.pop_lru();
         }
@@ -387,7 +401,7 @@ impl Jobs {
             let page = volume.map().extent(row).row.page;
             let Some(pointer) = page.filter(|it| !job.pages.have_tried(*it)) else { continue };
             match self.cache.get(&pointer) {
-                Some(page) => job.pages.add(pointer, Some(page.clone())),
+                Some(page) => job.pages.add(pointer, Some(page.open(pointer, row.extent()))),
                 None => missing.push((row, pointer)),
             }
         }
@@ -511,7 +525,8 @@ impl Jobs {
         data: Option<Bytes>,
         mut failures: Failures,
     ) {
-        let page = data.as_ref().and_then(|data| Page::verify(engine.sum_key(), pointer, data));
+        let page =
+            data.as_ref().and_then(|data| StoredPage::verify(engine.sum_key(), pointer, data));
         if page.is_none() && failures.add(data.as_deref()) {
             if data.is_none() || failures.differ {
                 return self.read_page(engine, pointer, failures);
@@ -531,8 +546,8 @@ impl Jobs {
             engine.io_mut().note_misread(pointer.unit.drive);
         }
         for (id, row) in self.waiting.remove(&pointer).unwrap_or_default() {
-            if page.is_some() {
-                self.count_read(engine, id, |job| job.pages.add(pointer, page.clone()));
+            if let Some(page) = page.as_ref().map(|it| it.open(pointer, row.extent())) {
+                self.count_read(engine, id, |job| job.pages.add(pointer, Some(page)));
                 continue;
             }
             let Some(job) = self.reading.remove(&id) else { continue };
@@ -1097,6 +1112,12 @@ impl Job {
             Task::Merge(_, patch) => patch::rows(volume, patch),
             Task::MergeDown(_) | Task::MergedDown(_) if merging::goes_whole(volume, row) => {
                 Vec::new()
+            }
+            Task::Vacate(_, places, Route::Home) | Task::Rewrite(_, places, Route::Home) => {
+                let extent = volume.map().extent(row);
+                Vec::from_iter(
+                    places.loose.iter().any(|it| extent.delta(it).is_none()).then_some(row),
+                )
             }
             _ => vec![row],
         }

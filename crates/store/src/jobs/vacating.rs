@@ -12,6 +12,7 @@ use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::index::{Change, ExtentRef, Page, Place, Slot, unit_of};
 use crate::layout::{ExtentKey, Unit};
+use crate::promotion::Run;
 
 /// What a row is to let go of.
 #[derive(Default)]
@@ -27,6 +28,8 @@ pub enum Route {
     ByCommit,
     /// By way of [`Jobs::take_lifted`].
     Direct,
+    /// Loose blocks go to their units' homes, by way of [`Jobs::take_promoted`].
+    Home,
 }
 
 type ReadBlock = (u8, Slot, Bytes);
@@ -79,7 +82,18 @@ impl Jobs {
             let cells = loose_data.iter().filter_map(|it| Lifted::cell(engine, key, it.0, &it.2));
             return self.lifted.extend(homes.chain(cells));
         }
-        let stranded = engine.index().volume(key.0).map().extent(key.1).stranded();
+        let extent = engine.index().volume(key.0).map().extent(key.1);
+        let has_usable_home = |block| {
+            extent.row.homes[unit_of(block)].is_none_or(|home| engine.lease().is_usable(home.drive))
+        };
+        // A home on a drive that fails or is leaving is write-back's to deal with.
+        if let Route::Home = route
+            && loose.iter().all(has_usable_home)
+        {
+            let blocks = loose_data.iter().map(|(block, _, data)| (*block, data));
+            return self.promoted.extend(Run::all(engine, key, blocks));
+        }
+        let stranded = extent.stranded();
         // Blocks that have a home to go to free their cells, and take nothing.
         let may_move = match (loose & !stranded).is_empty() {
             true => engine.takes_copies(loose.len()),

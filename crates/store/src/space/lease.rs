@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use baton_proto::{Time, Version};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
 use super::allocator::Half;
+use super::footprint::Footprint;
 use super::ledger::{Claim, Demand, DriveState, Ledger, Outlook, Provision};
 use crate::bits::Bits;
 use crate::drive::{Device, Provisioning, Queue};
@@ -26,39 +26,6 @@ pub struct DriveView<D> {
     pub id: DriveId,
     pub device: D,
     pub is_draining: bool,
-}
-
-/// The units that a shard's index points to, by slab.
-#[derive(Default)]
-pub struct Footprint {
-    slabs: FxHashMap<(DriveNumber, u32), Bits>,
-    /// The latest slab, which the next unit is likely to be in too.
-    open: Option<((DriveNumber, u32), Bits)>,
-    /// All of them in order, once it is closed. The pool takes them fastest so.
-    sorted: Vec<((DriveNumber, u32), Bits)>,
-}
-
-impl Footprint {
-    pub fn add(&mut self, geometry: Geometry, unit: Unit) {
-        let (slab, within) = geometry.split(unit.number);
-        if self.open.is_some_and(|(open, _)| open != (unit.drive, slab)) {
-            self.close_slab();
-        }
-        self.open.get_or_insert(((unit.drive, slab), Bits::NONE)).1.set(within, true);
-    }
-
-    pub fn close(&mut self) {
-        self.close_slab();
-        self.sorted = std::mem::take(&mut self.slabs).into_iter().collect();
-        self.sorted.sort_unstable_by_key(|(slab, _)| *slab);
-    }
-
-    fn close_slab(&mut self) {
-        if let Some((slab, units)) = self.open.take() {
-            let known = self.slabs.entry(slab).or_default();
-            *known = *known | units;
-        }
-    }
 }
 
 pub struct Lease<D> {
@@ -149,10 +116,24 @@ impl<D: Device> Lease<D> {
         self.suspects.contains(&number)
     }
 
+    /// Whether new data should go to this drive.
+    pub fn is_usable(&self, number: DriveNumber) -> bool {
+        self.is_active(number) && !self.is_suspect(number)
+    }
+
     /// Whether a draining drive still holds anything, of any shard.
     pub fn is_drain_unfinished(&self) -> bool {
         self.drives().iter().any(|drive| drive.is_draining)
             && self.ledger.lock().drives().any(|drive| drive.state() == DriveState::Draining)
+    }
+
+    /// Those of its drives that have left since it last [refreshed](Self::refresh_drives) them, each with whether
+    /// it has been written off. Any other was drained first.
+    pub fn departed(&self) -> Vec<(DriveNumber, bool)> {
+        let ledger = self.ledger.lock();
+        let has_failed = |id| ledger.drives().find(|it| it.label.id == id).map(|it| it.has_failed);
+        let all = self.drives().iter().map(|it| (it.number, has_failed(it.id)));
+        all.filter(|it| it.1 != Some(false)).map(|(number, it)| (number, it.is_some())).collect()
     }
 
     pub fn have_drives_changed(&self) -> bool {
@@ -402,19 +383,17 @@ impl<D: Device> Lease<D> {
         self.change(|ledger, shard| ledger.claim_slab(shard, slab))
     }
 
-    /// At start-up. Returns those that another shard has claimed, in order. That happens only if
+    /// At start-up. Returns those that another shard has claimed. That happens only if
     /// one of the two logs has gone back in time.
-    pub fn claim_units(&mut self, footprint: Footprint) -> Vec<Unit> {
+    pub fn claim_units(&mut self, footprint: &Footprint) -> Vec<Unit> {
         let (ledger, mut contested) = (&mut *self.ledger.lock(), Vec::new());
-        assert!(footprint.open.is_none() && footprint.slabs.is_empty(), "it must be closed");
-        for ((drive, number), units) in footprint.sorted {
+        for (drive, number, units) in footprint.slabs(self.geometry) {
             let slab = self.drive(drive).map(|view| Slab { drive, drive_id: view.id, number });
             let Some(allocator) = slab.and_then(|slab| ledger.allocator_of(slab)) else { continue };
             let first = number * self.geometry.slab_units() as u32;
             let unit = |within| Unit { drive, number: first + u32::from(within) };
             contested.extend(allocator.claim_units(number, units).iter().map(unit));
         }
-        contested.sort_unstable();
         contested
     }
 

@@ -6,6 +6,7 @@
 mod allocator;
 mod discards;
 mod emptying;
+mod footprint;
 mod label;
 mod lease;
 mod ledger;
@@ -13,8 +14,9 @@ mod pool;
 mod roster;
 mod round_robin;
 
+pub use footprint::Footprint;
 pub use label::{DriveLabel, look_again};
-pub use lease::{DriveView, Footprint, Lease};
+pub use lease::{DriveView, Lease};
 pub use ledger::{
     ADMISSION_SLABS, Claim, Demand, DriveState, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS,
 };

@@ -1,6 +1,7 @@
 //! Snapshots against a model that keeps every write, and what they cost.
 
 mod loose;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{COUNTED_EXTENTS, FOOTPRINT_BYTES_MAX, Garbage, Volume};
 use crate::bits::Bits;
-use crate::layout::{BOTTOM, RowId};
+use crate::layout::{BOTTOM, Layer, RowId};
 
 /// The only gap that a base can have.
 pub const BASE_GAP: Range<Index> = INHERITED..INHERITED + 1;
@@ -83,6 +83,13 @@ impl Volume {
 
     pub fn replaced_extents(&self) -> &RoaringBitmap {
         &self.replaced
+    }
+
+    /// Whether it has a base, and what this layer holds is hidden from all of its snapshots.
+    pub(super) fn hides_base_from_all(&self, layer: Layer) -> bool {
+        let first = self.replica.layers.first_version(layer);
+        self.base().is_some()
+            && self.spans_from(BASE_GAP.end).next().is_some_and(|it| first < it.end)
     }
 
     /// One of the extent's rows has changed. The loss of a page can bring a need back.

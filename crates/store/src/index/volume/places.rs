@@ -11,8 +11,8 @@ use baton_proto::planted::Bug;
 use super::{Garbage, Volume, unit_of};
 use crate::bits::Bits;
 use crate::index::delta::{Place, Slot};
+use crate::index::extent::ExtentMut;
 use crate::index::loose::LOOSE_BLOCKS_MAX;
-use crate::index::map::ExtentMut;
 use crate::layout::{Cell, EXTENT_UNITS, RowId, Unit};
 
 /// Where a unit's first few blocks go.
@@ -63,6 +63,13 @@ impl Volume {
         if let Some(versions) = versions {
             self.unmask(row, |block| versions.get(&block).copied());
         }
+    }
+
+    pub fn promote(&mut self, row: RowId, blocks: Bits, garbage: &mut Vec<Garbage>) {
+        self.edit(row, garbage, |extent, _, garbage| {
+            let blocks = blocks & extent.as_ref().stranded();
+            garbage.extend(extent.loose.remove(blocks).map(Garbage::Cell));
+        });
     }
 
     pub fn set_cells(

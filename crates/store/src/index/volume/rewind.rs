@@ -7,7 +7,7 @@ use baton_proto::peer::Patch;
 use baton_proto::planted::Bug;
 
 use super::{Garbage, Volume};
-use crate::bits::Bits;
+use crate::layout::RowId;
 
 impl Volume {
     /// The state has just gone on from this entry. Drops what its rewinds have undone since.
@@ -17,16 +17,14 @@ impl Volume {
     pub(super) fn undo_since(&mut self, applied: Index, garbage: &mut Vec<Garbage>) {
         let undone = self.replica.state.undone().missed_by(applied).to_vec();
         let Some(oldest) = undone.first() else { return };
-        let lowest = self.replica.layers.drop_from(oldest.start);
-        let (rows, chunks) = lowest.map(|it| self.map.remove_layers_from(it)).unwrap_or_default();
-        self.masks.remove_from(oldest.start);
-        garbage.extend(chunks.into_iter().map(Garbage::Chunk));
-        self.follow_snapshots();
-        for row in rows {
-            self.replica.missing_blocks.set_damaged(row, Bits::NONE);
-            self.set_verified(row);
-            self.review_need(row.extent());
+        // What the base is needed for stays as it is, since the snapshot has needed all of that meanwhile.
+        if let Some(lowest) = self.replica.layers.drop_from(oldest.start) {
+            garbage.extend(self.map.remove_layers_from(lowest).map(Garbage::Group));
+            self.replica.missing_blocks.forget_damage_from(lowest);
+            self.replica.unverified.remove_range(RowId::new(lowest, 0).0..);
         }
+        self.masks.remove_from(oldest.start);
+        self.follow_snapshots();
         self.replica.missing_blocks.close_gaps(&undone);
         self.replica.expected_bytes.0.take_if(|_| !self.replica.missing_blocks.has_any_gap());
     }

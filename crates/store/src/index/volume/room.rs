@@ -10,7 +10,8 @@ use baton_proto::{Blocks, Extent, INHERITED, Index, Version};
 
 use super::{COUNTED_EXTENTS, Layout, Volume};
 use crate::bits::Bits;
-use crate::index::map::{ExtentRef, room_blocks};
+use crate::index::ExtentRef;
+use crate::index::tally::room_blocks;
 use crate::layout::{EXTENT_UNITS, RowId, UNIT_BLOCKS, bytes};
 
 /// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
@@ -213,12 +214,13 @@ impl Volume {
         ((room(before) + room(after)).saturating_sub(merged), next)
     }
 
-    /// The blocks that an extent's rows in these spans would take as one row, with a page if any has one.
+    /// The blocks that an extent's rows in these spans would take as one row, with a page if any has one to itself.
     fn room_once_merged(&self, extent: Extent, versions: Range<Index>) -> u64 {
         let ([mut data, mut homed, mut hidden], mut has_page) = ([Bits::NONE; 3], false);
         for (_, it) in self.rows(extent, versions) {
             (data, homed) = ((it.row.data & !hidden) | data, (it.homed() & !hidden) | homed);
-            (hidden, has_page) = (it.held | hidden, has_page || it.row.page.is_some());
+            (hidden, has_page) =
+                (it.held | hidden, has_page || it.row.page.is_some_and(|it| !it.is_shared()));
         }
         room_blocks(data, homed) + u64::from(has_page)
     }

@@ -3,6 +3,7 @@
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_store::DriveState;
+use baton_store::drive::Operation;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -97,6 +98,103 @@ fn a_promotion_outlasts_a_power_cut_in_any_turn_and_goes_on_after_it() {
         volume.check_written();
         assert_eq!((volume.loose_blocks(), used_bytes(&volume.rig)), (0, UNIT_BYTES), "{turns}");
     }
+}
+
+/// The deletion is never flushed, so the snapshot is back after the restart.
+fn crash_in_a_merge_whose_records_are_held() {
+    let mut volume = Volume::new(Rig::tiny());
+    volume.write_all(Blocks { first: 0, count: 16 });
+    let id = volume.take();
+    volume.write(one(3));
+    volume.settle();
+    volume.rig.drive().hold_writes(HOMES.end..u64::MAX);
+    volume.delete(id);
+    volume.rig.rest(1);
+    let mut volume = volume.crash();
+    assert_eq!(volume.snapshots().len(), 1);
+    volume.check_written();
+}
+
+#[test]
+fn a_merge_overwrites_no_block_that_a_restart_could_still_need() {
+    crash_in_a_merge_whose_records_are_held();
+}
+
+#[test]
+#[should_panic(expected = "block 3")]
+fn a_promotion_that_does_not_wait_for_the_log_is_caught() {
+    Bug::plant_in_thread(Some(Bug::PromotedBeforeSettled));
+    crash_in_a_merge_whose_records_are_held();
+}
+
+fn overwrite_a_block_whose_promotion_is_slow() {
+    let mut volume = layered(None);
+    volume.write(Blocks { first: 2, count: 12 });
+    volume.settle();
+    let old = block(volume.last_fill);
+    volume.rig.drive().holds = Some(Box::new(
+        move |it| matches!(it, Operation::Write { buffer, .. } if buffer.starts_with(&old)),
+    ));
+    volume.write(one(1));
+    volume.settle();
+    volume.write(one(2));
+    volume.settle();
+    volume.rig.drive().holds = None;
+    volume.settle();
+    assert_eq!((volume.loose_blocks(), volume.rig.store.stats().pending_blocks), (0, 0));
+    volume.crash().check_written();
+}
+
+#[test]
+fn a_slow_promotion_lands_on_no_later_version() {
+    overwrite_a_block_whose_promotion_is_slow();
+}
+
+#[test]
+#[should_panic(expected = "block 2")]
+fn write_back_that_overtakes_a_promotion_is_caught() {
+    Bug::plant_in_thread(Some(Bug::WriteBackOvertakesPromotion));
+    overwrite_a_block_whose_promotion_is_slow();
+}
+
+#[test]
+fn a_home_that_takes_no_promoted_block_is_given_up() {
+    let mut volume = Volume::new(Rig::tiny());
+    volume.write_all(Blocks { first: 0, count: 16 });
+    let (third, id) = (block(volume.last_fill + 3), volume.take());
+    volume.write(one(3));
+    volume.settle();
+    let place = volume.rig.drive().find(&third).into_iter().find(|it| HOMES.contains(it));
+    volume.rig.drive().unwritable = place;
+    volume.delete(id);
+    (0..3).for_each(|_| volume.settle());
+    assert_eq!(volume.loose_blocks(), 0);
+    volume.crash().check_written();
+}
+
+#[test]
+fn sparse_rows_share_a_page_which_stays_until_the_last_has_left_it() {
+    let mut volume = Volume::new(
+        Rig::open(vec![MemoryDisk::new(1)], Config { deltas: 0, ..Config::tiny() }).unwrap(),
+    );
+    volume.take();
+    (0..32).for_each(|extent| volume.write(Blocks { first: 256 * extent + 5, count: 3 }));
+    volume.settle();
+    let mut volume = volume.crash();
+    let reads = |volume: &mut Volume| {
+        let before = volume.rig.store.stats().device.operations;
+        (0..32).for_each(|extent| _ = volume.rig.read(VOLUME, one(256 * extent + 6)).unwrap());
+        volume.rig.store.stats().device.operations - before
+    };
+    assert!(reads(&mut volume) < 32 + 16, "each row has a page of its own");
+    // One after another, they grow too large to share.
+    for extent in 0..32 {
+        volume.write(Blocks { first: 256 * extent + 32, count: 32 });
+        volume.rig.flush();
+        volume.rig.rest(1);
+        volume.rig.recount();
+    }
+    volume.crash().check_written();
 }
 
 #[test]
