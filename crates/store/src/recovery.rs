@@ -20,7 +20,7 @@ use bytes::Bytes;
 
 use crate::drive::{Device, Queue, read_now, with_retries};
 use crate::engine::{Engine, ImageSize, References, least_demand};
-use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
+use crate::index::{Change, Image, InChunk, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::io::run_length;
 use crate::layout::{
     Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab,
@@ -108,8 +108,8 @@ struct Replay<'a, D> {
     lease: &'a Lease<D>,
     salt: u64,
     index: Index,
-    /// The changes that lie among the image's pieces, until that is whole.
-    deferred: Option<Vec<(Change, Version, Address)>>,
+    /// The changes that lie among the image's pieces, until that is whole. Their records take far less room.
+    deferred: Option<Vec<(Box<[u8]>, Address)>>,
     earlier_slabs: Vec<(Address, Slab)>,
     /// A restart may give a segment's number out again, so the latest slab for it holds.
     cold_slabs: BTreeMap<Address, Slab>,
@@ -159,7 +159,6 @@ impl<D: Device> Replayed<D> {
             replayed.has_lost_data |= is_hidden;
             replayed.load_entries();
             replayed.survey();
-            replayed.references.close();
         } else {
             // Roots that read as zeros look like those of a shard that has never run.
             let roster = pool.roster();
@@ -505,11 +504,17 @@ impl<D: Device> Replayed<D> {
                 references.add_referrer(geometry.segment(address), key);
             }
         };
-        for (key, extent) in index.extents(Default::default()) {
-            extent.units().for_each(&mut add_unit);
-            references.add_row(key, extent);
-            extent.deltas().for_each(|(_, slot)| add_place(references, key, slot.place));
+        for ((id, first), chunk) in index.chunks(Default::default()) {
+            let key = |within| (id, RowId(first.0 + u64::from(within)));
+            chunk.survey(|within, found| match found {
+                InChunk::Home(unit) => add_unit(unit),
+                InChunk::Cells(unit, cells) => references.add_cells(unit, cells),
+                InChunk::Page(cell) => references.add_page(cell),
+                InChunk::Logged(address) => add_place(references, key(within), Place::Log(address)),
+                InChunk::Stranded => references.add_promotion(key(within)),
+            });
         }
+        references.close().for_each(&mut add_unit);
         for (id, volume) in index.volumes() {
             for (logged, blocks) in
                 volume.replica().unapplied.iter().filter_map(|it| Some((it, it.blocks()?)))
@@ -596,10 +601,7 @@ impl<D: Device> Sink for Replay<'_, D> {
 
     fn take(&mut self, record: &[u8], position: Position, address: Address) {
         self.version = record.first().map_or(self.version, |it| self.version.max(Version(*it)));
-        let Ok((format, Ok(change))) = Version::unstamp(record, |it| postcard::from_bytes(it))
-        else {
-            return self.is_malformed = true;
-        };
+        let Some((format, change)) = decode(record) else { return self.is_malformed = true };
         if let Change::Notes(_) = change {
             self.noted = position;
         }
@@ -612,15 +614,21 @@ impl<D: Device> Sink for Replay<'_, D> {
                 self.cold_slabs.extend(slabs.extract_if(.., |(from, _)| *from >= COLD_START));
                 self.earlier_slabs = slabs;
                 self.image_size = ImageSize::new(self.index.image_blocks(), self.image_bytes);
-                for (change, format, address) in self.deferred.take().into_iter().flatten() {
+                for (record, address) in self.deferred.take().into_iter().flatten() {
+                    let (format, change) = decode(&record).expect("it has been decoded before");
                     self.index.make(change, format, address, &mut Vec::new());
                 }
             }
             (Change::Image(piece), Some(_)) => self.index.load(piece),
-            (change, Some(deferred)) => deferred.push((change, format, address)),
+            (_, Some(deferred)) => deferred.push((record.into(), address)),
             (change, None) => drop(self.index.make(change, format, address, &mut Vec::new())),
         }
     }
+}
+
+fn decode(record: &[u8]) -> Option<(Version, Change)> {
+    let (format, change) = Version::unstamp(record, |it| postcard::from_bytes(it)).ok()?;
+    Some((format, change.ok()?))
 }
 
 /// Reads these blocks with few operations. It leaves out all of each run that fails, since one bad

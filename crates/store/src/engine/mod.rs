@@ -31,7 +31,7 @@ use self::reservations::Reservations;
 use self::shared_units::FoundCells;
 pub use self::shared_units::SharedUnits;
 use crate::drive::{Device, Queue};
-use crate::index::{ALL_VERSIONS, ExtentRef, Logged, RowMerge, View, unit_of, whole_units, within};
+use crate::index::{ALL_VERSIONS, Logged, RowMerge, View, unit_of, whole_units, within};
 use crate::index::{
     Change, Garbage, Image, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot,
 };
@@ -118,17 +118,24 @@ pub struct References {
 }
 
 impl References {
-    pub fn add_row(&mut self, key: ExtentKey, extent: ExtentRef) {
-        extent.row.page.into_iter().for_each(|page| self.found[0].add(page.cell()));
-        extent.loose.cells().for_each(|cell| self.found[1].add(cell));
-        if !extent.stranded().is_empty() {
-            self.promotions.add(key);
-        }
+    pub fn add_page(&mut self, Cell { unit, within }: Cell) {
+        self.found[0].add(unit, 1 << (within % UNIT_BLOCKS as u8));
     }
 
-    /// All rows have been added.
-    pub fn close(&mut self) {
+    /// `cells` has a bit for each.
+    #[inline]
+    pub fn add_cells(&mut self, unit: Unit, cells: u16) {
+        self.found[1].add(unit, cells);
+    }
+
+    pub fn add_promotion(&mut self, key: ExtentKey) {
+        self.promotions.add(key);
+    }
+
+    /// All pages and cells have been added. Returns the units that they are in.
+    pub fn close(&mut self) -> impl Iterator<Item = Unit> {
         [self.pages, self.cells] = std::mem::take(&mut self.found).map(SharedUnits::from);
+        self.pages.units().chain(self.cells.units())
     }
 
     pub fn add_referrer(&mut self, segment: u64, key: ExtentKey) {

@@ -27,22 +27,24 @@ pub struct SharedUnits {
 /// The cells that a restart has found in use so far. They come in no order.
 #[derive(Default)]
 pub struct FoundCells {
-    units: FxHashMap<u64, u16>,
+    units: FxHashMap<Unit, u16>,
     /// They are added many at a time, so that their misses of the cache overlap.
-    waiting: Vec<Cell>,
+    waiting: Vec<(Unit, u16)>,
 }
 
 impl FoundCells {
-    pub fn add(&mut self, cell: Cell) {
-        self.waiting.push(cell);
+    /// `cells` has a bit for each.
+    #[inline]
+    pub fn add(&mut self, unit: Unit, cells: u16) {
+        self.waiting.push((unit, cells));
         if self.waiting.len() == 1024 {
             self.flush();
         }
     }
 
     fn flush(&mut self) {
-        for Cell { unit, within } in self.waiting.drain(..) {
-            *self.units.entry(code_of(unit)).or_default() |= 1 << (within % UNIT_BLOCKS as u8);
+        for (unit, cells) in self.waiting.drain(..) {
+            *self.units.entry(unit).or_default() |= cells;
         }
     }
 }
@@ -51,10 +53,10 @@ impl From<FoundCells> for SharedUnits {
     fn from(mut found: FoundCells) -> Self {
         found.flush();
         let (mut all, mut full) = (Self::default(), Vec::new());
-        for (code, used) in found.units {
+        for (unit, used) in found.units {
             match used {
-                u16::MAX => full.push(code),
-                _ => all.change(unit_of(code), |it, _| *it = used),
+                u16::MAX => full.push(code_of(unit)),
+                _ => all.change(unit, |it, _| *it = used),
             }
         }
         full.sort_unstable();

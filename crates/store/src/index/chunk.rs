@@ -20,7 +20,7 @@ use super::runs::{self, Run};
 use super::tally::Tally;
 use super::{Garbage, Image};
 use crate::bits::Bits;
-use crate::layout::{BOTTOM, Cell, RowId};
+use crate::layout::{Address, BOTTOM, Cell, RowId, Unit};
 
 /// About what a row takes in a checkpoint, with its page and its part of its chunk's header.
 const ROW_IMAGE_BYTES: u64 = 64;
@@ -87,6 +87,17 @@ struct PackedDeltas {
     counts: Counts,
 }
 
+/// See [`Chunk::survey`].
+pub enum InChunk {
+    Home(Unit),
+    /// With a bit for each.
+    Cells(Unit, u16),
+    Page(Cell),
+    Logged(Address),
+    /// The row has blocks to [promote](crate::promotion).
+    Stranded,
+}
+
 impl Chunk {
     fn new(rows: Rows, deltas: Deltas) -> Self {
         let deltas = (!deltas.all.is_empty()).then(|| Arc::new(deltas));
@@ -95,16 +106,24 @@ impl Chunk {
 
     /// Sums up one that has come from a checkpoint, and returns its tally.
     pub(super) fn sum_up(&mut self) -> Tally {
-        let (mut tally, mut before) = (Tally::default(), None);
+        let mut tally = Tally::default();
         let (mut newest, mut with_data, mut versioned) = (0, 0, 0);
-        for (within, extent) in self.extents() {
-            tally += extent.tally();
-            let neighbour = before.replace((within + 1, extent.held)).filter(|it| it.0 == within);
-            tally.image_bytes +=
-                image_bytes(&extent.row, &extent.held, extent.loose, || Some(neighbour?.1));
-            let version = extent.version();
+        for (within, sparse) in self.rows.skim() {
+            let (version, has_data) = if let Some((version, loose)) = sparse {
+                let (row, deltas) =
+                    (Tally::of_loose_row(loose.blocks(), loose), self.deltas_of(within));
+                tally += Tally { image_bytes: sparse_image_bytes(row.loose_blocks), ..row };
+                deltas.iter().for_each(|delta| tally += Tally::of_delta(delta));
+                (highest(version, deltas), true)
+            } else {
+                let Some(extent) = self.extent(within) else { continue };
+                tally += extent.tally();
+                tally.image_bytes +=
+                    self.image_bytes(within, &extent.row, &extent.held, extent.loose);
+                (extent.version(), !extent.row.data.is_empty())
+            };
             newest = newest.max(version);
-            with_data |= u16::from(!extent.row.data.is_empty()) << within;
+            with_data |= u16::from(has_data) << within;
             versioned |= u16::from(version > 0) << within;
         }
         (self.newest, self.with_data, self.versioned) = (newest, with_data, versioned);
@@ -173,6 +192,32 @@ impl Chunk {
         of_rows.chain(self.pages().map(Garbage::Page))
     }
 
+    /// Shows a restart all that its rows point to, and which of them need more work.
+    pub fn survey(&self, mut take: impl FnMut(Extent, InChunk)) {
+        self.pages().for_each(|page| take(0, InChunk::Page(page.cell())));
+        for (within, sparse) in self.rows.skim() {
+            let mut take_cells = |loose: Loose| {
+                loose.for_each_unit(|unit, cells| take(within, InChunk::Cells(unit, cells)))
+            };
+            if let Some((_, loose)) = sparse {
+                take_cells(loose);
+            } else if let Some(extent) = self.extent(within) {
+                take_cells(extent.loose);
+                extent
+                    .row
+                    .homes
+                    .iter()
+                    .flatten()
+                    .for_each(|unit| take(within, InChunk::Home(*unit)));
+                if !extent.stranded().is_empty() {
+                    take(within, InChunk::Stranded);
+                }
+            }
+            let logged = self.deltas_of(within).iter().filter(|delta| delta.is_logged());
+            logged.for_each(|delta| take(within, InChunk::Logged(delta.address())));
+        }
+    }
+
     /// Prefetches a row, and what says where its deltas are.
     pub fn prefetch(&self, within: Extent) {
         self.rows.prefetch(within);
@@ -221,8 +266,8 @@ impl Chunk {
         // An overwrite changes only deltas.
         if before.as_ref().is_none_or(|it| it.0 != *row || it.1 != *held || it.2 != loose.as_ref())
         {
-            before.inspect(|(row, _, loose)| *tally -= Tally::of_row(row, *loose));
-            *tally += Tally::of_row(row, loose.as_ref());
+            before.inspect(|(row, held, loose)| *tally -= self.tally_of(within, row, held, *loose));
+            *tally += self.tally_of(within, row, held, loose.as_ref());
             self.change_row(within, tally, |rows| rows.set(within, row, held, loose.as_ref()));
             set_bit(&mut self.with_data, within, !row.data.is_empty());
         }
@@ -237,6 +282,7 @@ impl Chunk {
     pub fn remove(&mut self, within: Extent, tally: &mut Tally) {
         let Some(extent) = self.extent(within) else { return };
         *tally -= extent.tally();
+        tally.image_bytes -= self.image_bytes(within, &extent.row, &extent.held, extent.loose);
         if let Some(deltas) = self.deltas.as_mut().map(Arc::make_mut) {
             deltas.all.drain(deltas.span(within));
             deltas.counts[within as usize] = 0;
@@ -278,16 +324,35 @@ impl Chunk {
         tally.image_bytes += self.image_bytes_around(within);
     }
 
-    /// The part of a checkpoint that depends on this extent's row.
+    /// Without its deltas.
+    fn tally_of(&self, within: Extent, row: &Row, held: &Bits, loose: Loose) -> Tally {
+        Tally {
+            image_bytes: self.image_bytes(within, row, held, loose),
+            ..Tally::of_row(row, loose)
+        }
+    }
+
+    /// What such a row of this extent takes in a checkpoint, without its page.
+    fn image_bytes(&self, within: Extent, row: &Row, held: &Bits, loose: Loose) -> u64 {
+        let before = || self.rows.held(within.checked_sub(1)?);
+        match row.is_blank().then(before).flatten() {
+            Some(before) => BLANK_ROW_IMAGE_BYTES + u64::from(before != *held) * HELD_IMAGE_BYTES,
+            None if is_sparse(row, held, loose) => sparse_image_bytes(held.len()),
+            None => {
+                let page = u64::from(row.page.is_some()) * PAGE_BYTES as u64;
+                ROW_IMAGE_BYTES - page + SHORT_ENTRY_BYTES as u64 * loose.blocks().len()
+            }
+        }
+    }
+
+    /// The other parts of a checkpoint that depend on this extent's row: the pages, and the next row if that is blank.
     fn image_bytes_around(&self, within: Extent) -> u64 {
-        // The next depends on it only if it has no data.
         let next =
             Some(within + 1).filter(|it| *it < CHUNK_EXTENTS && self.with_data >> it & 1 == 0);
-        let bytes = |at: Extent| {
-            let (row, held, loose) = self.rows.get(at)?;
-            Some(image_bytes(&row, &held, loose, || self.rows.held(at.checked_sub(1)?)))
+        let bytes = |at| {
+            self.rows.get(at).map(|(row, held, loose)| self.image_bytes(at, &row, &held, loose))
         };
-        self.page_image_bytes() + [within].into_iter().chain(next).filter_map(bytes).sum::<u64>()
+        self.page_image_bytes() + next.and_then(bytes).unwrap_or(0)
     }
 
     fn page_image_bytes(&self) -> u64 {
@@ -363,14 +428,8 @@ impl Run for Bits {
     }
 }
 
-/// What a row takes in a checkpoint, without its page. `before` gives what the row before it holds.
-fn image_bytes(row: &Row, held: &Bits, loose: Loose, before: impl FnOnce() -> Option<Bits>) -> u64 {
-    let of_loose = || SHORT_ENTRY_BYTES as u64 * loose.blocks().len();
-    match row.is_blank().then(before).flatten() {
-        Some(before) => BLANK_ROW_IMAGE_BYTES + u64::from(before != *held) * HELD_IMAGE_BYTES,
-        None if is_sparse(row, held, loose) => SPARSE_ROW_IMAGE_BYTES + of_loose(),
-        None => ROW_IMAGE_BYTES - u64::from(row.page.is_some()) * PAGE_BYTES as u64 + of_loose(),
-    }
+fn sparse_image_bytes(blocks: u64) -> u64 {
+    SPARSE_ROW_IMAGE_BYTES + SHORT_ENTRY_BYTES as u64 * blocks
 }
 
 fn set_bit(bits: &mut u16, at: Extent, is_set: bool) {

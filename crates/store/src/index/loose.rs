@@ -70,7 +70,7 @@ impl<'a> Loose<'a> {
     }
 
     pub fn is_empty(self) -> bool {
-        self.bytes.is_empty()
+        self.count() == 0
     }
 
     pub fn iter(self) -> impl Iterator<Item = (u8, Option<Cell>)> + Clone + 'a {
@@ -86,10 +86,26 @@ impl<'a> Loose<'a> {
         self.placed().map(|(_, cell)| cell)
     }
 
+    /// Each unit that has any of their cells, with a bit for each. A unit may come more than once.
+    #[inline]
+    pub fn for_each_unit(self, mut take: impl FnMut(Unit, u16)) {
+        for Run { cell, more, .. } in self.runs() {
+            cell.inspect(|it| take(it.unit, (u16::MAX >> (15 - more)) << it.within));
+        }
+    }
+
+    /// How many of them have no cell yet.
+    #[inline]
+    pub fn owed_cells(self) -> u64 {
+        self.runs().filter(|run| run.cell.is_none()).map(|run| u64::from(run.more) + 1).sum()
+    }
+
+    #[inline]
     pub fn blocks(self) -> Bits {
         let mut blocks = Bits::NONE;
         for run in self.runs() {
-            (0..run.more + 1).for_each(|nth| blocks.set(run.block.wrapping_add(nth), true));
+            blocks.set(run.block, true);
+            (1..run.more + 1).for_each(|nth| blocks.set(run.block.wrapping_add(nth), true));
         }
         blocks
     }
@@ -105,6 +121,7 @@ impl<'a> Loose<'a> {
         Some(block.wrapping_sub(run.block)).filter(|nth| *nth <= run.more).map(|nth| run.nth(nth).1)
     }
 
+    #[inline]
     fn runs(self) -> impl Iterator<Item = Run> + Clone + 'a {
         (0..self.count()).map(move |at| self.run(at))
     }
@@ -113,12 +130,12 @@ impl<'a> Loose<'a> {
         if self.is_short { self.short_entries().len() } else { self.entries().len() }
     }
 
+    #[inline]
     fn run(self, at: usize) -> Run {
-        if !self.is_short {
-            return Run::unpack(self.entries()[at]);
+        match self.is_short {
+            true => Run::from_parts(&self.short_entries()[at], 0),
+            false => Run::unpack(&self.entries()[at]),
         }
-        let [a, b, c, d, e, f] = self.short_entries()[at];
-        Run::unpack([a, b, c, d, e, f, 0])
     }
 
     fn entries(self) -> &'a [Entry] {
@@ -145,7 +162,7 @@ impl LooseList {
     pub fn insert(&mut self, block: u8, cell: Option<Cell>) -> Option<Cell> {
         let entry = Run { block, cell, more: 0 }.pack();
         match self.0.binary_search_by_key(&block, |entry| entry[0]) {
-            Ok(at) => Run::unpack(std::mem::replace(&mut self.0[at], entry)).cell,
+            Ok(at) => Run::unpack(&std::mem::replace(&mut self.0[at], entry)).cell,
             Err(at) => {
                 self.0.insert(at, entry);
                 None
@@ -156,7 +173,7 @@ impl LooseList {
     /// These blocks are loose no more. Returns their cells.
     pub fn remove(&mut self, blocks: Bits) -> impl Iterator<Item = Cell> {
         let removed = self.0.extract_if(.., move |entry| blocks.contains(entry[0]));
-        removed.filter_map(|entry| Run::unpack(entry).cell)
+        removed.filter_map(|entry| Run::unpack(&entry).cell)
     }
 }
 
@@ -185,9 +202,16 @@ impl Run {
         [self.block, drive, a, b, c, d, e]
     }
 
-    fn unpack([block, drive, a, b, c, d, e]: Entry) -> Self {
-        let number = (u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) >> 4) as u32;
-        let cell = |drive| Cell { unit: Unit { drive, number }, within: a & 0xf };
-        Self { block, cell: DriveNumber::new(drive).map(cell), more: e >> 4 }
+    #[inline]
+    fn unpack([short @ .., last]: &Entry) -> Self {
+        Self::from_parts(short, *last)
+    }
+
+    #[inline]
+    fn from_parts(&[block, drive, place @ ..]: &[u8; SHORT_ENTRY_BYTES], last: u8) -> Self {
+        let place = u32::from_le_bytes(place);
+        let (number, within) = (place >> 4 | u32::from(last) << 28, place as u8 & 0xf);
+        let cell = |drive| Cell { unit: Unit { drive, number }, within };
+        Self { block, cell: DriveNumber::new(drive).map(cell), more: last >> 4 }
     }
 }

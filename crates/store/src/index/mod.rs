@@ -29,6 +29,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{Base, Outcome, ReplicaId, Version, VolumeId};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, RowMerge};
+pub use chunk::InChunk;
 pub use delta::{Place, Slot};
 pub use extent::{ExtentRef, TRIMS_PER_PAGE};
 pub use map::is_same_chunk;

@@ -55,6 +55,7 @@ impl Unpacker<'_> {
         *bytes
     }
 
+    #[inline]
     pub fn take_number(&mut self) -> u64 {
         let mut number = 0;
         for shift in (0..u64::BITS).step_by(7) {

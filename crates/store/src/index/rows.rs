@@ -43,6 +43,12 @@ struct Packed<'a> {
     body: &'a [u8],
 }
 
+struct Parts<'a> {
+    entries: &'a [[u8; ENTRY_BYTES]],
+    pages: &'a [[u8; PAGE_BYTES]],
+    bodies: &'a [u8],
+}
+
 /// A row that has just been packed.
 struct Fresh {
     shape: u8,
@@ -61,7 +67,7 @@ impl Rows {
         let fresh: [_; CHUNK_EXTENTS as usize] = std::array::from_fn(|within| {
             row(within as Extent).map(|(row, held, loose)| Fresh::new(&row, &held, loose.as_ref()))
         });
-        Self::join(|within| fresh[within as usize].as_ref().map(Fresh::packed))
+        Self::join(&fresh.each_ref().map(|it| it.as_ref().map(Fresh::packed)))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -104,6 +110,21 @@ impl Rows {
         })
     }
 
+    /// Each extent that has a row, with its version and its blocks if it is [sparse](is_sparse). Those are all
+    /// that it has but its page, and a restart would take twice as long to unpack each such row whole.
+    #[inline]
+    pub fn skim(&self) -> impl Iterator<Item = (Extent, Option<(Index, Loose<'_>)>)> {
+        let parts = self.parts();
+        ones(self.present()).enumerate().map(move |(nth, within)| {
+            let Packed { shape, body, .. } = parts.nth(nth);
+            let mut from = Unpacker(body);
+            let sparse = (shape & IS_SPARSE != 0).then(|| {
+                (from.take_number(), Loose::from_bytes(from.0, shape & HAS_SHORT_ENTRIES != 0))
+            });
+            (within as Extent, sparse.filter(|(_, loose)| !loose.is_empty()))
+        })
+    }
+
     /// Likewise its [`Row::version`].
     pub fn version(&self, within: Extent) -> Option<Index> {
         Some(Unpacker(self.packed(within)?.body).take_number())
@@ -111,11 +132,11 @@ impl Rows {
 
     /// Each once.
     pub fn pages(&self) -> impl Iterator<Item = PagePointer> {
-        self.parts().1.iter().filter_map(unpack_page)
+        self.parts().pages.iter().filter_map(unpack_page)
     }
 
     pub fn page_count(&self) -> usize {
-        self.parts().1.len()
+        self.parts().pages.len()
     }
 
     /// Begins to bring in what says where the rows are, and where this one is likely to be.
@@ -129,45 +150,55 @@ impl Rows {
 
     pub fn set(&mut self, within: Extent, row: &Row, held: &Bits, loose: Loose) {
         let fresh = Fresh::new(row, held, loose);
-        *self = Self::join(|at| if at == within { Some(fresh.packed()) } else { self.packed(at) });
+        *self = self.with(within, Some(fresh.packed()));
     }
 
     pub fn remove(&mut self, within: Extent) {
-        *self = Self::join(|at| self.packed(at).filter(|_| at != within));
+        *self = self.with(within, None);
     }
 
+    fn with(&self, within: Extent, row: Option<Packed>) -> Self {
+        let mut all = self.all();
+        all[within as usize] = row;
+        Self::join(&all)
+    }
+
+    #[inline]
     fn packed(&self, within: Extent) -> Option<Packed<'_>> {
         let present = Some(self.present()).filter(|it| it >> within & 1 == 1)?;
-        let nth = (present & !(u16::MAX << within)).count_ones() as usize;
-        let (entries, pages, bodies) = self.parts();
-        let end =
-            |nth: usize| entries.get(nth).map_or(0, |it| u16::from_le_bytes([it[0], it[1]]).into());
-        let shape = entries.get(nth).map_or(0, |it| it[2]);
-        Some(Packed {
-            shape: shape & !PAGE_BITS,
-            page: pages.get(usize::from(shape & PAGE_BITS).wrapping_sub(1)),
-            body: bodies.get(end(nth.wrapping_sub(1))..end(nth)).unwrap_or_default(),
-        })
+        Some(self.parts().nth((present & !(u16::MAX << within)).count_ones() as usize))
     }
 
-    fn parts(&self) -> (&[[u8; ENTRY_BYTES]], &[[u8; PAGE_BYTES]], &[u8]) {
+    fn all(&self) -> [Option<Packed<'_>>; CHUNK_EXTENTS as usize] {
+        let (mut all, parts) = ([None; CHUNK_EXTENTS as usize], self.parts());
+        ones(self.present())
+            .enumerate()
+            .for_each(|(nth, within)| all[within] = Some(parts.nth(nth)));
+        all
+    }
+
+    #[inline]
+    fn parts(&self) -> Parts<'_> {
         let mut from = Unpacker(&self.0);
         let (present, [pages]) = (u16::from_le_bytes(from.take()), from.take());
         let entries = from.0.split_off(..present.count_ones() as usize * ENTRY_BYTES);
         let pages = from.0.split_off(..usize::from(pages) * PAGE_BYTES);
-        (entries.unwrap_or_default().as_chunks().0, pages.unwrap_or_default().as_chunks().0, from.0)
+        Parts {
+            entries: entries.unwrap_or_default().as_chunks().0,
+            pages: pages.unwrap_or_default().as_chunks().0,
+            bodies: from.0,
+        }
     }
 
-    fn join<'a>(row: impl Fn(Extent) -> Option<Packed<'a>>) -> Self {
+    fn join(rows: &[Option<Packed>; CHUNK_EXTENTS as usize]) -> Self {
         const MAX: usize = CHUNK_EXTENTS as usize;
-        let rows: [_; MAX] = std::array::from_fn(|within| row(within as Extent));
-        let present = (0..).zip(&rows).map(|(at, it)| u16::from(it.is_some()) << at).sum::<u16>();
+        let present = (0..).zip(rows).map(|(at, it)| u16::from(it.is_some()) << at).sum::<u16>();
         let (mut entries, mut pages) = (
             SmallVec::<[[u8; ENTRY_BYTES]; MAX]>::new(),
             SmallVec::<[[u8; PAGE_BYTES]; MAX]>::new(),
         );
         let mut end = 0;
-        for Packed { shape, page, body } in rows.into_iter().flatten() {
+        for &Packed { shape, page, body } in rows.iter().flatten() {
             let place = page.map_or(0, |page| {
                 let is_shared = unpack_page(page).is_some_and(PagePointer::is_shared);
                 let known = is_shared.then(|| pages.iter().position(|it| it == page)).flatten();
@@ -183,8 +214,23 @@ impl Rows {
         bytes.push(pages.len() as u8);
         bytes.extend_from_slice(entries.as_flattened());
         bytes.extend_from_slice(pages.as_flattened());
-        ones(present).filter_map(|at| rows[at]).for_each(|it| bytes.extend_from_slice(it.body));
+        rows.iter().flatten().for_each(|it| bytes.extend_from_slice(it.body));
         Self(bytes.into())
+    }
+}
+
+impl<'a> Parts<'a> {
+    #[inline]
+    fn nth(&self, nth: usize) -> Packed<'a> {
+        let end = |nth: usize| {
+            self.entries.get(nth).map_or(0, |it| u16::from_le_bytes([it[0], it[1]]).into())
+        };
+        let shape = self.entries.get(nth).map_or(0, |it| it[2]);
+        Packed {
+            shape: shape & !PAGE_BITS,
+            page: self.pages.get(usize::from(shape & PAGE_BITS).wrapping_sub(1)),
+            body: self.bodies.get(end(nth.wrapping_sub(1))..end(nth)).unwrap_or_default(),
+        }
     }
 }
 

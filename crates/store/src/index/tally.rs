@@ -48,29 +48,45 @@ pub struct Tally {
 impl Tally {
     /// Without its deltas, and without its part of a checkpoint.
     pub(super) fn of_row(row: &Row, loose: Loose) -> Self {
-        let (mut loose_blocks, mut owed_cells) = (Bits::NONE, 0);
-        loose.iter().for_each(|(block, cell)| {
-            loose_blocks.set(block, true);
-            owed_cells += u64::from(cell.is_none());
-        });
+        let loose_blocks = loose.blocks();
+        if row.data == loose_blocks && !loose.is_empty() {
+            return Self::of_loose_row(loose_blocks, loose);
+        }
         let (homed, data_units) = (row.data & !loose_blocks, row.data.groups());
         let is_owed = |unit: &usize| row.homes[*unit].is_none() && homed.has_any_of_group(*unit);
-        // Most rows under snapshots have a few loose blocks, and nothing else.
-        let is_few = homed.is_empty() && row.data.len() <= LOOSE_BLOCKS_MAX.into();
         Self {
             rows: 1,
             blank_pages: row.has_blank_page().into(),
             data_rows: (data_units > 0).into(),
-            loose_rows: (data_units > 0 && homed.is_empty()).into(),
             data_blocks: row.data.len(),
             data_units,
-            owed_units: if is_few { 0 } else { (0..EXTENT_UNITS).filter(is_owed).count() as u64 },
+            owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
             loose_blocks: loose_blocks.len(),
-            owed_cells,
-            room_blocks: match () {
-                () if is_few => row.data.len(),
-                () if loose.is_empty() => data_units * UNIT_BLOCKS,
-                () => room_blocks(row.data, homed),
+            owed_cells: loose.owed_cells(),
+            room_blocks: match loose.is_empty() {
+                true => data_units * UNIT_BLOCKS,
+                false => room_blocks(row.data, homed),
+            },
+            ..Self::default()
+        }
+    }
+
+    /// The same for one whose data is these loose blocks, as that of most rows under snapshots is.
+    #[inline]
+    pub(super) fn of_loose_row(blocks: Bits, loose: Loose) -> Self {
+        let count = blocks.len();
+        Self {
+            rows: 1,
+            data_rows: 1,
+            loose_rows: 1,
+            data_blocks: count,
+            data_units: blocks.groups(),
+            loose_blocks: count,
+            owed_cells: loose.owed_cells(),
+            room_blocks: if count > LOOSE_BLOCKS_MAX.into() {
+                room_blocks(blocks, Bits::NONE)
+            } else {
+                count
             },
             ..Self::default()
         }
@@ -98,6 +114,7 @@ pub fn room_blocks(data: Bits, homed: Bits) -> u64 {
 }
 
 impl AddAssign for Tally {
+    #[inline]
     fn add_assign(&mut self, more: Self) {
         self.rows += more.rows;
         self.buried_rows += more.buried_rows;
@@ -121,6 +138,7 @@ impl AddAssign for Tally {
 }
 
 impl SubAssign for Tally {
+    #[inline]
     fn sub_assign(&mut self, less: Self) {
         self.rows -= less.rows;
         self.buried_rows -= less.buried_rows;
