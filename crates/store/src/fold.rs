@@ -25,7 +25,7 @@ use crate::unfold::{Search, unfold};
 /// A large store without snapshots holds this many deltas for each extent, apart from those of blocks in the log.
 const DELTAS_PER_ROW: u64 = 2;
 /// Loose blocks' pages are shared, and so each takes in many deltas even if there is only one for this many of them.
-const LOOSE_BLOCKS_PER_DELTA: u64 = 32;
+const LOOSE_BLOCKS_PER_DELTA: u64 = 64;
 /// So many chunks that have no deltas are passed over for what it costs to look at an extent.
 const CHUNKS_PER_COST: usize = 64;
 const BATCH_PAGES: usize = 32;
@@ -225,9 +225,8 @@ impl Batch {
     }
 }
 
-/// Snapshots' rows need the memory that deltas would have, so the more of those, the fewer of these.
 fn deltas_max(tally: Tally) -> u64 {
-    let others = tally.rows - tally.loose_rows;
-    let share = others as f64 / tally.rows.max(1) as f64;
-    ((DELTAS_PER_ROW * others) as f64 * share) as u64 + tally.loose_blocks / LOOSE_BLOCKS_PER_DELTA
+    let of_homed_rows = (DELTAS_PER_ROW * (tally.rows - tally.loose_rows)) as f64;
+    (of_homed_rows * tally.share_of_homed_rows()) as u64
+        + tally.loose_blocks / LOOSE_BLOCKS_PER_DELTA
 }

@@ -97,6 +97,12 @@ impl Tally {
         Self { deltas: delta.blocks().len() as u64, logged, image_bytes, ..Self::default() }
     }
 
+    /// The share of the rows that are not of loose blocks alone. Snapshots' rows need the memory that caches
+    /// would have, so those shrink by this.
+    pub fn share_of_homed_rows(&self) -> f64 {
+        1.0 - self.loose_rows as f64 / self.rows.max(1) as f64
+    }
+
     /// The most units that write-back has yet to take, for homes and for cells.
     pub fn units_to_take(&self) -> u64 {
         self.owed_units + self.owed_cells.div_ceil(UNIT_BLOCKS)

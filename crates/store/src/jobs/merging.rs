@@ -29,14 +29,16 @@ pub fn goes_whole(volume: &Volume, row: RowId) -> bool {
         .is_none_or(|below| may_move && (upper.held == Bits::ALL || !volume.map().has(below)))
 }
 
-/// The blocks that must be copied.
-pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
+/// The blocks that must move to the lower row's homes, now or by promotion.
+pub fn moved(volume: &Volume, row: RowId, below: RowId) -> Bits {
     let (upper, lower) = (volume.map().extent(row), volume.map().extent(below));
     let left = lower.at_home() & lower.homed() & !upper.held;
-    (upper.at_home() & upper.homed())
-        .iter()
-        .filter(|block| left.has_any_of_group(unit_of(*block)))
-        .collect()
+    upper.at_home().iter().filter(|block| left.has_any_of_group(unit_of(*block))).collect()
+}
+
+/// Those of them that must move now, since they have no cells to wait in.
+pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
+    moved(volume, row, below) & volume.map().extent(row).homed()
 }
 
 /// Returns whether the row is gone. It stays unless there is `data` for each block to be copied.
@@ -53,8 +55,8 @@ pub fn merge_down<Q: Queue>(
         return true;
     }
     let (view, copied) = (volume.view(row, page), copied(volume, row, below));
-    // A damaged block can't be copied, and its home may have the last good copy.
-    if copied.iter().any(|block| view.may_read_right(block)) {
+    // A damaged block can't move, and its place may have the last good copy.
+    if moved(volume, row, below).iter().any(|block| view.may_read_right(block)) {
         return false;
     }
     if Bug::MergeWaitsForAnyRepair.is_planted()

@@ -55,8 +55,10 @@ use crate::promotion::Run;
 use crate::space::DriveLabel;
 use crate::sums::{Sum, SumKey};
 
-/// A large store keeps one page in memory for this many blocks. Snapshots multiply its rows, but not those.
+/// A large store keeps one page in memory for this many blocks,
 const BLOCKS_PER_CACHED_PAGE: u64 = 96 * EXTENT_BLOCKS;
+/// or under many snapshots this share of that.
+const CACHE_SHARE_MIN: f64 = 0.25;
 
 /// A copy is damaged once this many reads in a row have given the same wrong bytes.
 const WRONG_READS: u8 = 8;
@@ -326,10 +328,10 @@ impl Jobs {
     }
 
     pub fn cache<Q: Queue>(&mut self, engine: &Engine<Q>, pointer: PagePointer, page: StoredPage) {
-        let limit = engine
-            .config()
-            .cached_pages
-            .max(engine.index().tally().room_blocks / BLOCKS_PER_CACHED_PAGE);
+        let tally = engine.index().tally();
+        let share = tally.share_of_homed_rows().max(CACHE_SHARE_MIN);
+        let limit = (share * (tally.room_blocks / BLOCKS_PER_CACHED_PAGE) as f64) as u64;
+        let limit = limit.max(engine.config().cached_pages);
         while self.cache.len() as u64 >= limit.max(1) {
             self.cache.pop_lru();
         }
@@ -365,7 +367,7 @@ impl Jobs {
     pub fn does_merge_need_repair(&self, volume: &Volume, (id, row): ExtentKey) -> bool {
         let Some(below) = volume.row_below(row) else { return false };
         let bad = volume.replica().missing_blocks.damaged(row) | self.unreadable.blocks((id, row));
-        !(merging::copied(volume, row, below) & bad).is_empty()
+        !(merging::moved(volume, row, below) & bad).is_empty()
             || self.unreadable.pages(id, row.extent()).any(|it| it == row)
     }
 
