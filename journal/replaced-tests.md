@@ -1492,3 +1492,13 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | `a_read_is_answered_though_its_last_good_copy_was_expelled…` | It writes the block again at its end. The last checks demand whole replicas, and had never been reached. Model-reviewed: as strict. The read must be answered before that write, in the same 60 s. |
 | The simulator's judge of demotions | It also allows one if each survivor has heard in the last 10 s that the member has flushed nothing for half of the time to a demotion, and for at least 3 s. Model-reviewed: **looser,** as the new rule needs, and only for a member that has said so itself. It would miss a target that acts after 15 s in place of 30, or up to 10 s after the drive has recovered. A scenario pins the first. |
 | `wait_until_status_says_why` in `old_disks` | It also demands that no advice names a salvage. Model-reviewed: stricter. |
+| `a_start_goes_on_without_a_drive_that_hangs` | It hung a wrapper under the pool, which has no threads or clock, and allowed 8 s. It now starts a real node beside a frozen file system, and checks its data. The node takes 15 s. | Not yet reviewed. |
+| `a_read_is_answered_though_its_last_good_copy_was_expelled…` | It writes the block again at its end. The last checks demand whole replicas, and had never been reached. | Not yet reviewed. |
+| The simulator's judge of demotions | It also allows one if each survivor has heard in the last 10 s that the member has flushed nothing for half of the time to a demotion, and for at least 3 s. | Not yet reviewed. |
+| `wait_until_status_says_why` in `old_disks` | It also demands that no advice names a salvage. | Not yet reviewed. |
+
+## Merges that skip the log
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_replica_that_waits_for_room_still_repairs_its_damage`, `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | They took the end of a merge to mean that its rotten block had been repaired. A loose block is now [read after its row has merged](sliced-walks.md). So they wait for the merge, the finding and the repair, all within the same 10 s. | Not yet reviewed. |

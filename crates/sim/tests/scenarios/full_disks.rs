@@ -545,7 +545,13 @@ fn repair_damage_without_room(kept: Range<u64>, missed: Range<u64>) {
             world.store(2).unwrap().state(LEAD).unwrap().snapshots.kept().is_empty()
         };
         let merged = wait(world, ms(10_000), "the snapshot's layer merges", |world| {
-            is_deleted(world) && world.store(2).unwrap().inner.stats().merging_layers == 0
+            // A loose block changes rows first, and may be found rotten only on its way home.
+            let store = world.store(2).unwrap();
+            let stats = store.inner.stats();
+            is_deleted(world)
+                && stats.merging_layers == 0
+                && stats.damaged_blocks > 0
+                && store.next_damaged(LEAD, 0).is_none()
         });
         assert!(is_deleted(world), "it has not heard of the deletion");
         merged?;
