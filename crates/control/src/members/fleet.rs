@@ -33,7 +33,8 @@ const NUMBER_MAX: u64 = 1 << 47;
 
 pub struct Fleet {
     inner: Mutex<Inner>,
-    recent: Mutex<Option<(Instant, Cluster)>>,
+    /// With when it was made, and how many shards had reported by then.
+    recent: Mutex<Option<(Instant, usize, Cluster)>>,
 }
 
 struct Inner {
@@ -362,11 +363,13 @@ impl Fleet {
         Cluster::new(policy, nodes, settled_for, rand::random())
     }
 
-    /// The same, but up to one report old, for calls that ask about each of many volumes.
+    /// The same, but up to one report old, for calls that ask about each of many volumes. It lacks no
+    /// shard that has reported.
     pub fn recent_cluster(&self, policy: Policy) -> MappedMutexGuard<'_, Cluster> {
         MutexGuard::map(self.recent.lock(), |recent| {
-            recent.take_if(|(at, _)| at.elapsed() > REPORT_INTERVAL);
-            &mut recent.get_or_insert_with(|| (Instant::now(), self.cluster(policy))).1
+            let shards = self.inner.lock().sightings.len();
+            recent.take_if(|(at, known, _)| at.elapsed() > REPORT_INTERVAL || *known != shards);
+            &mut recent.get_or_insert_with(|| (Instant::now(), shards, self.cluster(policy))).2
         })
     }
 }
