@@ -37,9 +37,12 @@ Two things that heartbeats do are made up for. The answer has the node's marks o
 
 The node also shows its marks of the catalog. Without those a rebooted controller would not use its catalog while two racks have such a node.
 
+**If its log is the longest, the others take its last entries.** That is common: a target that outlasts its followers by a moment has logged a write that they lack, and after a reboot nothing shows that it was not acknowledged.
+A voter whose own last entry is in that log adds what follows, and truncates nothing. Its log is then a beginning of the other's, so it wins only an election that such a log may. It acknowledges those entries to nobody, so no former target commits by them.
+
 ## What is left
 
-A volume still waits if the node's log is the longest, as when it was the target of a write in flight. Nobody can catch up with a node that is down, and that write may have been acknowledged. The wait ends with the write-off, or at `trust-disks`.
+A volume still waits for the write-off, or for `trust-disks`, if those entries change its members, or their data is on a drive that is away, or the other two logs both end in entries that the node's lacks.
 
 ## What went wrong
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::peer::{Recall, Recalled};
-use crate::{DiskId, Mark, ReplicaId, ShardId, VolumeId};
+use crate::{DiskId, Entry, Mark, ReplicaId, ShardId, VolumeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Question {
@@ -13,6 +13,8 @@ pub struct Question {
     pub disk: DiskId,
     pub to: ShardId,
     pub recall: Recall,
+    /// The asker has had all of its answers, and must catch up with that shard's log.
+    pub wants_entries: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,4 +23,6 @@ pub struct Answer {
     pub recalled: Recalled,
     /// The marks that the shard has seen on the asker's disk. Its heartbeats would have shown those.
     pub marks: Vec<Mark>,
+    /// If they were wanted: the next entries after the asker's last.
+    pub entries: Vec<Entry>,
 }

@@ -228,12 +228,16 @@ impl<D: Device> Replayed<D> {
                 true => LogEnd::Read,
                 false => is_final.then_some(LogEnd::Destroyed)?,
             };
-            let index = &shard.index;
+            let (index, key) = (&shard.index, SumKey::new(shard.root.salt, shard.lease.version()));
             let mut transcript = Transcript::new(index.notes(), end, index.tombstones().clone());
             for (volume, copy) in index.copies() {
                 let replica = copy.replica();
-                let unapplied = Vec::from_iter(replica.unapplied.iter().map(|it| &it.entry));
-                transcript.add_copy(volume, &replica.state, replica.vote, &unapplied);
+                let mut unapplied =
+                    Vec::from_iter(replica.unapplied.iter().map(|it| it.whole(key)));
+                let intact = unapplied.iter().take_while(|it| it.record.is_well_formed()).count();
+                // An entry whose data is destroyed is no longer at stake.
+                unapplied.truncate(if is_final { intact } else { unapplied.len() });
+                transcript.add_copy(volume, &replica.state, replica.vote, unapplied);
             }
             Some(transcript)
         };

@@ -289,7 +289,7 @@ pub fn rotten_volume(cluster: &TestCluster, mib: usize, nodes: [&str; 2]) -> (St
     (uri, block)
 }
 
-fn places_of(cluster: &TestCluster, node: &str, block: &[u8]) -> Vec<(PathBuf, u64)> {
+pub fn places_of(cluster: &TestCluster, node: &str, block: &[u8]) -> Vec<(PathBuf, u64)> {
     let mut found = Vec::new();
     let folders = ["d0", "d1"].map(|it| cluster.process(node).entry().data.join(it));
     for path in folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path()) {

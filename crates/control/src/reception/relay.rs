@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use crate::members::{Fleet, Links, Versions, WriteOffs};
 use crate::part::part;
 
-/// A replica in doubt asks twice.
-const ROUNDS: usize = 2;
+/// A replica in doubt asks twice, and may then want entries, a batch at a time.
+const ROUNDS_MAX: usize = 8;
 
 part! {
     pub struct Relay {
@@ -39,29 +39,36 @@ impl Relay {
     async fn serve(self: Arc<Self>, asker: ShardId) {
         let mut waiting = self.write_offs.all();
         waiting.retain(|it| !self.fleet.is_up(it.from));
-        for wanted in std::iter::repeat_n(&waiting, ROUNDS).flatten() {
-            let mut after = VolumeId(0);
-            while let Some(last) = self.carry_page(asker, wanted.from, after).await {
-                after = last;
+        for wanted in waiting {
+            for _ in 0..ROUNDS_MAX {
+                if self.carry(asker, wanted.from).await != Some(true) {
+                    break;
+                }
             }
         }
         self.being_answered.lock().remove(&asker);
     }
 
-    /// Returns the page's last volume, if it has any.
-    async fn carry_page(&self, asker: ShardId, via: ShardId, after: VolumeId) -> Option<VolumeId> {
+    /// Carries all that is open, a page at a time. Returns whether any of it was answered.
+    async fn carry(&self, asker: ShardId, via: ShardId) -> Option<bool> {
         let ask =
             async |shard, it| self.links.command_if_alive(Party::Shard(shard), it).await?.ok();
-        let page = ask(asker, Command::OpenQuestions { to: via.node, after }).await?;
-        let Done::Questions(questions) = page else { return None };
-        let last = questions.last()?.volume;
-        let Done::Answers(mut answers) = ask(via, Command::AnswerQuestions(questions)).await?
-        else {
-            return None;
-        };
-        // A node speaks only for itself.
-        answers.retain(|it| it.question.to.node == via.node);
-        ask(asker, Command::TakeAnswers(answers)).await?;
-        (last > after).then_some(last)
+        let (mut after, mut is_any_answered) = (VolumeId(0), false);
+        while let Done::Questions(page) =
+            ask(asker, Command::OpenQuestions { to: via.node, after }).await?
+            && let Some(last) = page.last().filter(|it| it.volume > after)
+        {
+            after = last.volume;
+            let Done::Answers(mut answers) = ask(via, Command::AnswerQuestions(page)).await? else {
+                return None;
+            };
+            // A node speaks only for itself.
+            answers.retain(|it| it.question.to.node == via.node);
+            if !answers.is_empty() {
+                is_any_answered = true;
+                ask(asker, Command::TakeAnswers(answers)).await?;
+            }
+        }
+        Some(is_any_answered)
     }
 }

@@ -23,12 +23,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::admin::Progress;
-use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
+use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered, Space};
 use baton_proto::relay::Question;
 use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
 use baton_proto::{Index, ReplicaId, Succession, VolumeId, is_quorum};
 
+use super::Fate;
 use super::group::Group;
+use super::intake::count_takeable;
 use crate::context::Context;
 use crate::peers::Touch;
 use crate::store::Vote;
@@ -140,13 +142,25 @@ impl Doubt {
     /// What a controller may carry to shards that can't start. A shard that runs would keep a mark of
     /// our run, for the sake of any copy of this disk. Here the catalog must.
     pub fn open_questions(&self, cx: &Context, group: &Group) -> Vec<Question> {
-        if self.is_informed() || !cx.identity.is_vouched_for_by_catalog() {
+        if !cx.identity.is_vouched_for_by_catalog() {
             return Vec::new();
         }
         let (recall, mut shards) = self.round(cx, group);
-        shards.retain(|it| *it != cx.id && !self.answers.contains_key(it));
-        let (volume, from, disk) = (group.volume, group.me, cx.disk());
-        shards.into_iter().map(|to| Question { volume, from, disk, to, recall }).collect()
+        match self.recovery_point {
+            None => shards.retain(|it| *it != cx.id && !self.answers.contains_key(it)),
+            Some(point) => {
+                let is_ahead =
+                    |it: &&Member| self.copy_of_voter(it).is_some_and(|it| it.last >= point);
+                shards = group.other_voters().filter(is_ahead).map(|it| it.shard).collect();
+                shards.retain(|_| recall.last < point && may_take_entries(cx, group));
+            }
+        }
+        let (volume, from, disk, wants_entries) =
+            (group.volume, group.me, cx.disk(), self.is_informed());
+        shards
+            .into_iter()
+            .map(|to| Question { volume, from, disk, to, recall, wants_entries })
+            .collect()
     }
 
     pub fn handle_answer(
@@ -412,6 +426,31 @@ impl Doubt {
     fn copy_of_voter(&self, member: &Member) -> Option<&Remembered> {
         let copy = self.answers.get(&member.shard)?.copy.as_ref()?;
         (member.is_voter() && copy.id == member.id).then_some(copy)
+    }
+}
+
+/// Only a voter can pass them on, and a change of members needs a target to see it through.
+fn may_take_entries(cx: &Context, group: &Group) -> bool {
+    group.member(group.me).is_some_and(Member::is_voter)
+        && group.remembered(cx).pending.is_empty()
+        && cx.health().space < Space::Exhausted
+}
+
+/// Adds to the log what follows its end in the log of a voter that can't start. The two are then the same, so
+/// this replica can win just those elections that the other could have. It acknowledges them to nobody.
+pub fn take_entries(cx: &mut Context, group: &mut Group, mut entries: Vec<Entry>) {
+    entries.truncate(count_takeable(cx, entries.iter()));
+    let mut last = group.log().last();
+    for entry in entries {
+        let follows = entry.stamp.index == last.index + 1
+            && (last.epoch..=group.epoch()).contains(&entry.stamp.epoch);
+        if !follows || !entry.record.is_well_formed() || matches!(entry.record, Record::Members(_))
+        {
+            break;
+        }
+        (last, group.fate) = (entry.stamp, Fate::Reload);
+        tracing::info!(volume = %group.volume, ?last, "took an entry from a node that can't start");
+        cx.store.append(group.volume, entry);
     }
 }
 

@@ -107,7 +107,7 @@ fn weight<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> usize {
 }
 
 /// How many of these the store's log can take at once.
-fn count_takeable<'a>(cx: &Context, entries: impl Iterator<Item = &'a Entry>) -> usize {
+pub fn count_takeable<'a>(cx: &Context, entries: impl Iterator<Item = &'a Entry>) -> usize {
     let (mut writes, mut total) = (0, 0);
     let fits = |entry: &&Entry| {
         let Record::Write { blocks, .. } = entry.record else { return true };

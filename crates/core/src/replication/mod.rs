@@ -23,7 +23,7 @@ mod target;
 mod vacancy;
 
 use baton_proto::admin::{Busy, Progress, Report, Served, Takeover};
-use baton_proto::peer::{Appended, Body, Patch, PeerMessage, Remembered};
+use baton_proto::peer::{Appended, Body, Patch, PeerMessage, Recall, Remembered};
 use baton_proto::relay::{Answer, Question};
 use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
@@ -286,11 +286,19 @@ impl Replica {
 
     /// It may have been long on its way, so it counts only if its question is still open.
     pub fn handle_relayed_answer(&mut self, cx: &mut Context, answer: Answer) {
-        let key = |it: &Question| (it.from, it.to, it.recall.boot, it.recall.is_second);
-        if self.open_questions(cx).iter().any(|it| key(it) == key(&answer.question))
-            && let Some(doubt) = &mut self.doubt
-        {
-            doubt.handle_answer(cx, &mut self.group, answer.question.to, answer.recalled);
+        let Answer { question, recalled, entries, .. } = answer;
+        // What the other answers have applied may have changed, and is of no concern to this one.
+        let is_open = |it: &Question| {
+            Question { recall: Recall { applied: question.recall.applied, ..it.recall }, ..*it }
+                == question
+        };
+        if !self.open_questions(cx).iter().any(is_open) {
+            return;
+        }
+        if question.wants_entries {
+            doubt::take_entries(cx, &mut self.group, entries);
+        } else if let Some(doubt) = &mut self.doubt {
+            doubt.handle_answer(cx, &mut self.group, question.to, recalled);
             self.review_doubt(cx, Doubt::weigh);
         }
     }

@@ -339,6 +339,57 @@ fn a_blackout_that_empties_a_drive_on_two_nodes_holds_only_the_volume_that_is_on
     });
 }
 
+/// The target outlasts its followers, and logs writes that they never get. Its log is on another drive.
+#[test]
+fn a_volume_goes_on_after_a_blackout_though_a_node_that_cannot_start_has_its_longest_log() {
+    for sectors in [8, 3 * EXTENT_SECTORS] {
+        tell_of_two_nodes(|world| {
+            [NODE, 2].into_iter().for_each(|it| world.inflict(Fault::PowerOff(it), ms(300)));
+            world.inflict(Fault::PowerOff(SPARE), ms(20_000));
+            world.request(Verb::Write, LEAD, 0..sectors);
+            world.run_for(ms(20))?;
+            assert!(world.store(TARGET).is_some_and(|it| !it.unapplied(LEAD).is_empty()));
+            world.inflict(Fault::PowerOff(TARGET), ms(300));
+            world.wipe_drive(TARGET, 1, ms(300));
+            world.request(Verb::Read, LEAD, 0..8);
+            drain(world, ms(9000))?;
+            assert!(world.shard(TARGET).is_none(), "it has started");
+            Ok(())
+        });
+    }
+}
+
+/// Under load, the nodes lose power one after another. One then waits for a drive, which is blank or away.
+/// Beside one that is only away, another's disk has gone back too.
+#[test]
+fn no_blackout_loses_a_write_beside_a_node_that_cannot_start() {
+    let dice = std::cell::RefCell::new(Dice::new(0));
+    for is_blank in [true, false, false] {
+        tell_of_two_nodes(|world| {
+            let dice = &mut *dice.borrow_mut();
+            let (waiting, bay) = (dice.pick(&[TARGET, NODE]), dice.index(3));
+            world.inflict(Fault::PowerOff(SPARE), ms(9000));
+            world.set_load(Load::STEADY);
+            world.run_for(ms(300))?;
+            let backup = world.back_up(dice.pick(&[TARGET + NODE - waiting, 2]));
+            let mut nodes = vec![TARGET, NODE, 2];
+            while !nodes.is_empty() {
+                world.run_for(dice.span(us(10), ms(20)))?;
+                world.inflict(Fault::PowerOff(nodes.remove(dice.index(nodes.len()))), ms(300));
+            }
+            if is_blank {
+                world.wipe_drive(waiting, bay, ms(300));
+            } else {
+                let away = Ailments { is_unplugged: true, ..Ailments::default() };
+                world.inflict(Fault::Drive(waiting, bay, away), ms(8000));
+                world.go_back(&backup.expect("it has reported"), true, ms(300));
+                world.inflict(Fault::PowerOff(SOURCE), ms(100));
+            }
+            world.run_for(ms(8000))
+        });
+    }
+}
+
 /// Only `NODE` has a write that the target has forgotten, and it waits for a drive that is away.
 fn forget_a_write_beside_a_node_that_cannot_start(bay: Bay) {
     tell_of_two_nodes(|world| {

@@ -1,13 +1,15 @@
-//! Every machine reboots, and two nodes each come back with a blank drive.
+//! Every machine reboots, and some come back with a blank drive.
 
-use std::fs;
+use std::{fs, thread};
 
 use baton_api::Node;
 use baton_local::Shape;
+use baton_nbd_client::Client;
 
 use crate::control_edges::nodes_of;
-use crate::harness::{GIB, PATIENCE, TestCluster, wait_until};
-use crate::old_disks::{begin_read, kill, write};
+use crate::harness::{GIB, PATIENCE, TestCluster, noise, post, wait_until};
+use crate::last_copies::{places_of, rotten_volume};
+use crate::old_disks::{attach, begin_read, kill, write};
 
 /// T202. Those two are half of the nodes, so the controller needs their word too.
 #[test]
@@ -47,4 +49,38 @@ fn only_the_volumes_that_are_on_both_nodes_wait() {
         let node = |it| cluster.api.get(&format!("nodes/{it}")).ok::<Node>();
         nodes[..2].iter().map(node).all(|it| !it.up && it.write_off.is_some())
     });
+}
+
+/// Another volume has rotted on both followers, so the write-off is never approved.
+#[test]
+fn a_volume_goes_on_though_only_a_node_that_cannot_start_has_logged_its_last_write() {
+    let cluster = super::cluster_with(2, 1);
+    let (uri, block) = (attach(&cluster), noise(7, 4096));
+    let target = cluster.api.volume("disk").target.unwrap();
+    let followers = Vec::from_iter(super::NODES.into_iter().filter(|it| *it != target));
+    rotten_volume(&cluster, 1, [followers[0], followers[1]]);
+    // Or their next starts would take the rot for a torn commit.
+    crate::salvaged_snapshots::wait_until_level(&cluster.api, "db");
+    for byte in 2..4 {
+        write(&uri, byte);
+        crate::salvaged_snapshots::wait_until_level(&cluster.api, "disk");
+    }
+    for (node, drive) in followers.iter().flat_map(|node| [(node, 0), (node, 1)]) {
+        post(&cluster.process(node).url(&format!("/fault/drive?index={drive}")));
+    }
+    let (mut disk, written) = (Client::connect(&uri).unwrap(), block.clone());
+    let writer = thread::spawn(move || disk.write(0, &written));
+    wait_until("a node had logged it", || {
+        super::NODES.iter().any(|node| !places_of(&cluster, node, &block).is_empty())
+    });
+    kill(&cluster, &super::NODES);
+    fs::remove_dir_all(cluster.process(&target).entry().data.join("d1")).unwrap();
+    for node in super::NODES {
+        cluster.forget_boot(node);
+        cluster.process(node).start().unwrap();
+    }
+    wait_until("the write was answered", || writer.is_finished());
+    writer.join().unwrap().unwrap();
+    assert_eq!(begin_read(&uri).recv_timeout(PATIENCE), Ok(Some(block[0])));
+    assert!(!cluster.api.get(&format!("nodes/{target}")).ok::<Node>().up);
 }
