@@ -319,19 +319,22 @@ fn one_of_two_voters_is_not_written_off_unasked_and_a_learner_inherits_its_vote(
 /// L460. The expulsion would approve the write-off, for the node's other volumes too.
 #[test]
 fn an_expulsion_writes_off_no_last_copy_of_blocks_that_have_rotted_unnoticed() {
-    let cluster = cluster_with(2, 1);
+    let shape = Shape { nodes: 4, racks: 4, cores_per_node: 1, ..Shape::default() };
+    let cluster = crate::drives::cluster_of(&shape, 2);
+    cluster.baton("node drain n3").ok();
+    crate::last_copies::rotten_volume(&cluster, 1, ["n1", "n4"]);
+    cluster.baton("node undrain n3").ok();
+    cluster.baton("node drain n4").ok();
     begin_rebuild_on_n3(&cluster);
-    crate::last_copies::rotten_volume(&cluster, 1, ["n1", "n3"]);
     kill(&cluster, &["n2"]);
     std::fs::remove_dir_all(cluster.process("n2").entry().data.join("d0")).unwrap();
     cluster.process("n2").start().unwrap();
-    wait_until("a volume had been read and waited for the vote, and n2 for its write-off", || {
+    wait_until("it asked", || cluster.api.get("nodes/n2").ok::<Node>().write_off.is_some());
+    wait_until("a volume had been read, and waited for the vote", || {
         let plan = cluster.api.get("nodes/n2/expulsion").body;
-        plan["waiting"] == 1
-            && plan["at_risk"]["first"][0] != "disk"
-            && cluster.api.get("nodes/n2").ok::<Node>().write_off.is_some()
+        plan["waiting"] == 1 && plan["at_risk"]["first"][0] != "disk"
     });
-    cluster.baton("node expel n2").failed(4, "1 volumes: db");
+    cluster.baton("node expel n2").failed(4, "--accept-data-loss");
 }
 
 /// H132.

@@ -181,7 +181,7 @@ pub fn cluster_with(drives: usize, cores_per_node: usize) -> TestCluster {
     cluster_of(&Shape { cores_per_node, ..Shape::default() }, drives)
 }
 
-fn cluster_of(shape: &Shape, drives: usize) -> TestCluster {
+pub fn cluster_of(shape: &Shape, drives: usize) -> TestCluster {
     let capacity_bytes = Some(drives as u64 * 512 * MIB);
     TestCluster::adjusted(&Shape { capacity_bytes, ..shape.clone() }, |cluster| {
         for node in cluster.with_role(Role::Node) {

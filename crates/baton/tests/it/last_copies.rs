@@ -291,8 +291,8 @@ pub fn rotten_volume(cluster: &TestCluster, mib: usize, nodes: [&str; 2]) -> (St
 
 pub fn places_of(cluster: &TestCluster, node: &str, block: &[u8]) -> Vec<(PathBuf, u64)> {
     let mut found = Vec::new();
-    let folders = ["d0", "d1"].map(|it| cluster.process(node).entry().data.join(it));
-    for path in folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path()) {
+    let folders = ["d0", "d1", "d2"].map(|it| cluster.process(node).entry().data.join(it));
+    for path in folders.iter().flat_map(|it| it.read_dir()).flatten().map(|it| it.unwrap().path()) {
         let bytes = fs::read(&path).unwrap();
         let copies = bytes.chunks(4096).zip(0..).filter(|it| it.0 == block);
         found.extend(copies.map(|(_, at)| (path.clone(), 4096 * at)));

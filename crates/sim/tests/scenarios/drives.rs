@@ -372,10 +372,14 @@ fn no_blackout_loses_a_write_beside_a_node_that_cannot_start() {
             world.set_load(Load::STEADY);
             world.run_for(ms(300))?;
             let backup = world.back_up(dice.pick(&[TARGET + NODE - waiting, 2]));
-            let mut nodes = vec![TARGET, NODE, 2];
-            while !nodes.is_empty() {
-                world.run_for(dice.span(us(10), ms(20)))?;
-                world.inflict(Fault::PowerOff(nodes.remove(dice.index(nodes.len()))), ms(300));
+            // The one that will wait mostly outlasts the others.
+            let mut nodes = vec![TARGET + NODE - waiting, 2];
+            nodes.rotate_left(dice.index(2));
+            nodes.insert(dice.pick(&[0, 1, 2, 2, 2]), waiting);
+            for node in nodes {
+                world.request(Verb::Write, LEAD, 0..8 * dice.within(1..=64));
+                world.run_for(dice.span(us(200), ms(20)))?;
+                world.inflict(Fault::PowerOff(node), ms(300));
             }
             if is_blank {
                 world.wipe_drive(waiting, bay, ms(300));

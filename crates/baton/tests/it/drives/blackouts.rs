@@ -54,18 +54,18 @@ fn only_the_volumes_that_are_on_both_nodes_wait() {
 /// Another volume has rotted on both followers, so the write-off is never approved.
 #[test]
 fn a_volume_goes_on_though_only_a_node_that_cannot_start_has_logged_its_last_write() {
-    let cluster = super::cluster_with(2, 1);
+    // With only two drives, the loss of either may hide the end of the log.
+    let cluster = super::cluster_with(3, 1);
     let (uri, block) = (attach(&cluster), noise(7, 4096));
     let target = cluster.api.volume("disk").target.unwrap();
     let followers = Vec::from_iter(super::NODES.into_iter().filter(|it| *it != target));
-    rotten_volume(&cluster, 1, [followers[0], followers[1]]);
-    // Or their next starts would take the rot for a torn commit.
-    crate::salvaged_snapshots::wait_until_level(&cluster.api, "db");
-    for byte in 2..4 {
-        write(&uri, byte);
-        crate::salvaged_snapshots::wait_until_level(&cluster.api, "disk");
+    let (rotten, _) = rotten_volume(&cluster, 1, [followers[0], followers[1]]);
+    // Each write applies the one before. A start would find rot in one that is not applied.
+    for byte in 1..4 {
+        write(&rotten, byte);
+        crate::salvaged_snapshots::wait_until_level(&cluster.api, "db");
     }
-    for (node, drive) in followers.iter().flat_map(|node| [(node, 0), (node, 1)]) {
+    for (node, drive) in followers.iter().flat_map(|node| [0, 1, 2].map(|drive| (node, drive))) {
         post(&cluster.process(node).url(&format!("/fault/drive?index={drive}")));
     }
     let (mut disk, written) = (Client::connect(&uri).unwrap(), block.clone());
